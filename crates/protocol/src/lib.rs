@@ -1,0 +1,1 @@
+//! Messages and state machines of the query protocol, free of I/O and clocks.
