@@ -1,0 +1,50 @@
+//! Encryption of tokens under a key that members hold and aggregators do not.
+//!
+//! A sealed token is one block of AES-128-CTR whose IV is the label. There is no authentication
+//! tag: a corrupt ciphertext decrypts to another 128-bit token, which matches no report.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::block_cipher::{AesKey, xor_blocks};
+use crate::{Label, Token};
+
+/// The consortium-wide key for sealing tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SealingKey(AesKey);
+
+/// A token encrypted under a [`SealingKey`] and a [`Label`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SealedToken(pub [u8; 16]);
+
+impl SealingKey {
+    /// Generates a random key.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(AesKey::generate(rng))
+    }
+
+    /// Encrypts `token`. Sealing two different tokens under one `label` reveals their XOR.
+    pub fn seal(&self, label: &Label, token: &Token) -> SealedToken {
+        SealedToken(xor_blocks(self.0.encrypt_block(label.0), token.0))
+    }
+
+    /// Decrypts each of `sealed_tokens` with the label at the same index.
+    ///
+    /// # Panics
+    /// If the slices differ in length.
+    pub fn unseal_all(&self, labels: &[Label], sealed_tokens: &[SealedToken]) -> Vec<Token> {
+        assert_eq!(
+            labels.len(),
+            sealed_tokens.len(),
+            "labels and sealed_tokens differ in length"
+        );
+        let mut keystream: Vec<[u8; 16]> = labels.iter().map(|label| label.0).collect();
+        self.0.encrypt_blocks(&mut keystream);
+        keystream
+            .into_iter()
+            .zip(sealed_tokens)
+            .map(|(block, sealed)| Token(xor_blocks(block, sealed.0)))
+            .collect()
+    }
+}

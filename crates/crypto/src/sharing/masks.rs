@@ -1,0 +1,259 @@
+//! Mask seeds, and the derivation of masks and mask shares from them.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use super::shamir::evaluate_vanishing_polynomial;
+use super::{FieldElement, Lanes};
+use crate::block_cipher::AesKey;
+use crate::encoding::SecretBytes;
+use crate::{Label, MAX_AGGREGATORS, get_threshold};
+
+/// A random value that a member chooses for each response, so that no mask is used twice.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Nonce(pub [u8; 8]);
+
+impl Nonce {
+    /// Generates a random nonce.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(rng.next_u64().to_le_bytes())
+    }
+}
+
+/// Serialized seeds do not fit the committee that they name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{seed_count} mask seeds do not fit a committee of {aggregator_count} aggregators")]
+pub struct InvalidSeeds {
+    aggregator_count: u8,
+    seed_count: usize,
+}
+
+/// All seeds of one member: one for each set of n - t + 1 aggregators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedMemberSeeds")]
+pub struct MemberSeeds {
+    aggregator_count: u8,
+    /// In the order of `list_seed_holders`.
+    seeds: Vec<AesKey>,
+}
+
+#[derive(Deserialize)]
+struct EncodedMemberSeeds {
+    aggregator_count: u8,
+    seeds: Vec<AesKey>,
+}
+
+/// The seeds of one member that one aggregator knows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedAggregatorSeeds")]
+pub struct AggregatorSeeds {
+    aggregator_count: u8,
+    aggregator: u8,
+    seeds: Vec<AesKey>,
+    /// The weight of each seed's PRF output in this aggregator's Shamir share.
+    #[serde(skip)]
+    weights: Vec<FieldElement>,
+}
+
+#[derive(Deserialize)]
+struct EncodedAggregatorSeeds {
+    aggregator_count: u8,
+    aggregator: u8,
+    seeds: Vec<AesKey>,
+}
+
+impl MemberSeeds {
+    /// Generates seeds for a committee of `aggregator_count` with a majority threshold.
+    ///
+    /// # Panics
+    /// If `aggregator_count` is not in `1..=MAX_AGGREGATORS`.
+    pub fn generate(aggregator_count: u8, rng: &mut impl CryptoRng) -> Self {
+        assert!(
+            is_valid_count(aggregator_count),
+            "aggregator_count {aggregator_count} is out of range"
+        );
+        let seeds = list_seed_holders(aggregator_count)
+            .map(|_| AesKey::generate(rng))
+            .collect();
+        Self {
+            aggregator_count,
+            seeds,
+        }
+    }
+
+    /// Returns the size of the committee that the seeds are for.
+    pub fn aggregator_count(&self) -> u8 {
+        self.aggregator_count
+    }
+
+    /// Returns the seeds that `aggregator` is to know.
+    ///
+    /// # Panics
+    /// If `aggregator` is not in the committee.
+    pub fn select_for(&self, aggregator: u8) -> AggregatorSeeds {
+        assert!(
+            aggregator < self.aggregator_count,
+            "aggregator {aggregator} is out of range"
+        );
+        let seeds = list_seed_holders(self.aggregator_count)
+            .zip(&self.seeds)
+            .filter(|&(holders, _)| is_holder(holders, aggregator))
+            .map(|(_, seed)| seed.clone())
+            .collect();
+        let weights = compute_weights(self.aggregator_count, aggregator);
+        AggregatorSeeds {
+            aggregator_count: self.aggregator_count,
+            aggregator,
+            seeds,
+            weights,
+        }
+    }
+
+    /// Adds to each of `values` the mask of the label at the same index.
+    ///
+    /// # Panics
+    /// If the slices differ in length.
+    pub fn add_masks(
+        &self,
+        digest: &[u8; 32],
+        nonce: Nonce,
+        labels: &[Label],
+        values: &mut [Lanes],
+    ) {
+        let terms = self.seeds.iter().map(|seed| (seed, FieldElement::ONE));
+        add_weighted_outputs(terms, digest, nonce, labels, values);
+    }
+}
+
+impl AggregatorSeeds {
+    /// Returns the aggregator that the seeds were selected for.
+    pub fn aggregator(&self) -> u8 {
+        self.aggregator
+    }
+
+    /// Returns the size of the committee that the seeds are for.
+    pub fn aggregator_count(&self) -> u8 {
+        self.aggregator_count
+    }
+
+    /// Overwrites `output` with this aggregator's degree t - 1 shares of the masks of `labels`.
+    ///
+    /// # Panics
+    /// If the slices differ in length.
+    pub fn derive_mask_shares(
+        &self,
+        digest: &[u8; 32],
+        nonce: Nonce,
+        labels: &[Label],
+        output: &mut [Lanes],
+    ) {
+        output.fill(Lanes::default());
+        let terms = self.seeds.iter().zip(self.weights.iter().copied());
+        add_weighted_outputs(terms, digest, nonce, labels, output);
+    }
+}
+
+impl TryFrom<EncodedMemberSeeds> for MemberSeeds {
+    type Error = InvalidSeeds;
+
+    fn try_from(encoded: EncodedMemberSeeds) -> Result<Self, InvalidSeeds> {
+        let EncodedMemberSeeds {
+            aggregator_count,
+            seeds,
+        } = encoded;
+        if !is_valid_count(aggregator_count)
+            || list_seed_holders(aggregator_count).count() != seeds.len()
+        {
+            return Err(InvalidSeeds {
+                aggregator_count,
+                seed_count: seeds.len(),
+            });
+        }
+        Ok(Self {
+            aggregator_count,
+            seeds,
+        })
+    }
+}
+
+impl TryFrom<EncodedAggregatorSeeds> for AggregatorSeeds {
+    type Error = InvalidSeeds;
+
+    fn try_from(encoded: EncodedAggregatorSeeds) -> Result<Self, InvalidSeeds> {
+        let EncodedAggregatorSeeds {
+            aggregator_count,
+            aggregator,
+            seeds,
+        } = encoded;
+        let error = InvalidSeeds {
+            aggregator_count,
+            seed_count: seeds.len(),
+        };
+        if !is_valid_count(aggregator_count) || aggregator >= aggregator_count {
+            return Err(error);
+        }
+        let weights = compute_weights(aggregator_count, aggregator);
+        if weights.len() != seeds.len() {
+            return Err(error);
+        }
+        Ok(Self {
+            aggregator_count,
+            aggregator,
+            seeds,
+            weights,
+        })
+    }
+}
+
+fn is_valid_count(aggregator_count: u8) -> bool {
+    (1..=MAX_AGGREGATORS).contains(&aggregator_count)
+}
+
+/// Lists the sets of n - t + 1 aggregators as bitmaps, in ascending order.
+fn list_seed_holders(aggregator_count: u8) -> impl Iterator<Item = u16> {
+    let holder_count = u32::from(aggregator_count - get_threshold(aggregator_count) + 1);
+    (0..1u16 << aggregator_count).filter(move |holders| holders.count_ones() == holder_count)
+}
+
+fn is_holder(holders: u16, aggregator: u8) -> bool {
+    holders >> aggregator & 1 == 1
+}
+
+/// A seed's weight is the value of a polynomial that vanishes at the t - 1 aggregators without the seed.
+fn compute_weights(aggregator_count: u8, aggregator: u8) -> Vec<FieldElement> {
+    list_seed_holders(aggregator_count)
+        .filter(|&holders| is_holder(holders, aggregator))
+        .map(|holders| {
+            let roots = (0..aggregator_count).filter(|&other| !is_holder(holders, other));
+            evaluate_vanishing_polynomial(roots, aggregator)
+        })
+        .collect()
+}
+
+fn add_weighted_outputs<'a>(
+    terms: impl Iterator<Item = (&'a AesKey, FieldElement)>,
+    digest: &[u8; 32],
+    nonce: Nonce,
+    labels: &[Label],
+    sums: &mut [Lanes],
+) {
+    assert_eq!(
+        labels.len(),
+        sums.len(),
+        "labels and values differ in length"
+    );
+    let hash = blake3::keyed_hash(digest, &nonce.0);
+    let context = hash.as_bytes().as_chunks::<16>().0[0];
+    for (seed, weight) in terms {
+        let key = AesKey::from(SecretBytes(seed.encrypt_block(context)));
+        let mut blocks: Vec<[u8; 16]> = labels.iter().map(|label| label.0).collect();
+        key.encrypt_blocks(&mut blocks);
+        for (lanes, block) in sums.iter_mut().zip(&blocks) {
+            for (lane, bytes) in lanes.iter_mut().zip(block.as_chunks::<8>().0) {
+                *lane += weight * FieldElement::from_u64(u64::from_le_bytes(*bytes));
+            }
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Masks on members' scores that only t aggregators together can remove, and only from a sum.
+//!
+//! A member has one seed for each set of n - t + 1 aggregators, and masks a value with the sum of
+//! all seeds' PRF outputs. Each aggregator converts the outputs of the seeds that it knows into a
+//! Shamir share of that mask, without interaction (Cramer, Damgård and Ishai, TCC 2005).
+
+mod field;
+mod masks;
+mod shamir;
+
+pub use field::FieldElement;
+pub use masks::{AggregatorSeeds, InvalidSeeds, MemberSeeds, Nonce};
+pub use shamir::{derive_zero_share, reconstruct};
+
+/// The two values of one position of a response: the cohort lane and the fresh lane.
+pub type Lanes = [FieldElement; 2];
