@@ -1,0 +1,90 @@
+//! Keys and entries, as stored in memory and on disk.
+
+use nilhaven_crypto::Token;
+
+use crate::Features;
+
+const SHARD_BITS: u32 = 6;
+/// Number of independently resized tables, and of shard files.
+pub(crate) const SHARD_COUNT: usize = 1 << SHARD_BITS;
+/// Encoded size of an [`Entry`].
+pub(crate) const ENTRY_BYTES: usize = 20;
+
+/// A 96-bit hash of a token, most significant word first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key(pub [u32; 3]);
+
+impl Key {
+    /// Permutes the token and keeps 96 bits. OPRF outputs are uniform already; the permutation
+    /// makes structured tokens, such as counters, uniform too. It is part of the disk format.
+    pub fn from_token(token: &Token) -> Self {
+        let bits = u128::from_le_bytes(token.0);
+        let (left, right) = ((bits >> 64) as u64, bits as u64);
+        let high = mix_bits(left ^ mix_bits(right));
+        let low = mix_bits(right ^ high);
+        Self([(high >> 32) as u32, high as u32, low as u32])
+    }
+
+    pub fn get_shard(self) -> usize {
+        (self.0[0] >> (32 - SHARD_BITS)) as usize
+    }
+}
+
+/// The SplitMix64 finalizer, a permutation of `u64`.
+fn mix_bits(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// A key with its features. An entry without features is a deletion, or an empty slot.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Entry {
+    pub key: Key,
+    /// Two words instead of a `u64`, whose alignment would pad the entry to 24 bytes.
+    pub value: [u32; 2],
+}
+
+const _: () = assert!(size_of::<Entry>() == ENTRY_BYTES);
+
+impl Entry {
+    pub fn new(key: Key, features: Option<Features>) -> Self {
+        let bits = features.map_or(0, Features::to_bits);
+        Self {
+            key,
+            value: [bits as u32, (bits >> 32) as u32],
+        }
+    }
+
+    pub fn get_features(self) -> Option<Features> {
+        Features::from_bits(u64::from(self.value[0]) | u64::from(self.value[1]) << 32)
+    }
+
+    pub fn to_words(self) -> [u32; 5] {
+        let Self {
+            key: Key([a, b, c]),
+            value: [d, e],
+        } = self;
+        [a, b, c, d, e]
+    }
+
+    pub fn from_words([a, b, c, d, e]: [u32; 5]) -> Self {
+        Self {
+            key: Key([a, b, c]),
+            value: [d, e],
+        }
+    }
+
+    pub fn encode(self) -> [u8; ENTRY_BYTES] {
+        let mut bytes = [0; ENTRY_BYTES];
+        bytes.copy_from_slice(self.to_words().map(u32::to_le_bytes).as_flattened());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; ENTRY_BYTES]) -> Self {
+        let (words, _) = bytes.as_chunks();
+        Self::from_words(std::array::from_fn(|index| {
+            u32::from_le_bytes(words[index])
+        }))
+    }
+}

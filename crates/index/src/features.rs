@@ -1,0 +1,118 @@
+//! The constant-size summary of all live reports on one token.
+
+use std::fmt;
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+/// Number of report categories that [`Features`] can represent.
+pub const CATEGORY_COUNT: usize = 7;
+/// Value at which [`Features::report_count`] saturates.
+pub const MAX_REPORT_COUNT: u8 = 31;
+/// Value at which [`Features::amount_digits`] saturates.
+pub const MAX_AMOUNT_DIGITS: u8 = 15;
+
+const SECONDS_PER_DAY: i64 = 86_400;
+const CATEGORY_BITS: u8 = (1 << CATEGORY_COUNT) - 1;
+
+// Bits 0-4: report count. 5-11: categories. 12-15: amount digits. 16-31: day. 32-63: store time.
+const CATEGORY_SHIFT: u32 = 5;
+const AMOUNT_SHIFT: u32 = 12;
+const DAY_SHIFT: u32 = 16;
+const SAVED_AT_SHIFT: u32 = 32;
+
+/// Summary of one or more reports, packed in 8 bytes. `Option<Features>` is 8 bytes too.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Features(NonZeroU64);
+
+impl Features {
+    /// Summarizes one report.
+    ///
+    /// `category_index` counts from `mule_account` (0) to `other` (6); a larger value means
+    /// `other`. `confirmed_unix_s` is clamped to the years 1970 to 2149.
+    pub fn from_report(
+        category_index: u8,
+        confirmed_unix_s: i64,
+        amount_minor: Option<u64>,
+        saved_at_s: u32,
+    ) -> Self {
+        let day = (confirmed_unix_s / SECONDS_PER_DAY).clamp(0, i64::from(u16::MAX)) as u16;
+        let digits = amount_minor
+            .and_then(u64::checked_ilog10)
+            .map_or(0, |log| log as u8 + 1);
+        let category_mask = 1 << category_index.min(CATEGORY_COUNT as u8 - 1);
+        Self::from_parts(1, category_mask, digits, day, saved_at_s)
+    }
+
+    /// Summarizes the reports of both operands. Commutative and associative, but not idempotent:
+    /// the report counts are added.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        Self::from_parts(
+            self.report_count() + other.report_count(),
+            self.category_mask() | other.category_mask(),
+            self.amount_digits().max(other.amount_digits()),
+            self.confirmed_unix_day().max(other.confirmed_unix_day()),
+            self.saved_at_s().max(other.saved_at_s()),
+        )
+    }
+
+    /// Number of reports, saturating at [`MAX_REPORT_COUNT`].
+    pub fn report_count(self) -> u8 {
+        self.0.get() as u8 & MAX_REPORT_COUNT
+    }
+
+    /// Bit `i` is set if some report has `category_index` `i`.
+    pub fn category_mask(self) -> u8 {
+        (self.0.get() >> CATEGORY_SHIFT) as u8 & CATEGORY_BITS
+    }
+
+    /// Decimal digits of the largest `amount_minor`, or 0 if no report has a positive amount.
+    pub fn amount_digits(self) -> u8 {
+        (self.0.get() >> AMOUNT_SHIFT) as u8 & MAX_AMOUNT_DIGITS
+    }
+
+    /// Latest confirmation, in days since 1970-01-01 UTC.
+    pub fn confirmed_unix_day(self) -> u16 {
+        (self.0.get() >> DAY_SHIFT) as u16
+    }
+
+    /// Store time, in seconds, at which the newest report was saved.
+    pub fn saved_at_s(self) -> u32 {
+        (self.0.get() >> SAVED_AT_SHIFT) as u32
+    }
+
+    /// Returns the packed form, which is never 0.
+    pub fn to_bits(self) -> u64 {
+        self.0.get()
+    }
+
+    /// Inverse of [`Features::to_bits`]; 0 gives `None`.
+    pub fn from_bits(bits: u64) -> Option<Self> {
+        NonZeroU64::new(bits).map(Self)
+    }
+
+    /// Inverse of the getters. `report_count` and `amount_digits` saturate, and a `report_count`
+    /// of 0 means 1.
+    pub fn from_parts(
+        report_count: u8,
+        category_mask: u8,
+        amount_digits: u8,
+        confirmed_unix_day: u16,
+        saved_at_s: u32,
+    ) -> Self {
+        let bits = u64::from(report_count.clamp(1, MAX_REPORT_COUNT))
+            | u64::from(category_mask & CATEGORY_BITS) << CATEGORY_SHIFT
+            | u64::from(amount_digits.min(MAX_AMOUNT_DIGITS)) << AMOUNT_SHIFT
+            | u64::from(confirmed_unix_day) << DAY_SHIFT
+            | u64::from(saved_at_s) << SAVED_AT_SHIFT;
+        Self::from_bits(bits).expect("report_count is at least 1")
+    }
+}
+
+impl fmt::Debug for Features {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Features(<redacted>)")
+    }
+}
