@@ -1,0 +1,159 @@
+//! Bank accounts and payment cards.
+
+use iban::{Iban, ParseBaseIbanError, ParseIbanError};
+
+use crate::{
+    IdentifierType, InvalidIdentifier, NormalizedIdentifier,
+    text::{is_digits, is_floating_point_number, strip_prefix_ignoring_case},
+};
+
+const SORT_CODE_DIGITS: usize = 6;
+const UK_ACCOUNT_DIGITS: usize = 8;
+const ROUTING_DIGITS: usize = 9;
+/// Width of the account field of an ACH entry.
+const MAX_US_ACCOUNT_LENGTH: usize = 17;
+
+fn split_groups<'a>(value: &'a str, separators: &'a [char]) -> impl Iterator<Item = &'a str> {
+    value.split(separators).filter(|group| !group.is_empty())
+}
+
+/// Rejects a value in which one part, such as the account number, was printed as a float.
+fn check_parts_are_integers(value: &str) -> Result<(), InvalidIdentifier> {
+    if value.split(' ').any(is_floating_point_number) {
+        return Err(InvalidIdentifier::SpreadsheetNumber);
+    }
+    Ok(())
+}
+
+pub(crate) fn normalize_iban(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    // No IBAN starts with these four letters: its third and fourth characters are digits.
+    let value = strip_prefix_ignoring_case(value, "IBAN")
+        .map_or(value, |rest| rest.trim_start_matches([' ', ':', '#']));
+    let mut compact: String = split_groups(value, &[' ', '-', '.']).collect();
+    if !compact.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        return Err(InvalidIdentifier::UnexpectedCharacter {
+            allowed: "Latin letters, digits, spaces, hyphens and dots",
+        });
+    }
+    compact.make_ascii_uppercase();
+    // 00, 01 and 99 are congruent to 97, 98 and 02, and would give one account a second token.
+    if matches!(compact.get(2..4), Some("00" | "01" | "99")) {
+        return Err(InvalidIdentifier::IbanCheckDigitRange);
+    }
+    compact.parse::<Iban>().map_err(|error| match error {
+        ParseIbanError::InvalidBaseIban { source } => match source {
+            ParseBaseIbanError::InvalidFormat => InvalidIdentifier::IbanFormat,
+            ParseBaseIbanError::InvalidChecksum => InvalidIdentifier::IbanChecksum,
+        },
+        ParseIbanError::InvalidBban(_) => InvalidIdentifier::IbanLayout,
+        ParseIbanError::UnknownCountry(_) => InvalidIdentifier::IbanCountry,
+    })?;
+    if compact.starts_with("GB") {
+        // The country code, check digits and bank code take 8 characters.
+        return normalize_uk_account(&compact[8..]);
+    }
+    Ok(NormalizedIdentifier::new(IdentifierType::Iban, &compact))
+}
+
+pub(crate) fn normalize_uk_account(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    check_parts_are_integers(value)?;
+    let groups: Vec<&str> = split_groups(value, &[' ', '-', '.', '/', ',', ':']).collect();
+    if !groups.iter().all(|group| is_digits(group)) {
+        return Err(InvalidIdentifier::UnexpectedCharacter {
+            allowed: "digits and separators",
+        });
+    }
+    // The grouping must show where the sort code ends. Otherwise an account number that comes
+    // first, or a sort code without its leading zero, would be read as another account.
+    let group_lengths: Vec<usize> = groups.iter().map(|group| group.len()).collect();
+    if !matches!(
+        group_lengths[..],
+        [14] | [2, 2, 10] | [6, ..] | [2, 2, 2, ..] | [3, 3, ..]
+    ) {
+        return Err(InvalidIdentifier::UkAccountLayout);
+    }
+    let digits = groups.concat();
+    let (sort_code, account) = digits.split_at(SORT_CODE_DIGITS);
+    if !(6..=UK_ACCOUNT_DIGITS).contains(&account.len()) {
+        return Err(InvalidIdentifier::UkAccountLayout);
+    }
+    if digits.bytes().all(|digit| digit == b'0') {
+        return Err(InvalidIdentifier::Placeholder);
+    }
+    Ok(NormalizedIdentifier::new(
+        IdentifierType::UkAccount,
+        &format!("{sort_code} {account:0>UK_ACCOUNT_DIGITS$}"),
+    ))
+}
+
+pub(crate) fn normalize_us_account(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    check_parts_are_integers(value)?;
+    let groups: Vec<&str> = split_groups(value, &[' ', '-', '/', ',', ':']).collect();
+    let compact = groups.concat().to_ascii_uppercase();
+    // ACH account numbers may contain letters, but a word is a label and a run of X is a mask.
+    let is_word = |group: &&str| group.len() > 1 && !group.contains(|c: char| c.is_ascii_digit());
+    if !compact.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        || groups.iter().any(is_word)
+        || compact.contains("XX")
+    {
+        return Err(InvalidIdentifier::UnexpectedCharacter {
+            allowed: "the digits and letters of an unmasked account number, and separators",
+        });
+    }
+    let is_split_after_routing = groups.len() == 1
+        || (1..groups.len()).any(|count| {
+            groups[..count]
+                .iter()
+                .map(|group| group.len())
+                .sum::<usize>()
+                == ROUTING_DIGITS
+        });
+    let (routing, account) = compact
+        .split_at_checked(ROUTING_DIGITS)
+        .filter(|(routing, account)| {
+            is_split_after_routing
+                && is_digits(routing)
+                && (1..=MAX_US_ACCOUNT_LENGTH).contains(&account.len())
+        })
+        .ok_or(InvalidIdentifier::UsAccountLayout)?;
+    let checksum: u32 = (routing.bytes().zip([3, 7, 1].into_iter().cycle()))
+        .map(|(digit, weight)| u32::from(digit - b'0') * weight)
+        .sum();
+    if !checksum.is_multiple_of(10) {
+        return Err(InvalidIdentifier::RoutingChecksum);
+    }
+    let account = account.trim_start_matches('0');
+    if checksum == 0 || !account.contains(|c: char| c.is_ascii_digit()) {
+        return Err(InvalidIdentifier::Placeholder);
+    }
+    Ok(NormalizedIdentifier::new(
+        IdentifierType::UsAccount,
+        &format!("{routing} {account}"),
+    ))
+}
+
+pub(crate) fn normalize_card(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let digits: String = split_groups(value, &[' ', '-', '.']).collect();
+    if !is_digits(&digits) {
+        return Err(InvalidIdentifier::UnexpectedCharacter {
+            allowed: "digits, spaces, hyphens and dots",
+        });
+    }
+    // Zero padding preserves the Luhn checksum, and would give one card a second token.
+    if !(12..=19).contains(&digits.len()) || digits.starts_with('0') {
+        return Err(InvalidIdentifier::CardLayout);
+    }
+    if !has_luhn_checksum(&digits) {
+        return Err(InvalidIdentifier::CardChecksum);
+    }
+    Ok(NormalizedIdentifier::new(IdentifierType::Card, &digits))
+}
+
+/// `digits` must contain only ASCII digits.
+pub(crate) fn has_luhn_checksum(digits: &str) -> bool {
+    let checksum: u32 = (digits.bytes().rev().zip([1, 2].into_iter().cycle()))
+        .map(|(digit, weight)| u32::from(digit - b'0') * weight)
+        .map(|product| product / 10 + product % 10)
+        .sum();
+    checksum.is_multiple_of(10)
+}

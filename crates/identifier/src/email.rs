@@ -1,0 +1,107 @@
+//! Email addresses.
+
+use std::borrow::Cow;
+
+use icu_normalizer::ComposingNormalizerBorrowed;
+use percent_encoding::percent_decode_str;
+
+use crate::{
+    IdentifierType, InvalidIdentifier, NormalizedIdentifier,
+    text::{fold_characters, is_digits, strip_prefix_ignoring_case},
+};
+
+/// RFC 5321, section 4.5.3.1.1.
+const MAX_LOCAL_PART_BYTES: usize = 64;
+
+pub(crate) fn normalize_email(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let address = decode_mailto(strip_display_name(value)?)?;
+    let (local_part, domain) = (address.trim().split_once('@'))
+        .filter(|(_, domain)| !domain.contains('@'))
+        .ok_or(InvalidIdentifier::EmailFormat)?;
+    let mut local_part = normalize_local_part(local_part)?;
+    let mut domain = normalize_domain(domain)?;
+    // Gmail delivers to one mailbox under both domains, wherever the dots are.
+    if matches!(domain.as_str(), "gmail.com" | "googlemail.com") {
+        local_part = normalize_local_part(&local_part.replace('.', ""))?;
+        domain = "gmail.com".to_owned();
+    }
+    Ok(NormalizedIdentifier::new(
+        IdentifierType::Email,
+        &format!("{local_part}@{domain}"),
+    ))
+}
+
+/// Returns the address of `Name <address>` or `<address>`.
+fn strip_display_name(value: &str) -> Result<&str, InvalidIdentifier> {
+    let Some((name, bracketed)) = value.split_once('<') else {
+        return Ok(value);
+    };
+    let address = bracketed
+        .strip_suffix('>')
+        .ok_or(InvalidIdentifier::EmailFormat)?
+        .trim();
+    // A name that is another address leaves it open which of the two is meant.
+    let name = name.trim_matches([' ', '"', '\'']);
+    let repeated = strip_prefix_ignoring_case(address, "mailto:").unwrap_or(address);
+    if name.contains('@') && !name.eq_ignore_ascii_case(repeated) {
+        return Err(InvalidIdentifier::EmailFormat);
+    }
+    Ok(address)
+}
+
+fn decode_mailto(value: &str) -> Result<Cow<'_, str>, InvalidIdentifier> {
+    let Some(uri) = strip_prefix_ignoring_case(value, "mailto:") else {
+        return Ok(Cow::Borrowed(value));
+    };
+    let encoded = uri.split_once('?').map_or(uri, |(address, _)| address);
+    let decoded = percent_decode_str(encoded)
+        .decode_utf8()
+        .map_err(|_| InvalidIdentifier::EmailFormat)?;
+    Ok(Cow::Owned(fold_characters(&decoded).into_owned()))
+}
+
+fn normalize_local_part(local_part: &str) -> Result<String, InvalidIdentifier> {
+    let unquoted = (local_part.strip_prefix('"'))
+        .and_then(|rest| rest.strip_suffix('"'))
+        .unwrap_or(local_part);
+    // Upper-case sigma has two lower-case forms, so the final form is mapped to the other.
+    let lower_case = unquoted.to_lowercase().replace('ς', "σ");
+    let composed = ComposingNormalizerBorrowed::new_nfc().normalize(&lower_case);
+    let mailbox = match composed.split_once('+') {
+        Some((mailbox, _tag)) if !mailbox.is_empty() => mailbox,
+        _ => &composed,
+    };
+    if !is_dot_atom(&composed) || !is_dot_atom(mailbox) || mailbox.len() > MAX_LOCAL_PART_BYTES {
+        return Err(InvalidIdentifier::EmailLocalPart);
+    }
+    Ok(mailbox.to_owned())
+}
+
+/// The `dot-atom` of RFC 5322, with the non-ASCII characters that RFC 6532 adds.
+fn is_dot_atom(text: &str) -> bool {
+    let is_atom_character = |character: char| match character {
+        char::REPLACEMENT_CHARACTER => false,
+        _ if character.is_ascii() => {
+            character.is_ascii_alphanumeric() || "!#$%&'*+-/=?^_`{|}~".contains(character)
+        }
+        _ => !character.is_control(),
+    };
+    text.split('.')
+        .all(|atom| !atom.is_empty() && atom.chars().all(is_atom_character))
+}
+
+fn normalize_domain(domain: &str) -> Result<String, InvalidIdentifier> {
+    let domain = domain.strip_suffix('.').unwrap_or(domain);
+    let ascii = idna::uts46::Uts46::new()
+        .to_ascii(
+            domain.as_bytes(),
+            idna::AsciiDenyList::STD3,
+            idna::uts46::Hyphens::CheckFirstLast,
+            idna::uts46::DnsLength::Verify,
+        )
+        .map_err(|_| InvalidIdentifier::EmailDomain)?;
+    match ascii.rsplit_once('.') {
+        Some((_, top_level)) if !is_digits(top_level) => Ok(ascii.into_owned()),
+        _ => Err(InvalidIdentifier::EmailDomain),
+    }
+}

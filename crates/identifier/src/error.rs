@@ -1,0 +1,74 @@
+//! Reasons for rejecting a value.
+
+/// The reason a value is not an identifier. No variant holds any part of the value, so an error
+/// may be logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum InvalidIdentifier {
+    #[error("the value is empty")]
+    Empty,
+    #[error("the value is longer than {max_bytes} bytes")]
+    TooLong { max_bytes: usize },
+    #[error("the value contains a control character or U+FFFD; check the source's text encoding")]
+    CorruptText,
+    #[error(
+        "the value is formatted as a floating-point number, as a spreadsheet does, and digits may be lost; export the column as text"
+    )]
+    SpreadsheetNumber,
+    #[error("the value contains a character other than {allowed}")]
+    UnexpectedCharacter { allowed: &'static str },
+    #[error("the value is a placeholder that many unrelated parties share")]
+    Placeholder,
+
+    #[error("an IBAN is a country code, two check digits and up to 30 letters or digits")]
+    IbanFormat,
+    #[error("the IBAN's country code is not in the IBAN registry")]
+    IbanCountry,
+    #[error("the IBAN has the wrong length or layout for its country")]
+    IbanLayout,
+    #[error("the IBAN fails the mod 97 checksum")]
+    IbanChecksum,
+    #[error("the IBAN's check digits are outside the range 02 to 98")]
+    IbanCheckDigitRange,
+
+    #[error(
+        "expected a 6-digit sort code, a separator and an account number of 6 to 8 digits, or 14 digits without a separator"
+    )]
+    UkAccountLayout,
+    #[error("expected a 9-digit routing number, then an account number of up to 17 characters")]
+    UsAccountLayout,
+    #[error("the routing number fails the ABA checksum")]
+    RoutingChecksum,
+    #[error("a card number has 12 to 19 digits and does not start with 0")]
+    CardLayout,
+    #[error("the card number fails the Luhn checksum")]
+    CardChecksum,
+
+    #[error("country is not an ISO 3166-1 alpha-2 code with a telephone numbering plan")]
+    UnknownCountry,
+    #[error("a phone number that does not start with + needs a country")]
+    PhoneCountryMissing,
+    #[error("the phone number's country calling code is not assigned")]
+    PhoneCallingCode,
+    #[error("the phone number has the wrong length or prefix for its country")]
+    PhoneLayout,
+
+    #[error("expected one email address of the form local-part@domain")]
+    EmailFormat,
+    #[error("the email address has an empty, overlong or malformed local part")]
+    EmailLocalPart,
+    #[error("the email address's domain is not a fully qualified domain name")]
+    EmailDomain,
+
+    #[error(
+        "expected an IPv6 address, or an IPv4 address of four decimal octets without leading zeros"
+    )]
+    IpFormat,
+    #[error("the prefix length must be 32 for IPv4, or 64 to 128 for IPv6")]
+    IpPrefixLength,
+    #[error(
+        "the IP address is private, loopback, link-local, multicast or reserved, so it names different hosts at different members"
+    )]
+    IpNotGlobal,
+}

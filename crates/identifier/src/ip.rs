@@ -1,0 +1,82 @@
+//! IP addresses: an IPv4 host, or an IPv6 /64 network.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use crate::{IdentifierType, InvalidIdentifier, NormalizedIdentifier};
+
+/// A subscriber gets at least a /64, and hosts rotate the remaining bits (RFC 8981).
+const IPV6_PREFIX_LENGTH: u8 = 64;
+
+pub(crate) fn normalize_ip(value: &str) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let (host, prefix_length) = match value.split_once('/') {
+        Some((host, length)) => (host, Some(length)),
+        None => (value, None),
+    };
+    let written = parse_host(host).ok_or(InvalidIdentifier::IpFormat)?;
+    let address = extract_embedded_ipv4(written).map_or(written, IpAddr::V4);
+    let allowed_prefix_lengths = match (written, address) {
+        (IpAddr::V4(_), _) => 32..=32,
+        (IpAddr::V6(_), IpAddr::V4(_)) => 128..=128,
+        (IpAddr::V6(_), IpAddr::V6(_)) => IPV6_PREFIX_LENGTH..=128,
+    };
+    if let Some(length) = prefix_length
+        && !(length.parse()).is_ok_and(|length| allowed_prefix_lengths.contains(&length))
+    {
+        return Err(InvalidIdentifier::IpPrefixLength);
+    }
+    let canonical = match address {
+        IpAddr::V4(address) if is_global_ipv4(address) => address.to_string(),
+        IpAddr::V6(address) if is_global_ipv6(address) => {
+            let network = address.to_bits() & !(u128::MAX >> IPV6_PREFIX_LENGTH);
+            format!("{}/{IPV6_PREFIX_LENGTH}", Ipv6Addr::from_bits(network))
+        }
+        _ => return Err(InvalidIdentifier::IpNotGlobal),
+    };
+    Ok(NormalizedIdentifier::new(IdentifierType::Ip, &canonical))
+}
+
+/// Parses an address with optional brackets, port or zone.
+fn parse_host(host: &str) -> Option<IpAddr> {
+    if let Ok(socket_address) = host.parse::<SocketAddr>() {
+        return Some(socket_address.ip());
+    }
+    let host = (host.strip_prefix('['))
+        .and_then(|rest| rest.strip_suffix(']'))
+        .unwrap_or(host);
+    match host.split_once('%') {
+        Some((address, _zone)) => address.parse().ok().map(IpAddr::V6),
+        None => host.parse().ok(),
+    }
+}
+
+/// In these forms unrelated IPv4 clients share one /64, so the IPv4 address is the identifier.
+fn extract_embedded_ipv4(address: IpAddr) -> Option<Ipv4Addr> {
+    let IpAddr::V6(address) = address else {
+        return None;
+    };
+    let low_bits = address.to_bits() as u32;
+    match address.segments() {
+        // IPv4-mapped (RFC 4291) and the NAT64 well-known prefix (RFC 6052).
+        [0, 0, 0, 0, 0, 0xffff, ..] | [0x64, 0xff9b, 0, 0, 0, 0, ..] => Some(low_bits.into()),
+        // Teredo (RFC 4380) stores the client's address inverted.
+        [0x2001, 0, ..] => Some((!low_bits).into()),
+        _ => None,
+    }
+}
+
+/// The documentation ranges count as global, so that examples and tests can use them.
+fn is_global_ipv4(address: Ipv4Addr) -> bool {
+    // 0/8 is "this network", 100.64/10 is carrier-grade NAT, 224/3 is multicast or reserved.
+    !(address.is_private()
+        || address.is_loopback()
+        || address.is_link_local()
+        || matches!(
+            address.octets(),
+            [0, ..] | [100, 64..=127, ..] | [224..=255, ..]
+        ))
+}
+
+/// Global unicast addresses are allocated from 2000::/3.
+fn is_global_ipv6(address: Ipv6Addr) -> bool {
+    address.segments()[0] >> 13 == 0b001
+}

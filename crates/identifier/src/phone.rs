@@ -1,0 +1,113 @@
+//! Telephone numbers, normalized to E.164.
+
+use rlibphonenumber::{
+    NumberLengthType, PHONE_NUMBER_UTIL, ParseError, PhoneNumber, PhoneNumberFormat,
+    PhoneNumberType, Region,
+};
+
+use crate::{
+    IdentifierType, InvalidIdentifier, NormalizedIdentifier,
+    text::{is_digits, strip_prefix_ignoring_case},
+};
+
+const UNEXPECTED_CHARACTER: InvalidIdentifier = InvalidIdentifier::UnexpectedCharacter {
+    allowed: "a leading +, digits, separators and an extension",
+};
+
+/// Loads the phone metadata, which the first phone number would otherwise wait for. Blocks, so a
+/// node calls it once before it serves requests.
+pub fn warm_up() {
+    // The result is irrelevant: parsing is what initializes the metadata.
+    let _ = normalize_phone("020 7946 0123", Some("GB"));
+}
+
+pub(crate) fn normalize_phone(
+    value: &str,
+    country: Option<&str>,
+) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let region = parse_country(country)?;
+    let dialed = extract_dialed_digits(value)?;
+    if region.is_none() && !dialed.starts_with('+') {
+        return Err(InvalidIdentifier::PhoneCountryMissing);
+    }
+    let number = parse_number(&dialed, region)?;
+    if !is_complete_number(&number) {
+        return Err(InvalidIdentifier::PhoneLayout);
+    }
+    let canonical = number.format_as(PhoneNumberFormat::E164);
+    // A number that still starts with a trunk prefix would change when normalized again.
+    if canonical != dialed && parse_number(&canonical, None)? != number {
+        return Err(InvalidIdentifier::PhoneLayout);
+    }
+    Ok(NormalizedIdentifier::new(IdentifierType::Phone, &canonical))
+}
+
+fn parse_country(country: Option<&str>) -> Result<Option<Region>, InvalidIdentifier> {
+    let code = country.unwrap_or_default().trim().to_ascii_uppercase();
+    let code = match code.as_str() {
+        "" => return Ok(None),
+        // ISO 3166 reserves UK for the United Kingdom.
+        "UK" => "GB",
+        other => other,
+    };
+    (code.parse().ok())
+        .filter(|region| {
+            PHONE_NUMBER_UTIL
+                .get_country_code_for_region(*region)
+                .is_some()
+        })
+        .map(Some)
+        .ok_or(InvalidIdentifier::UnknownCountry)
+}
+
+/// Returns the optional `+` and the digits, without the extension.
+///
+/// The library never sees letters, because it drops one or two (the O in `7946 O123`) and reads
+/// three or more as keypad digits (the `home` in `1234 home`).
+fn extract_dialed_digits(value: &str) -> Result<String, InvalidIdentifier> {
+    let value = strip_prefix_ignoring_case(value, "tel")
+        .map_or(value, |rest| rest.trim_start_matches([':', '.']));
+    let mut dialed = String::with_capacity(value.len());
+    for (index, character) in value.char_indices() {
+        match character {
+            '0'..='9' => dialed.push(character),
+            '+' if dialed.is_empty() => dialed.push(character),
+            ' ' | '-' | '.' | '/' | '(' | ')' | '[' | ']' => {}
+            _ if is_extension(&value[index..]) => break,
+            _ => return Err(UNEXPECTED_CHARACTER),
+        }
+    }
+    Ok(dialed)
+}
+
+fn is_extension(suffix: &str) -> bool {
+    let suffix = suffix.trim_start_matches([';', ',', ' ']);
+    ["extension", "extn", "ext", "x", "#"]
+        .into_iter()
+        .find_map(|label| strip_prefix_ignoring_case(suffix, label))
+        .is_some_and(|rest| is_digits(rest.trim_matches([' ', '.', ':', '=', ')'])))
+}
+
+fn parse_number(dialed: &str, region: Option<Region>) -> Result<PhoneNumber, InvalidIdentifier> {
+    PhoneNumber::parse(dialed, region).map_err(|error| match error {
+        ParseError::InvalidCountryCode => InvalidIdentifier::PhoneCallingCode,
+        _ => InvalidIdentifier::PhoneLayout,
+    })
+}
+
+/// Accepts a number in an assigned range, or with the length of its country's mobile numbers.
+///
+/// Assigned ranges alone would reject spoofed and newly allocated numbers. Possible lengths alone
+/// would accept most numbers with a digit missing. See `journal/identifier-normalization.md`.
+fn is_complete_number(number: &PhoneNumber) -> bool {
+    let national = number.get_national_significant_number();
+    let has_trunk_prefix =
+        national.starts_with('0') || (number.country_code == 1 && national.starts_with('1'));
+    let is_repeated_digit = national
+        .bytes()
+        .all(|digit| digit == national.as_bytes()[0]);
+    let has_mobile_length = PHONE_NUMBER_UTIL
+        .is_possible_number_for_type_with_reason(number, PhoneNumberType::Mobile)
+        == Ok(NumberLengthType::IsPossible);
+    (has_mobile_length && !has_trunk_prefix && !is_repeated_digit) || number.is_valid()
+}
