@@ -1,0 +1,345 @@
+//! The public handle to a node's connections.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use nilhaven_manifest::NodeId;
+use parking_lot::{Mutex, RwLock};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::capture::Direction;
+use crate::delay_timer::{DelayTimer, Tick};
+use crate::error::{ConnectionError, StartError, TrustError};
+use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
+use crate::faults::Faults;
+use crate::framing::MAX_FRAME_BYTES;
+use crate::link::{Link, SendError};
+use crate::trust::{Organization, Trust, read_node_id};
+
+/// A connection that receives nothing for this long is closed, at most a third of it later.
+/// Users of an endpoint must send something in each direction at least once a second.
+pub const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const IDLE_CHECKS_PER_TIMEOUT: u32 = 3;
+
+/// The settings of [`Endpoint::start`].
+#[derive(Debug)]
+pub struct EndpointConfig {
+    /// This node. The certificate must name it.
+    pub local: NodeId,
+    /// This node's certificate.
+    pub certificate_chain: Vec<CertificateDer<'static>>,
+    /// The key of the certificate.
+    pub private_key: PrivateKeyDer<'static>,
+    /// Where to accept connections. With `None` the endpoint only dials.
+    pub listen: Option<SocketAddr>,
+    /// The ALPN protocol name, which includes the version of the frames' contents.
+    pub protocol: &'static str,
+    /// The peers that may connect or be dialed.
+    pub trust: Trust,
+    /// Injected faults, for local clusters only.
+    pub faults: Option<Faults>,
+}
+
+/// What happened on a connection. Per peer, events follow `(Connected Frame* Disconnected)*`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Both sides have authenticated each other, and `send` now accepts frames for the peer.
+    Connected(NodeId),
+    /// The connection ended, and frames queued for the peer were discarded.
+    Disconnected(NodeId),
+    /// The peer sent a frame. It shares its allocation with the frames received around it.
+    Frame(NodeId, Bytes),
+}
+
+/// Receives an endpoint's events.
+pub trait Handler: Send + Sync {
+    /// Runs on the connection's task with no transport lock held, so it may call the endpoint.
+    /// It must not block.
+    fn handle_event(&self, event: Event);
+}
+
+impl<F: Fn(Event) + Send + Sync> Handler for F {
+    fn handle_event(&self, event: Event) {
+        self(event);
+    }
+}
+
+/// TLS record bytes since the endpoint started, without handshakes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ByteCounts {
+    /// Sent to other organizations.
+    pub external_sent: u64,
+    /// Received from other organizations.
+    pub external_received: u64,
+    /// Sent to this organization's other nodes.
+    pub internal_sent: u64,
+    /// Received from this organization's other nodes.
+    pub internal_received: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ByteCounters {
+    pub(crate) sent: AtomicU64,
+    pub(crate) received: AtomicU64,
+}
+
+/// A node's connections for one protocol. Clones share them. It runs until [`Endpoint::shutdown`]
+/// or the end of its runtime.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+pub(crate) struct Shared {
+    local: NodeId,
+    local_address: Option<SocketAddr>,
+    pub(crate) protocol: &'static str,
+    pub(crate) runtime: Handle,
+    pub(crate) handler: Arc<dyn Handler>,
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) connector: TlsConnector,
+    /// Locked before `links` where both are held.
+    pub(crate) trust: Arc<RwLock<Trust>>,
+    pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
+    pub(crate) next_sequence: AtomicU64,
+    pub(crate) is_shut_down: AtomicBool,
+    pub(crate) faults: Option<Faults>,
+    pub(crate) delay_timer: Option<DelayTimer>,
+    idle_timeout: watch::Sender<Duration>,
+    /// Dropping a sender cancels the task that dials that target.
+    dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
+    background_tasks: Mutex<JoinSet<()>>,
+    external_bytes: ByteCounters,
+    internal_bytes: ByteCounters,
+}
+
+impl Endpoint {
+    /// Starts the endpoint on the current Tokio runtime. Its methods may be called from any thread.
+    pub fn start(config: EndpointConfig, handler: Arc<dyn Handler>) -> Result<Self, StartError> {
+        let local = config.local;
+        let named = read_node_id(
+            config
+                .certificate_chain
+                .first()
+                .ok_or(TrustError::Missing)?,
+        )?;
+        if named != local {
+            return Err(StartError::WrongCertificate { named, local });
+        }
+        let trust = Arc::new(RwLock::new(config.trust));
+        let (acceptor, connector) = crate::tls::configure_tls(
+            config.certificate_chain,
+            config.private_key,
+            config.protocol,
+            trust.clone(),
+        )?;
+        let listener = config.listen.map(|address| {
+            bind_listener(address).map_err(|cause| StartError::Listen { address, cause })
+        });
+        let listener = listener.transpose()?;
+        let delay_timer = config.faults.as_ref().map(|_| DelayTimer::new());
+        let shared = Arc::new(Shared {
+            local,
+            local_address: listener
+                .as_ref()
+                .and_then(|socket| socket.local_addr().ok()),
+            protocol: config.protocol,
+            runtime: Handle::current(),
+            handler,
+            acceptor,
+            connector,
+            trust,
+            links: RwLock::default(),
+            next_sequence: AtomicU64::new(0),
+            is_shut_down: AtomicBool::new(false),
+            faults: config.faults,
+            delay_timer: delay_timer.transpose().map_err(StartError::Timer)?,
+            idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
+            dialers: Mutex::default(),
+            background_tasks: Mutex::default(),
+            external_bytes: ByteCounters::default(),
+            internal_bytes: ByteCounters::default(),
+        });
+        {
+            let mut tasks = shared.background_tasks.lock();
+            tasks.spawn(shared.clone().close_idle_links());
+            tasks.spawn(shared.clone().apply_faults());
+            if let Some(listener) = listener {
+                tasks.spawn(accept_connections(shared.clone(), listener));
+            }
+        }
+        Ok(Self(shared))
+    }
+
+    /// Queues `frame` for `peer` without blocking. All frames queued before the connection's task
+    /// next runs leave in one system call.
+    ///
+    /// Returns false, and drops the frame, if the peer is not connected, the queue holds
+    /// [`crate::MAX_QUEUED_BYTES`], or the frame exceeds [`MAX_FRAME_BYTES`].
+    pub fn send(&self, peer: NodeId, frame: Bytes) -> bool {
+        let shared = &*self.0;
+        if frame.len() > MAX_FRAME_BYTES {
+            tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
+            return false;
+        }
+        let links = shared.links.read();
+        let Some(link) = links.get(&peer) else {
+            return false;
+        };
+        let mut due_tick = 0;
+        if let (Some(faults), Some(timer)) = (&shared.faults, &shared.delay_timer) {
+            faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
+            due_tick = timer.compute_due_tick(link.delay.sample_delay() + faults.get_extra_delay());
+        }
+        let result = link.queue_frame(frame, due_tick, shared.delay_timer.as_ref());
+        if let Err(SendError::QueueFull) = result {
+            metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
+        }
+        result.is_ok()
+    }
+
+    /// Replaces the set of peers to dial, each with its `host:port`. Unchanged targets keep their
+    /// connections, and removed ones are disconnected. Only one side of a pair may dial.
+    pub fn set_dial_targets(&self, targets: Vec<(NodeId, String)>) {
+        let mut dialers = self.0.dialers.lock();
+        dialers.retain(|target, _| targets.contains(target));
+        for (peer, address) in targets {
+            dialers.entry((peer, address.clone())).or_insert_with(|| {
+                let (sender, cancellation) = watch::channel(());
+                let dialer = dial_repeatedly(self.0.clone(), peer, address, cancellation);
+                self.0.runtime.spawn(dialer);
+                sender
+            });
+        }
+    }
+
+    /// Replaces the trust, and closes the connections whose certificates it rejects.
+    pub fn set_trust(&self, trust: Trust) {
+        *self.0.trust.write() = trust;
+        let trust = self.0.trust.read();
+        for link in self.0.links.read().values() {
+            if let Err(error) = trust.verify_certificate(&link.certificate) {
+                link.close(error.into());
+            }
+        }
+    }
+
+    /// Replaces [`DEFAULT_IDLE_TIMEOUT`].
+    pub fn set_idle_timeout(&self, idle_timeout: Duration) {
+        self.0.idle_timeout.send_replace(idle_timeout);
+    }
+
+    /// Closes the connection to `peer` and discards its queue. The dialing side reconnects.
+    pub fn disconnect(&self, peer: NodeId) {
+        self.0.close_link_if(peer, |_| true);
+    }
+
+    /// Stops listening and dialing, and closes all connections.
+    pub fn shutdown(&self) {
+        self.0.is_shut_down.store(true, Relaxed);
+        self.0.dialers.lock().clear();
+        self.0.background_tasks.lock().abort_all();
+        for link in self.0.links.read().values() {
+            link.close(ConnectionError::ClosedLocally);
+        }
+    }
+
+    /// Returns the bound address, or `None` if the endpoint does not listen.
+    pub fn local_address(&self) -> Option<SocketAddr> {
+        self.0.local_address
+    }
+
+    /// Returns whether `send` can currently queue frames for `peer`.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        let links = self.0.links.read();
+        links.get(&peer).is_some_and(|link| link.is_open())
+    }
+
+    /// Returns the size of the send queue of `peer`, by which a bulk sender can limit its rate.
+    pub fn get_queued_bytes(&self, peer: NodeId) -> usize {
+        let links = self.0.links.read();
+        links.get(&peer).map_or(0, |link| link.get_queued_bytes())
+    }
+
+    /// Returns the traffic so far.
+    pub fn get_byte_counts(&self) -> ByteCounts {
+        ByteCounts {
+            external_sent: self.0.external_bytes.sent.load(Relaxed),
+            external_received: self.0.external_bytes.received.load(Relaxed),
+            internal_sent: self.0.internal_bytes.sent.load(Relaxed),
+            internal_received: self.0.internal_bytes.received.load(Relaxed),
+        }
+    }
+}
+
+impl Shared {
+    pub(crate) fn get_byte_counters(&self, peer: NodeId) -> &ByteCounters {
+        if Organization::from(peer) == Organization::from(self.local) {
+            &self.internal_bytes
+        } else {
+            &self.external_bytes
+        }
+    }
+
+    pub(crate) fn compute_inbound_due_tick(&self) -> Tick {
+        match (&self.faults, &self.delay_timer) {
+            (Some(faults), Some(timer)) => timer.compute_due_tick(faults.get_extra_delay()),
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn close_link_if(&self, peer: NodeId, should_close: impl Fn(&Link) -> bool) {
+        if let Some(link) = self.links.read().get(&peer)
+            && should_close(link)
+        {
+            link.close(ConnectionError::ClosedLocally);
+        }
+    }
+
+    pub(crate) async fn wait_until_healed(&self) {
+        if let Some(faults) = &self.faults {
+            faults.wait_until_healed().await;
+        }
+    }
+
+    /// Counts checks instead of elapsed time, so a process that resumes from a pause reads its
+    /// sockets before it considers any peer idle.
+    async fn close_idle_links(self: Arc<Self>) {
+        let mut idle_timeout = self.idle_timeout.subscribe();
+        loop {
+            let period = *idle_timeout.borrow_and_update() / IDLE_CHECKS_PER_TIMEOUT;
+            let has_changed = tokio::time::timeout(period, idle_timeout.changed()).await;
+            if has_changed.is_ok() {
+                continue;
+            }
+            for link in self.links.read().values() {
+                if link.count_idle_check() > IDLE_CHECKS_PER_TIMEOUT {
+                    link.close(ConnectionError::Idle);
+                }
+            }
+        }
+    }
+
+    /// Runs the delay timer, and resumes the connections when a partition changes.
+    async fn apply_faults(self: Arc<Self>) {
+        let (Some(faults), Some(timer)) = (&self.faults, &self.delay_timer) else {
+            return;
+        };
+        let resume_links = async {
+            let mut changes = faults.subscribe_to_partitions();
+            loop {
+                self.links.read().values().for_each(|link| link.wake_task());
+                if changes.changed().await.is_err() {
+                    break;
+                }
+            }
+        };
+        tokio::join!(timer.dispatch_wakes(), resume_links);
+    }
+}

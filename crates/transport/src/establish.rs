@@ -1,0 +1,315 @@
+//! The life cycle of connections: accepting, dialing, the handshake and replacement.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use nilhaven_manifest::NodeId;
+use rustls::AlertDescription;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::certificates::format_node_name;
+use crate::connection::Connection;
+use crate::endpoint::{Event, Shared};
+use crate::error::{ConnectionError, TrustError};
+use crate::framing::FRAMING_VERSION;
+use crate::link::Link;
+use crate::trust::read_node_id;
+
+/// Shorter than the kernel's 1 s SYN retransmission, so that a healed network is noticed sooner.
+/// A path with a longer round trip could not carry a query anyway.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Randomized, so that the peers of a restarted node do not dial it all at once.
+const REDIAL_DELAY_MS: Range<u64> = 100..250;
+const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
+const MAX_REJECTION_LOGS_PER_S: u32 = 10;
+
+/// A connection whose handshake is complete.
+struct Session {
+    sequence: u64,
+    socket: TcpStream,
+    tls: rustls::Connection,
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONCURRENT_HANDSHAKES as u32)
+}
+
+/// Limits how many log lines unauthenticated peers can cause.
+struct LogLimiter {
+    window_start: Instant,
+    line_count: u32,
+}
+
+impl LogLimiter {
+    fn try_acquire(&mut self) -> bool {
+        if self.window_start.elapsed() >= Duration::from_secs(1) {
+            (self.window_start, self.line_count) = (Instant::now(), 0);
+        }
+        self.line_count += 1;
+        self.line_count <= MAX_REJECTION_LOGS_PER_S
+    }
+}
+
+pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    let log_limiter = Arc::new(parking_lot::Mutex::new(LogLimiter {
+        window_start: Instant::now(),
+        line_count: 0,
+    }));
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::error!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(REDIAL_DELAY_MS.start)).await;
+                continue;
+            }
+        };
+        let sequence = shared.next_sequence.fetch_add(1, Relaxed);
+        let (shared, log_limiter) = (shared.clone(), log_limiter.clone());
+        shared.runtime.clone().spawn(async move {
+            let result =
+                complete_handshake(&shared, accept_session(&shared, socket, sequence)).await;
+            drop(permit);
+            match result {
+                Ok(session) => run_session(&shared, session).await,
+                Err(error) if error.is_rejection() => {
+                    metrics::counter!("nilhaven_transport_rejected_connections_total").increment(1);
+                    if log_limiter.lock().try_acquire() {
+                        tracing::warn!(%address, %error, "rejected a connection");
+                    }
+                }
+                Err(error) => tracing::debug!(%address, %error, "handshake did not complete"),
+            }
+        });
+    }
+}
+
+async fn accept_session(
+    shared: &Shared,
+    socket: TcpStream,
+    sequence: u64,
+) -> Result<Session, ConnectionError> {
+    shared.wait_until_healed().await;
+    socket.set_nodelay(true)?;
+    let mut stream = shared.acceptor.accept(socket).await?;
+    check_protocol(shared, stream.get_ref().1)?;
+    stream.write_u8(FRAMING_VERSION).await?;
+    stream.flush().await?;
+    let (socket, tls) = stream.into_inner();
+    Ok(Session {
+        sequence,
+        socket,
+        tls: tls.into(),
+    })
+}
+
+/// Keeps a connection to `peer` until the sender of `cancellation` is dropped.
+pub(crate) async fn dial_repeatedly(
+    shared: Arc<Shared>,
+    peer: NodeId,
+    address: String,
+    mut cancellation: watch::Receiver<()>,
+) {
+    let mut logged_error = String::new();
+    loop {
+        let result = tokio::select! {
+            biased;
+            _ = cancellation.changed() => return,
+            result = dial_session(&shared, peer, &address) => result,
+        };
+        let mut delay = Duration::from_millis(rand::random_range(REDIAL_DELAY_MS));
+        match result {
+            Ok(session) => {
+                logged_error.clear();
+                let sequence = session.sequence;
+                let mut running = std::pin::pin!(run_session(&shared, session));
+                tokio::select! {
+                    biased;
+                    () = &mut running => {}
+                    _ = cancellation.changed() => {
+                        shared.close_link_if(peer, |link| link.sequence == sequence);
+                        return running.await;
+                    }
+                }
+            }
+            Err(error) if error.is_rejection() => {
+                delay = REDIAL_DELAY_AFTER_REJECTION;
+                if replace_if_different(&mut logged_error, error.to_string()) {
+                    tracing::warn!(%peer, %address, %error, "handshake failed; retrying");
+                }
+            }
+            Err(error) => {
+                if replace_if_different(&mut logged_error, error.to_string()) {
+                    tracing::info!(%peer, %address, %error, "cannot connect; retrying");
+                }
+            }
+        }
+        sleep(delay).await;
+    }
+}
+
+fn replace_if_different(stored: &mut String, value: String) -> bool {
+    let is_different = *stored != value;
+    *stored = value;
+    is_different
+}
+
+async fn dial_session(
+    shared: &Shared,
+    peer: NodeId,
+    address: &str,
+) -> Result<Session, ConnectionError> {
+    shared.wait_until_healed().await;
+    let socket = connect_socket(address).await?;
+    socket.set_nodelay(true)?;
+    let sequence = shared.next_sequence.fetch_add(1, Relaxed);
+    let name = ServerName::try_from(format_node_name(peer)).expect("node names are DNS names");
+    complete_handshake(shared, async {
+        let mut stream = shared.connector.connect(name, socket).await?;
+        check_protocol(shared, stream.get_ref().1)?;
+        let version = stream.read_u8().await?;
+        if version != FRAMING_VERSION {
+            return Err(ConnectionError::WrongFramingVersion(version));
+        }
+        let (socket, tls) = stream.into_inner();
+        Ok(Session {
+            sequence,
+            socket,
+            tls: tls.into(),
+        })
+    })
+    .await
+}
+
+/// Tries each resolved address of `address` in turn, each with its own timeout.
+async fn connect_socket(address: &str) -> Result<TcpStream, ConnectionError> {
+    let mut last_error = std::io::Error::other("the host name has no address").into();
+    for resolved in tokio::net::lookup_host(address).await? {
+        last_error = match timeout(CONNECT_TIMEOUT, TcpStream::connect(resolved)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => error.into(),
+            Err(_) => ConnectionError::Timeout("the TCP handshake"),
+        };
+    }
+    Err(last_error)
+}
+
+/// Runs `handshake` under the timeout, and translates ALPN failures of either side.
+async fn complete_handshake(
+    shared: &Shared,
+    handshake: impl Future<Output = Result<Session, ConnectionError>>,
+) -> Result<Session, ConnectionError> {
+    match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(Err(ConnectionError::Tls(
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ))) => Err(ConnectionError::WrongProtocol(shared.protocol)),
+        Ok(result) => result,
+        Err(_) => Err(ConnectionError::Timeout("the TLS handshake")),
+    }
+}
+
+/// rustls completes a handshake with a peer that sends no ALPN extension at all.
+fn check_protocol(shared: &Shared, tls: &rustls::CommonState) -> Result<(), ConnectionError> {
+    if tls.alpn_protocol() == Some(shared.protocol.as_bytes()) {
+        Ok(())
+    } else {
+        Err(ConnectionError::WrongProtocol(shared.protocol))
+    }
+}
+
+async fn run_session(shared: &Shared, session: Session) {
+    let Session {
+        sequence,
+        mut socket,
+        tls,
+    } = session;
+    let link = match register_link(shared, sequence, &tls).await {
+        Ok(link) => link,
+        Err(error) => return tracing::debug!(%error, "discarded a new connection"),
+    };
+    let peer = link.peer;
+    let connections =
+        metrics::gauge!("nilhaven_transport_connections", "protocol" => shared.protocol);
+    connections.increment(1);
+    tracing::debug!(%peer, "connected");
+    shared.handler.handle_event(Event::Connected(peer));
+
+    let reason = Connection::new(shared, &link, &mut socket, tls)
+        .transfer_frames()
+        .await;
+
+    if reason.is_rejection() {
+        tracing::warn!(%peer, %reason, "disconnected");
+    } else {
+        tracing::info!(%peer, %reason, "disconnected");
+    }
+    link.close(reason);
+    connections.decrement(1);
+    shared.handler.handle_event(Event::Disconnected(peer));
+    shared.links.write().remove(&peer);
+    let _ = link.finished.set(());
+    // A partitioned node's FIN must not reach the peer.
+    shared.wait_until_healed().await;
+}
+
+/// Makes this connection the peer's only one, after its predecessor's `Disconnected` event.
+async fn register_link(
+    shared: &Shared,
+    sequence: u64,
+    tls: &rustls::Connection,
+) -> Result<Arc<Link>, ConnectionError> {
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.ok_or(TrustError::Missing)?.clone();
+    let peer = read_node_id(&certificate)?;
+    let delay = shared
+        .faults
+        .as_ref()
+        .map(|faults| faults.get_link_delay(peer));
+    let waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let link = Arc::new(Link::new(
+        peer,
+        sequence,
+        certificate,
+        delay.unwrap_or_default(),
+        waker,
+    ));
+    loop {
+        let predecessor = {
+            // Holding the lock until the link is listed keeps `set_trust` from missing it.
+            let trust = shared.trust.read();
+            trust.verify_certificate(&link.certificate)?;
+            let mut links = shared.links.write();
+            match links.get(&peer) {
+                _ if shared.is_shut_down.load(Relaxed) => {
+                    return Err(ConnectionError::ClosedLocally);
+                }
+                Some(other) if other.sequence > sequence => return Err(ConnectionError::Replaced),
+                Some(other) => other.clone(),
+                None => {
+                    links.insert(peer, link.clone());
+                    return Ok(link);
+                }
+            }
+        };
+        predecessor.close(ConnectionError::Replaced);
+        predecessor.finished.wait().await;
+    }
+}

@@ -1,0 +1,173 @@
+//! Injected link delays, partitions and frame capture. Only local clusters enable them.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use nilhaven_manifest::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::capture::{CaptureFile, CapturedFrame, Direction};
+use crate::trust::Organization;
+
+/// The simulated wide-area network between organizations. The default has no delay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkDelays {
+    /// Determines the round-trip time of every pair of organizations.
+    pub seed: u64,
+    /// The uniform range from which each pair draws its round-trip time.
+    pub rtt_ms: [f64; 2],
+    /// The upper bound of a uniform extra one-way delay per frame.
+    pub jitter_ms: f64,
+}
+
+impl LinkDelays {
+    /// Returns the round-trip time without jitter. It is symmetric, and zero within an organization.
+    pub fn get_round_trip(&self, first: Organization, second: Organization) -> Duration {
+        if first == second {
+            return Duration::ZERO;
+        }
+        let input = format!("{}/{}/{}", self.seed, first.min(second), first.max(second));
+        let hash = *blake3::hash(input.as_bytes()).as_bytes();
+        let fraction = f64::from(u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]))
+            / f64::from(u32::MAX);
+        let [low_ms, high_ms] = self.rtt_ms;
+        convert_milliseconds(low_ms + fraction * (high_ms - low_ms))
+    }
+}
+
+/// Converts `milliseconds`, treating negative and non-finite values as zero.
+fn convert_milliseconds(milliseconds: f64) -> Duration {
+    Duration::try_from_secs_f64(milliseconds / 1e3).unwrap_or_default()
+}
+
+/// The one-way delay of one link.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkDelay {
+    base: Duration,
+    max_jitter: Duration,
+}
+
+impl LinkDelay {
+    pub(crate) fn sample_delay(&self) -> Duration {
+        self.base + self.max_jitter.mul_f64(rand::random())
+    }
+}
+
+/// The faults injected at one node. Clones share their state, so one handle controls all of the
+/// node's endpoints.
+#[derive(Clone, Debug)]
+pub struct Faults(Arc<FaultState>);
+
+#[derive(Debug)]
+struct FaultState {
+    local: Organization,
+    link_delays: LinkDelays,
+    inbound_partitioned: AtomicBool,
+    outbound_partitioned: AtomicBool,
+    extra_delay_us: AtomicU64,
+    partition_changes: watch::Sender<()>,
+    capture: OnceLock<CaptureFile>,
+}
+
+impl Faults {
+    /// Creates the faults of node `local`, with no partition and no extra delay.
+    pub fn new(local: NodeId, link_delays: LinkDelays) -> Self {
+        Self(Arc::new(FaultState {
+            local: local.into(),
+            link_delays,
+            inbound_partitioned: AtomicBool::new(false),
+            outbound_partitioned: AtomicBool::new(false),
+            extra_delay_us: AtomicU64::new(0),
+            partition_changes: watch::Sender::new(()),
+            capture: OnceLock::new(),
+        }))
+    }
+
+    /// Stops traffic from (`inbound`) or to (`outbound`) all peers, without notifying either side.
+    ///
+    /// As with TCP, a connection that outlives the partition delivers the held frames afterwards.
+    /// A partition in either direction blocks new connections.
+    pub fn set_partition(&self, inbound: bool, outbound: bool) {
+        self.0.inbound_partitioned.store(inbound, Relaxed);
+        self.0.outbound_partitioned.store(outbound, Relaxed);
+        self.0.partition_changes.send_replace(());
+    }
+
+    /// Adds `delay` to every frame that this node sends, and to every frame that it receives.
+    pub fn set_extra_delay(&self, delay: Duration) {
+        let delay_us = u64::try_from(delay.as_micros()).unwrap_or(u64::MAX);
+        self.0.extra_delay_us.store(delay_us, Relaxed);
+    }
+
+    /// Appends every later frame to the file at `path`; see [`crate::capture::read_capture`].
+    ///
+    /// Capture shows exactly what a party can observe. It is off by default because it writes
+    /// plaintext to disk at one system call per frame; enable it for privacy tests and the demo
+    /// (journal/transport.md).
+    pub fn start_capture(&self, path: &Path) -> io::Result<()> {
+        self.0
+            .capture
+            .set(CaptureFile::open(path)?)
+            .map_err(|_| io::Error::other("frame capture has already started"))
+    }
+
+    pub(crate) fn capture_frame(
+        &self,
+        direction: Direction,
+        peer: NodeId,
+        protocol: &str,
+        payload: &[u8],
+    ) {
+        let Some(file) = self.0.capture.get() else {
+            return;
+        };
+        let frame = CapturedFrame {
+            direction,
+            peer,
+            protocol: protocol.to_owned(),
+            payload: payload.to_vec(),
+        };
+        if let Err(error) = file.append_frame(&frame) {
+            tracing::error!(%error, "cannot write to the frame capture file");
+        }
+    }
+
+    pub(crate) fn get_link_delay(&self, peer: NodeId) -> LinkDelay {
+        let (local, peer) = (self.0.local, Organization::from(peer));
+        if local == peer {
+            return LinkDelay::default();
+        }
+        LinkDelay {
+            base: self.0.link_delays.get_round_trip(local, peer) / 2,
+            max_jitter: convert_milliseconds(self.0.link_delays.jitter_ms),
+        }
+    }
+
+    pub(crate) fn get_extra_delay(&self) -> Duration {
+        Duration::from_micros(self.0.extra_delay_us.load(Relaxed))
+    }
+
+    pub(crate) fn is_inbound_partitioned(&self) -> bool {
+        self.0.inbound_partitioned.load(Relaxed)
+    }
+
+    pub(crate) fn is_outbound_partitioned(&self) -> bool {
+        self.0.outbound_partitioned.load(Relaxed)
+    }
+
+    pub(crate) fn subscribe_to_partitions(&self) -> watch::Receiver<()> {
+        self.0.partition_changes.subscribe()
+    }
+
+    /// Returns once neither direction is partitioned.
+    pub(crate) async fn wait_until_healed(&self) {
+        let is_healed = |_: &()| !self.is_inbound_partitioned() && !self.is_outbound_partitioned();
+        // `self` owns the sender, so the channel cannot close.
+        let _ = self.subscribe_to_partitions().wait_for(is_healed).await;
+    }
+}

@@ -1,0 +1,26 @@
+//! Mutual TLS links between nodes: framing, reconnection and fault injection.
+//!
+//! An [`Endpoint`] keeps at most one connection per peer. Between a peer's [`Event::Connected`] and
+//! [`Event::Disconnected`], the frames that [`Endpoint::send`] accepted arrive in order and without
+//! gaps. Frames that are still queued when a connection ends are lost.
+
+pub mod capture;
+pub mod certificates;
+mod connection;
+mod delay_timer;
+mod endpoint;
+mod error;
+mod establish;
+mod faults;
+pub mod framing;
+mod link;
+mod tls;
+mod trust;
+
+pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
+pub use error::{StartError, TrustError};
+pub use faults::{Faults, LinkDelays};
+pub use framing::MAX_FRAME_BYTES;
+pub use link::MAX_QUEUED_BYTES;
+pub use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+pub use trust::{Organization, Trust};

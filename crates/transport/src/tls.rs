@@ -1,0 +1,146 @@
+//! TLS 1.3 configuration, with both sides authenticated against a replaceable [`Trust`].
+
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::RwLock;
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::NoServerSessionStorage;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::time_provider::TimeProvider;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
+    PeerIncompatible, ServerConfig, SignatureScheme,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::certificates::parse_node_name;
+use crate::error::TrustError;
+use crate::trust::Trust;
+
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        ..ring::default_provider()
+    })
+});
+
+/// Builds both sides' configuration. Session resumption is disabled because it would skip the
+/// certificate check after the trust changes.
+pub(crate) fn configure_tls(
+    certificate_chain: Vec<CertificateDer<'static>>,
+    private_key: PrivateKeyDer<'static>,
+    protocol: &str,
+    trust: Arc<RwLock<Trust>>,
+) -> Result<(TlsAcceptor, TlsConnector), Error> {
+    let verifier = Arc::new(PeerVerifier { trust });
+    let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier.clone())
+        .with_single_cert(certificate_chain.clone(), private_key.clone_key())?;
+    server.alpn_protocols = vec![protocol.into()];
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    server.send_tls13_tickets = 0;
+
+    let mut client = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier)
+        .with_client_auth_cert(certificate_chain, private_key)?;
+    client.alpn_protocols = vec![protocol.into()];
+    client.resumption = Resumption::disabled();
+    Ok((Arc::new(server).into(), Arc::new(client).into()))
+}
+
+/// Replaces rustls's default time provider, which panics when the wall clock is before 1970.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(crate::trust::VALIDATION_TIME))
+    }
+}
+
+#[derive(Debug)]
+struct PeerVerifier {
+    trust: Arc<RwLock<Trust>>,
+}
+
+impl From<TrustError> for Error {
+    fn from(error: TrustError) -> Self {
+        CertificateError::Other(OtherError(Arc::new(error))).into()
+    }
+}
+
+/// The signature methods that the client and server verifier traits both declare.
+macro_rules! implement_signature_verification {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _certificate: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &PROVIDER.signature_verification_algorithms;
+            rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            PROVIDER
+                .signature_verification_algorithms
+                .supported_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for PeerVerifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let node = self.trust.read().verify_certificate(leaf)?;
+        if parse_node_name(&server_name.to_str()) != Some(node) {
+            return Err(TrustError::UnexpectedNode(node).into());
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
+
+impl ClientCertVerifier for PeerVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.trust.read().verify_certificate(leaf)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
