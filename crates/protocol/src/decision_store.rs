@@ -1,0 +1,144 @@
+//! What an acceptor needs of its disk, and an in-memory reference implementation.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::QueryKey;
+use crate::value::{Accepted, Ballot, Proposal};
+
+/// Numbers the writes since the store was opened, from 1.
+///
+/// A write is readable as soon as its call returns. It survives a crash only once the store's owner
+/// has been told that this or a later sequence number is synced. All that a store holds when it has
+/// just been opened is synced.
+pub type Sequence = u64;
+
+/// The two monotonic numbers that an acceptor keeps on disk besides its values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// The highest epoch that the acceptor has been told of.
+    pub epoch: u32,
+    /// Query IDs with an earlier timestamp are expired. The store may drop their values, but only
+    /// after this watermark is synced.
+    pub watermark_ms: u64,
+}
+
+/// A summary of the registers in one time bucket, by which two acceptors find their differences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketDigest {
+    /// See [`QueryKey::get_bucket`].
+    pub bucket: u64,
+    /// The XOR of [`hash_vote`] over each register of the bucket, with its highest ballot.
+    pub digest: u64,
+}
+
+/// Returns one register's term of a [`BucketDigest`].
+pub fn hash_vote(key: &QueryKey, ballot: Ballot) -> u64 {
+    let mut input = [0; 38];
+    input[..16].copy_from_slice(&key.query_id.0);
+    input[16..18].copy_from_slice(&key.member.0.to_le_bytes());
+    input[18..22].copy_from_slice(&ballot.epoch.to_le_bytes());
+    input[22..30].copy_from_slice(&ballot.round.to_le_bytes());
+    input[30..].copy_from_slice(&ballot.incarnation.to_le_bytes());
+    let hash = blake3::hash(&input);
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Durable storage of accepted values.
+///
+/// After any error the acceptor is discarded. Its owner reopens the store and starts a recovery.
+pub trait DecisionStore {
+    /// Returns the value with the highest ballot for `key`. A value that was stored since the store
+    /// was opened, is not expired and cannot be read must give an error, never `None`.
+    fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>>;
+
+    /// Stores every entry of `proposal`. The caller guarantees that `proposal.ballot` is higher
+    /// than the stored ballot of each key, and that no key is expired.
+    fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence>;
+
+    /// Returns the marks last written, or the default for an empty store.
+    fn get_marks(&self) -> Marks;
+
+    /// Replaces the marks. Neither number decreases.
+    fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence>;
+
+    /// Returns the digests of all non-empty buckets in ascending order. Buckets that end before the
+    /// watermark may be omitted.
+    fn get_bucket_digests(&self) -> Vec<BucketDigest>;
+
+    /// Returns every register of `bucket` once, with its highest ballot, in any grouping and order.
+    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>>;
+}
+
+/// A [`DecisionStore`] without a disk, for tests and simulation.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore {
+    buckets: BTreeMap<u64, BTreeMap<QueryKey, Accepted>>,
+    marks: Marks,
+    last_sequence: Sequence,
+}
+
+impl MemoryStore {
+    /// Returns the sequence number of the last write.
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.last_sequence
+    }
+
+    fn take_sequence(&mut self) -> Sequence {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+}
+
+impl DecisionStore for MemoryStore {
+    fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>> {
+        let registers = self.buckets.get(&key.get_bucket());
+        Ok(registers.and_then(|registers| registers.get(key)).cloned())
+    }
+
+    fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
+        for entry in &proposal.entries {
+            let accepted = Accepted {
+                ballot: proposal.ballot,
+                basis: proposal.basis.clone(),
+                entry: entry.clone(),
+            };
+            let registers = self.buckets.entry(entry.key.get_bucket()).or_default();
+            registers.insert(entry.key, accepted);
+        }
+        Ok(self.take_sequence())
+    }
+
+    fn get_marks(&self) -> Marks {
+        self.marks
+    }
+
+    fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence> {
+        self.marks = marks;
+        self.buckets = self.buckets.split_off(&(marks.watermark_ms / 1000));
+        Ok(self.take_sequence())
+    }
+
+    fn get_bucket_digests(&self) -> Vec<BucketDigest> {
+        let compute_digest = |(&bucket, registers): (&u64, &BTreeMap<QueryKey, Accepted>)| {
+            let digest = registers
+                .iter()
+                .fold(0, |digest, (key, value)| digest ^ hash_vote(key, value.ballot));
+            BucketDigest { bucket, digest }
+        };
+        self.buckets.iter().map(compute_digest).collect()
+    }
+
+    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>> {
+        let registers = self.buckets.get(&bucket).into_iter().flatten();
+        Ok(registers
+            .map(|(_, accepted)| Proposal {
+                ballot: accepted.ballot,
+                basis: accepted.basis.clone(),
+                entries: vec![accepted.entry.clone()],
+            })
+            .collect())
+    }
+}

@@ -1,0 +1,75 @@
+//! Paxos ballots and values. These types are part of both the wire and the disk format.
+
+use std::sync::Arc;
+
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use serde::{Deserialize, Serialize};
+
+use crate::member_set::MemberSet;
+use crate::query::{Fingerprint, PerIdentifier, QueryKey};
+
+/// A Paxos ballot. Ballots sort by their fields, in order.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    /// Raised by every recovery of an acceptor.
+    pub epoch: u32,
+    /// Never reused by one coordinator process.
+    pub round: u64,
+    /// The random number of the coordinator process.
+    pub incarnation: u64,
+}
+
+/// The member responses that masked sums were made from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scoring {
+    /// The digest of the batch that the members scored.
+    pub digest: [u8; 32],
+    /// The members that answered. Each query's responder set follows from it by the cohort rule.
+    pub answered: MemberSet,
+    /// The nonce of each member in `answered`, in ascending member order.
+    pub nonces: Vec<Nonce>,
+}
+
+/// The part of a value that all queries of one proposal share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The manifest version whose members, seeds and policy apply.
+    pub manifest_version: u32,
+    /// `None` makes the value a refusal: too few members answered.
+    pub scoring: Option<Scoring>,
+}
+
+/// The part of a value that belongs to one query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The register.
+    pub key: QueryKey,
+    /// The fingerprint of the request that the value answers.
+    pub fingerprint: Fingerprint,
+    /// One masked sum for each identifier; empty in a refusal.
+    pub masked_sums: PerIdentifier<FieldElement>,
+}
+
+/// Values for several registers, under one ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The ballot of every entry.
+    pub ballot: Ballot,
+    /// The shared part of the values.
+    pub basis: Arc<Basis>,
+    /// One entry for each register. Keys are distinct.
+    pub entries: Vec<Entry>,
+}
+
+/// The value that an acceptor holds for one register.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    /// The highest ballot in which the acceptor accepted a value.
+    pub ballot: Ballot,
+    /// The shared part of the value.
+    pub basis: Arc<Basis>,
+    /// The query's own part of the value.
+    pub entry: Entry,
+}
