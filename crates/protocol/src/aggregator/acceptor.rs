@@ -1,0 +1,233 @@
+//! The acceptor: votes on proposals, releases shares after the disk sync, and serves recoveries.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use nilhaven_manifest::{AggregatorSecrets, NodeId};
+use rand::rngs::StdRng;
+use rand::{Rng as _, SeedableRng as _};
+
+use super::position::Position;
+use super::recovery::Recovery;
+use super::recovery_source::answer_request;
+use super::registers::Registers;
+use super::shares::compute_shares;
+use crate::consortium::Versions;
+use crate::decision_store::{DecisionStore, Sequence};
+use crate::message::{
+    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Message, Outbox, QueryShares,
+    RecoveryRequest, list_nodes,
+};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+/// How often the watermark advances and promises are compacted.
+const MAINTENANCE_INTERVAL: Micros = SECOND;
+/// The most writes whose replies wait for the disk. Beyond it the acceptor abstains.
+const MAX_UNSYNCED_WRITES: usize = 4_096;
+
+/// What the coordinator on the same node needs to know of the acceptor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AcceptorState {
+    /// Whether recovery is complete and the disk keeps up.
+    pub is_voting: bool,
+    /// The highest epoch that this acceptor's recovery has found to be synced on a quorum.
+    pub usable_epoch: u32,
+}
+
+/// One run of an acceptor over an opened store.
+///
+/// The store may be old or empty, so every run starts with a recovery. After any `io::Error` the
+/// owner must discard the acceptor, reopen the store and create a new one.
+pub struct Acceptor<S> {
+    position: Position,
+    incarnation: u64,
+    versions: Versions<AggregatorSecrets>,
+    registers: Registers<S>,
+    recovery: Recovery,
+    synced_sequence: Sequence,
+    /// Frames that may leave once the write with this sequence number is synced.
+    unsynced_replies: BTreeMap<Sequence, Outbox>,
+    maintained_at: Micros,
+}
+
+impl<S: DecisionStore> Acceptor<S> {
+    /// Creates an acceptor that recovers as it is polled. `seed` must be fresh randomness.
+    pub fn new(
+        position: Position,
+        versions: Versions<AggregatorSecrets>,
+        store: S,
+        seed: [u8; 32],
+        now: Micros,
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            position,
+            incarnation: rng.next_u64(),
+            versions,
+            registers: Registers::new(store),
+            recovery: Recovery::new(position, rng, now),
+            synced_sequence: 0,
+            unsynced_replies: BTreeMap::new(),
+            maintained_at: now,
+        }
+    }
+
+    /// Returns the state to pass to the local coordinator.
+    pub fn get_state(&self) -> AcceptorState {
+        AcceptorState {
+            is_voting: self.recovery.is_complete(self.synced_sequence)
+                && self.unsynced_replies.len() < MAX_UNSYNCED_WRITES,
+            usable_epoch: self.recovery.get_usable_epoch(),
+        }
+    }
+
+    /// Returns the store.
+    pub fn get_store(&self) -> &S {
+        &self.registers.store
+    }
+
+    /// Replaces the manifest versions after a new one was installed.
+    pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
+        self.versions = versions;
+    }
+
+    /// Handles a message from aggregator number `sender` of the local committee.
+    pub fn handle_message(
+        &mut self,
+        sender: u8,
+        message: AcceptorMessage,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let sender_node = self.position.get_node(sender);
+        match message {
+            AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
+                if !self.get_state().is_voting => {}
+            AcceptorMessage::Prepare(prepare) => {
+                let promise = CoordinatorMessage::Promise(self.registers.prepare(&prepare, now)?);
+                self.send_when_synced(self.registers.epoch_sequence, sender_node, promise, outbox);
+            }
+            AcceptorMessage::Accept(accept) => self.handle_accept(&accept, outbox)?,
+            AcceptorMessage::RecoveryRequest {
+                request_id,
+                request,
+            } => {
+                let reply = AcceptorMessage::RecoveryReply {
+                    request_id,
+                    incarnation: self.incarnation,
+                    reply: answer_request(
+                        &mut self.registers,
+                        &request,
+                        self.recovery.is_complete(self.synced_sequence),
+                    )?,
+                };
+                let sequence = match request {
+                    RecoveryRequest::SyncEpoch(_) => self.registers.epoch_sequence,
+                    _ => 0,
+                };
+                self.send_when_synced(sequence, sender_node, reply, outbox);
+            }
+            AcceptorMessage::RecoveryReply {
+                request_id,
+                incarnation,
+                reply,
+            } => {
+                if self.recovery.is_expected(sender, request_id) {
+                    let registers = &mut self.registers;
+                    self.recovery
+                        .handle_reply(sender, incarnation, reply, registers, now)?;
+                    self.recovery.poll(now, outbox);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_accept(&mut self, accept: &Accept, outbox: &mut Outbox) -> io::Result<()> {
+        let Some(version) = self.versions.get(accept.proposal.basis.manifest_version) else {
+            return Ok(());
+        };
+        let shares = compute_shares(version, self.position.aggregator, accept);
+        let newest = self.versions.get_newest();
+        let entries = &accept.proposal.entries;
+        let mut votes: Vec<bool> = entries
+            .iter()
+            .zip(&shares)
+            .map(|(entry, shares)| {
+                shares.is_some()
+                    && entry.key.select_committee(&newest.manifest) == self.position.committee
+            })
+            .collect();
+        self.registers.accept(&accept.proposal, &mut votes)?;
+
+        let mut shares_by_gateway: BTreeMap<NodeId, Vec<QueryShares>> = BTreeMap::new();
+        for (index, shares) in shares.iter().enumerate() {
+            let Some(shares) = shares.as_ref().filter(|_| votes[index]) else {
+                continue;
+            };
+            for node in list_nodes(accept.gateways[index]) {
+                let member = entries[index].key.member;
+                let gateway = NodeId::Member { member, node };
+                shares_by_gateway.entry(gateway).or_default().push(shares.clone());
+            }
+        }
+        for (gateway, shares) in shares_by_gateway {
+            let message = AggregatorMessage::Shares(shares);
+            self.send_when_synced(self.registers.last_sequence, gateway, message, outbox);
+        }
+        Ok(())
+    }
+
+    fn send_when_synced(
+        &mut self,
+        sequence: Sequence,
+        destination: NodeId,
+        message: impl Into<Message>,
+        outbox: &mut Outbox,
+    ) {
+        if sequence <= self.synced_sequence {
+            outbox.send(destination, message);
+        } else {
+            let replies = self.unsynced_replies.entry(sequence).or_default();
+            replies.send(destination, message);
+        }
+    }
+
+    /// Releases the replies that waited for the writes up to `sequence`.
+    pub fn handle_synced(&mut self, sequence: Sequence, outbox: &mut Outbox) {
+        self.synced_sequence = self.synced_sequence.max(sequence);
+        while let Some(replies) = self.unsynced_replies.first_entry()
+            && *replies.key() <= self.synced_sequence
+        {
+            outbox.frames.append(&mut replies.remove().frames);
+        }
+    }
+
+    /// Drives recovery and the watermark. Call it about every 20 ms. `committee_unix_ms` is the
+    /// median of a quorum's wall clocks, if known.
+    pub fn handle_tick(
+        &mut self,
+        now: Micros,
+        committee_unix_ms: Option<u64>,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        self.recovery.poll(now, outbox);
+        let elapsed = now.saturating_sub(self.maintained_at);
+        if elapsed < MAINTENANCE_INTERVAL {
+            return Ok(());
+        }
+        self.maintained_at = now;
+        self.registers.compact_promises(now);
+        let Some(unix_ms) = committee_unix_ms.filter(|_| self.get_state().is_voting) else {
+            return Ok(());
+        };
+        let retention_ms = u64::from(self.versions.get_newest().manifest.retention_s) * 1000;
+        let target_ms = unix_ms.saturating_sub(retention_ms);
+        // The rate limit keeps a clock jump from expiring current IDs for ever.
+        let watermark_ms = match self.registers.store.get_marks().watermark_ms {
+            0 => target_ms,
+            current_ms => target_ms.min(current_ms + 2 * elapsed / MILLISECOND),
+        };
+        self.registers.raise_watermark(watermark_ms)
+    }
+}

@@ -1,0 +1,185 @@
+//! The Paxos registers of one acceptor: promises in memory, accepted values in the store.
+
+use std::io;
+
+use foldhash::HashMap;
+
+use crate::decision_store::{DecisionStore, Marks, Sequence};
+use crate::message::{Prepare, Promise, PromiseException};
+use crate::query::QueryKey;
+use crate::time::{Micros, QUERY_DEADLINE, SECOND};
+use crate::value::{Ballot, Proposal};
+
+/// How long a promise keeps other coordinators out, unless they preempt.
+const IN_FLIGHT_TIME: Micros = QUERY_DEADLINE;
+/// The age at which an unused promise is folded into the floor, which bounds memory.
+const PROMISE_LIFETIME: Micros = 5 * SECOND;
+
+#[derive(Clone, Copy)]
+struct PromisedBallot {
+    ballot: Ballot,
+    promised_at: Micros,
+}
+
+/// All registers of one acceptor.
+pub(super) struct Registers<S> {
+    pub store: S,
+    /// Promises that are higher than the register's accepted ballot. They need no disk: after a
+    /// restart the acceptor votes only in an epoch that it has never acted in.
+    promises: HashMap<QueryKey, PromisedBallot>,
+    /// A promise that holds for every register.
+    floor: Ballot,
+    /// The last write of any kind.
+    pub last_sequence: Sequence,
+    /// The last write of an epoch.
+    pub epoch_sequence: Sequence,
+}
+
+impl<S: DecisionStore> Registers<S> {
+    pub fn new(store: S) -> Self {
+        Self {
+            store,
+            promises: HashMap::default(),
+            floor: Ballot::default(),
+            last_sequence: 0,
+            epoch_sequence: 0,
+        }
+    }
+
+    /// Writes `epoch`, unless the store already holds one as high.
+    pub fn raise_epoch(&mut self, epoch: u32) -> io::Result<()> {
+        let marks = self.store.get_marks();
+        if epoch > marks.epoch {
+            self.last_sequence = self.store.write_marks(Marks { epoch, ..marks })?;
+            self.epoch_sequence = self.last_sequence;
+        }
+        Ok(())
+    }
+
+    /// Writes `watermark_ms`, unless the store already holds one as high.
+    pub fn raise_watermark(&mut self, watermark_ms: u64) -> io::Result<()> {
+        let marks = self.store.get_marks();
+        if watermark_ms > marks.watermark_ms {
+            self.last_sequence = self.store.write_marks(Marks {
+                watermark_ms,
+                ..marks
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Rejects every ballot of an epoch below `epoch` from now on.
+    pub fn fence(&mut self, epoch: u32) {
+        self.floor = self.floor.max(Ballot {
+            epoch,
+            ..Ballot::default()
+        });
+    }
+
+    /// Folds old promises into the floor.
+    pub fn compact_promises(&mut self, now: Micros) {
+        self.promises.retain(|_, promise| {
+            let is_recent = now < promise.promised_at + PROMISE_LIFETIME;
+            if !is_recent {
+                self.floor = self.floor.max(promise.ballot);
+            }
+            is_recent
+        });
+    }
+
+    fn is_expired(&self, key: &QueryKey) -> bool {
+        key.query_id.get_timestamp_ms() < self.store.get_marks().watermark_ms
+    }
+
+    /// Runs phase 1. The promise may be sent once `epoch_sequence` is synced.
+    pub fn prepare(&mut self, prepare: &Prepare, now: Micros) -> io::Result<Promise> {
+        self.raise_epoch(prepare.ballot.epoch)?;
+        let mut exceptions = Vec::new();
+        for (index, key) in (0..).zip(&prepare.keys) {
+            if let Some(exception) = self.prepare_key(prepare, key, now)? {
+                exceptions.push((index, exception));
+            }
+        }
+        Ok(Promise {
+            ballot: prepare.ballot,
+            exceptions,
+        })
+    }
+
+    fn prepare_key(
+        &mut self,
+        prepare: &Prepare,
+        key: &QueryKey,
+        now: Micros,
+    ) -> io::Result<Option<PromiseException>> {
+        if self.is_expired(key) {
+            return Ok(Some(PromiseException::Expired));
+        }
+        let ballot = prepare.ballot;
+        let accepted = self.store.get(key)?;
+        let highest = self.get_highest_ballot(key, accepted.as_ref().map(|value| value.ballot));
+        let is_in_flight_elsewhere = self.promises.get(key).is_some_and(|promise| {
+            promise.ballot.incarnation != ballot.incarnation
+                && now < promise.promised_at + IN_FLIGHT_TIME
+        });
+        if ballot < highest || (is_in_flight_elsewhere && !prepare.preempts) {
+            return Ok(Some(PromiseException::Blocked(highest)));
+        }
+        let promise = PromisedBallot {
+            ballot,
+            promised_at: now,
+        };
+        self.promises.insert(*key, promise);
+        Ok(accepted.map(PromiseException::Accepted))
+    }
+
+    fn get_highest_ballot(&self, key: &QueryKey, accepted: Option<Ballot>) -> Ballot {
+        let promised = self.promises.get(key).map(|promise| promise.ballot);
+        self.floor.max(promised.max(accepted).unwrap_or_default())
+    }
+
+    /// Runs phase 2 on the entries that `votes` marks, and unmarks those that it rejects. A vote may
+    /// be sent once `last_sequence` is synced.
+    pub fn accept(&mut self, proposal: &Proposal, votes: &mut [bool]) -> io::Result<()> {
+        self.raise_epoch(proposal.ballot.epoch)?;
+        let mut is_new = vec![false; votes.len()];
+        for (index, entry) in proposal.entries.iter().enumerate() {
+            if !votes[index] || self.is_expired(&entry.key) {
+                votes[index] = false;
+                continue;
+            }
+            let accepted = self.store.get(&entry.key)?.map(|value| value.ballot);
+            votes[index] = proposal.ballot >= self.get_highest_ballot(&entry.key, accepted);
+            if votes[index] {
+                self.promises.remove(&entry.key);
+                is_new[index] = accepted != Some(proposal.ballot);
+            }
+        }
+        self.append_selected(proposal, &is_new)
+    }
+
+    /// Stores the entries of a peer's `proposal` whose ballot is higher than the local one.
+    pub fn merge(&mut self, proposal: &Proposal) -> io::Result<()> {
+        let mut is_higher = Vec::with_capacity(proposal.entries.len());
+        for entry in &proposal.entries {
+            let accepted = self.store.get(&entry.key)?.map(|value| value.ballot);
+            is_higher.push(!self.is_expired(&entry.key) && accepted < Some(proposal.ballot));
+        }
+        self.append_selected(proposal, &is_higher)
+    }
+
+    fn append_selected(&mut self, proposal: &Proposal, is_selected: &[bool]) -> io::Result<()> {
+        if !is_selected.contains(&true) {
+            return Ok(());
+        }
+        self.last_sequence = if is_selected.contains(&false) {
+            let mut selected = proposal.clone();
+            let mut is_selected = is_selected.iter();
+            selected.entries.retain(|_| is_selected.next() == Some(&true));
+            self.store.append(&selected)?
+        } else {
+            self.store.append(proposal)?
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! The manifest versions that a node holds, indexed for the query path.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use nilhaven_manifest::{Manifest, MemberId};
+
+use crate::time::{Micros, SECOND};
+
+/// How long a gateway waits before it uses a new version, so that the version reaches every node.
+const ACTIVATION_DELAY: Micros = 3 * SECOND;
+/// How long a superseded version still serves new queries. Retries use it without limit.
+const GRACE_PERIOD: Micros = 15 * SECOND;
+
+/// One manifest version with its lookup tables.
+#[derive(Debug)]
+pub struct Consortium {
+    /// The manifest.
+    pub manifest: Manifest,
+    /// The manifest's hash.
+    pub hash: [u8; 32],
+    /// The member indices of each cohort.
+    pub cohorts: Vec<Vec<usize>>,
+    /// The cohort index of each member index.
+    pub cohort_indices: Vec<usize>,
+    member_indices: HashMap<MemberId, usize>,
+}
+
+impl Consortium {
+    /// Indexes a manifest that has passed [`Manifest::validate`].
+    pub fn new(manifest: Manifest) -> Self {
+        let member_ids = manifest.members.iter().map(|member| member.id);
+        let member_indices: HashMap<_, _> = member_ids.zip(0..).collect();
+        let cohorts: Vec<Vec<usize>> = manifest
+            .cohorts
+            .iter()
+            .map(|cohort| cohort.iter().map(|id| member_indices[id]).collect())
+            .collect();
+        let mut cohort_indices = vec![0; manifest.members.len()];
+        for (cohort_index, cohort) in cohorts.iter().enumerate() {
+            for &member_index in cohort {
+                cohort_indices[member_index] = cohort_index;
+            }
+        }
+        Self {
+            hash: manifest.hash(),
+            manifest,
+            cohorts,
+            cohort_indices,
+            member_indices,
+        }
+    }
+
+    /// Returns the index of `member` in this version's member list.
+    pub fn get_member_index(&self, member: MemberId) -> Option<usize> {
+        self.member_indices.get(&member).copied()
+    }
+
+    /// Returns the number of aggregators that make a quorum.
+    pub fn get_threshold(&self) -> usize {
+        usize::from(self.manifest.threshold())
+    }
+}
+
+/// One manifest version with the secrets that it seals to this node's organization.
+#[derive(Debug)]
+pub struct Version<S> {
+    /// The public part.
+    pub consortium: Consortium,
+    /// The opened secrets.
+    pub secrets: S,
+    /// When the running node received the version; `None` if the node started with it.
+    pub installed_at: Option<Micros>,
+}
+
+impl<S> Version<S> {
+    fn is_older_than(&self, age: Micros, now: Micros) -> bool {
+        self.installed_at.is_none_or(|time| now >= time + age)
+    }
+}
+
+/// Every manifest version that names this node's organization. Never empty.
+#[derive(Debug)]
+pub struct Versions<S>(BTreeMap<u32, Arc<Version<S>>>);
+
+impl<S> Clone for Versions<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S> Versions<S> {
+    /// Starts with one version.
+    pub fn new(first: Version<S>) -> Self {
+        let mut versions = Self(BTreeMap::new());
+        versions.insert(first);
+        versions
+    }
+
+    /// Adds a version.
+    pub fn insert(&mut self, version: Version<S>) {
+        self.0
+            .insert(version.consortium.manifest.version, Arc::new(version));
+    }
+
+    /// Returns the version numbered `manifest_version`.
+    pub fn get(&self, manifest_version: u32) -> Option<&Arc<Version<S>>> {
+        self.0.get(&manifest_version)
+    }
+
+    /// Returns the highest version.
+    pub fn get_newest(&self) -> &Consortium {
+        let newest = self.0.values().next_back().expect("never empty");
+        &newest.consortium
+    }
+
+    /// Returns the version under which a gateway submits new queries.
+    pub fn get_active(&self, now: Micros) -> &Arc<Version<S>> {
+        let mut descending = self.0.values().rev();
+        descending
+            .find(|version| version.is_older_than(ACTIVATION_DELAY, now))
+            .or_else(|| self.0.values().next())
+            .expect("never empty")
+    }
+
+    /// Returns the version numbered `manifest_version`, if new batches may still be scored under it.
+    pub fn get_current(&self, manifest_version: u32, now: Micros) -> Option<&Arc<Version<S>>> {
+        let successor = self.get(manifest_version.checked_add(1)?);
+        if successor.is_some_and(|version| version.is_older_than(GRACE_PERIOD, now)) {
+            return None;
+        }
+        self.get(manifest_version)
+    }
+}

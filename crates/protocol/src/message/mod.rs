@@ -1,0 +1,156 @@
+//! The wire format between organizations: one postcard-encoded [`Message`] in each frame.
+
+mod member_link;
+mod peer_link;
+
+use bytes::Bytes;
+use nilhaven_manifest::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub use member_link::*;
+pub use peer_link::*;
+
+/// The ALPN name of this wire format. Nodes with different names do not connect.
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/1";
+
+/// Any message, grouped by the roles that may send and receive it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// From a member node to an aggregator node.
+    Member(MemberMessage),
+    /// From an aggregator node to a member node.
+    Aggregator(AggregatorMessage),
+    /// To the coordinator of an aggregator node, from its own committee.
+    Coordinator(CoordinatorMessage),
+    /// To the acceptor of an aggregator node, from its own committee.
+    Acceptor(AcceptorMessage),
+    /// Between any two linked nodes.
+    Manifest(ManifestMessage),
+}
+
+/// Spreads signed manifests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ManifestMessage {
+    /// Asks for one version.
+    Fetch {
+        /// The version number.
+        version: u32,
+    },
+    /// A signed manifest file.
+    Signed(Bytes),
+}
+
+/// Why a peer's frame was refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    /// The bytes are not a message.
+    #[error("frame is not a {WIRE_PROTOCOL} message: {0}")]
+    Malformed(String),
+    /// The sender's or the receiver's role does not permit the message.
+    #[error("the role of {sender} does not permit this message to {receiver}")]
+    WrongRole {
+        /// The authenticated sender.
+        sender: NodeId,
+        /// The local node.
+        receiver: NodeId,
+    },
+    /// The message breaks a limit of the protocol.
+    #[error("invalid message: {0}")]
+    Invalid(&'static str),
+}
+
+impl Message {
+    /// Encodes the message as one frame.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_vec(self)
+            .expect("every message type is serializable")
+            .into()
+    }
+
+    /// Decodes `frame`, and checks its limits and that `sender` may send it to `receiver`.
+    pub fn decode(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Result<Self, MessageError> {
+        let message: Self = postcard::from_bytes_exact(frame)
+            .map_err(|error| MessageError::Malformed(error.to_string()))?;
+        if !message.is_permitted(sender, receiver) {
+            return Err(MessageError::WrongRole { sender, receiver });
+        }
+        match &message {
+            Self::Member(message) => message.validate(),
+            Self::Aggregator(message) => message.validate(),
+            Self::Coordinator(message) => message.validate(),
+            Self::Acceptor(message) => message.validate(),
+            Self::Manifest(_) => Ok(()),
+        }?;
+        Ok(message)
+    }
+
+    fn is_permitted(&self, sender: NodeId, receiver: NodeId) -> bool {
+        use NodeId::{Aggregator, Member};
+        match (self, sender, receiver) {
+            (Self::Member(_), Member { node, .. }, Aggregator { .. }) => {
+                u32::from(node) < NodeBits::BITS
+            }
+            (Self::Aggregator(_), Aggregator { .. }, Member { .. }) | (Self::Manifest(_), ..) => {
+                true
+            }
+            (
+                Self::Coordinator(_) | Self::Acceptor(_),
+                Aggregator { committee, .. },
+                Aggregator {
+                    committee: local_committee,
+                    ..
+                },
+            ) => committee == local_committee,
+            _ => false,
+        }
+    }
+}
+
+fn require(condition: bool, cause: &'static str) -> Result<(), MessageError> {
+    condition.then_some(()).ok_or(MessageError::Invalid(cause))
+}
+
+macro_rules! wrap_messages {
+    ($($variant:ident($inner:ty)),*) => {$(
+        impl From<$inner> for Message {
+            fn from(message: $inner) -> Self {
+                Self::$variant(message)
+            }
+        }
+    )*};
+}
+
+wrap_messages!(
+    Member(MemberMessage),
+    Aggregator(AggregatorMessage),
+    Coordinator(CoordinatorMessage),
+    Acceptor(AcceptorMessage),
+    Manifest(ManifestMessage)
+);
+
+/// The frames that a state machine wants sent. A frame may be addressed to the local node.
+///
+/// Links may lose, delay, reorder and duplicate frames without affecting safety.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// Each frame with its destination, in sending order.
+    pub frames: Vec<(NodeId, Bytes)>,
+}
+
+impl Outbox {
+    /// Queues `message` for `destination`.
+    pub fn send(&mut self, destination: NodeId, message: impl Into<Message>) {
+        self.send_to_all([destination], message);
+    }
+
+    /// Queues `message` for each of `destinations`, encoding it once.
+    pub fn send_to_all(
+        &mut self,
+        destinations: impl IntoIterator<Item = NodeId>,
+        message: impl Into<Message>,
+    ) {
+        let frame = message.into().encode();
+        let frames = destinations.into_iter().map(|node| (node, frame.clone()));
+        self.frames.extend(frames);
+    }
+}

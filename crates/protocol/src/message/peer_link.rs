@@ -1,0 +1,219 @@
+//! Messages between the aggregator nodes of one committee.
+
+use nilhaven_manifest::MemberId;
+use serde::{Deserialize, Serialize};
+
+use super::{MessageError, NodeBits, require};
+use crate::decision_store::BucketDigest;
+use crate::query::{MAX_IDENTIFIERS, QueryKey};
+use crate::time::{Micros, Now};
+use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
+
+/// To a coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CoordinatorMessage {
+    /// Shows that the sender runs.
+    Heartbeat(Heartbeat),
+    /// Paxos phase 1b.
+    Promise(Promise),
+}
+
+/// To an acceptor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AcceptorMessage {
+    /// Paxos phase 1a.
+    Prepare(Prepare),
+    /// Paxos phase 2a; hop 6.
+    Accept(Accept),
+    /// One round of the sender's recovery.
+    RecoveryRequest {
+        /// Random for each request, so that no earlier reply can answer it.
+        request_id: u64,
+        /// What the sender asks.
+        request: RecoveryRequest,
+    },
+    /// Answers a round of the receiver's recovery.
+    RecoveryReply {
+        /// The ID of the request.
+        request_id: u64,
+        /// The random number of the sender's acceptor, which changes whenever it reopens its disk.
+        incarnation: u64,
+        /// The answer.
+        reply: RecoveryReply,
+    },
+}
+
+/// An aggregator node's state, as its peers need it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's clocks.
+    pub now: Now,
+    /// The receiver's monotonic time in its last heartbeat, plus the time that the sender held it.
+    pub echo: Option<Micros>,
+    /// The sender's newest manifest version.
+    pub manifest_version: u32,
+    /// Whether the sender's acceptor votes.
+    pub is_voting: bool,
+    /// The highest epoch that the sender knows to be synced on a quorum.
+    pub usable_epoch: u32,
+    /// How long each absent member has been absent, for a peer that started more recently.
+    pub absences: Vec<(MemberId, Micros)>,
+}
+
+/// Asks for promises on several registers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepare {
+    /// Used by this one message.
+    pub ballot: Ballot,
+    /// Whether to override another coordinator's recent promise.
+    pub preempts: bool,
+    /// The registers.
+    pub keys: Vec<QueryKey>,
+}
+
+/// Promises every key of a [`Prepare`] with no value accepted, apart from the exceptions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    /// The ballot of the prepare.
+    pub ballot: Ballot,
+    /// Indices into [`Prepare::keys`], ascending, with what holds for them instead.
+    pub exceptions: Vec<(u32, PromiseException)>,
+}
+
+/// A register's answer to a prepare, other than an empty promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PromiseException {
+    /// Promised; this value was accepted earlier.
+    Accepted(Accepted),
+    /// Not promised, because of this ballot: a higher one, or one whose query is still in flight.
+    Blocked(Ballot),
+    /// Not promised: the query ID is below the watermark.
+    Expired,
+}
+
+/// Asks for votes on a proposal, and says where the shares go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accept {
+    /// The values.
+    pub proposal: Proposal,
+    /// For each entry, the nodes of its member that wait for shares.
+    pub gateways: Vec<NodeBits>,
+    /// Seeds the sharing of zero that keeps this ballot's shares from combining with another's.
+    /// It never reaches a gateway or a disk.
+    pub zero_seed: [u8; 32],
+    /// Whether the members have only just answered, so that the set says who is absent now.
+    pub is_new: bool,
+}
+
+/// A step of recovery, in the order of sending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryRequest {
+    /// Round 1.
+    ReadEpoch,
+    /// Round 2: sync this epoch.
+    SyncEpoch(u32),
+    /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
+    Confirm,
+    /// Round 4: reject epochs below this one, then list the bucket digests.
+    Fence(u32),
+    /// Round 4: send accepted values.
+    ReadValues {
+        /// The buckets to read, ascending.
+        buckets: Vec<u64>,
+        /// Skip keys up to this one, which an earlier page held.
+        after: Option<QueryKey>,
+    },
+    /// Round 4, after all values.
+    ReadWatermark,
+}
+
+/// The answer to the [`RecoveryRequest`] in the same position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryReply {
+    /// The acceptor's highest epoch.
+    Epoch {
+        /// The epoch.
+        epoch: u32,
+        /// Whether the acceptor has finished its own recovery.
+        is_voting: bool,
+    },
+    /// The epoch is on disk.
+    Synced,
+    /// The acceptor still runs.
+    Confirmed,
+    /// Lower epochs are rejected from now on.
+    Fenced(Vec<BucketDigest>),
+    /// One page of values.
+    Values {
+        /// The values.
+        proposals: Vec<Proposal>,
+        /// The highest key in the page, if requested values remain after it.
+        resume_after: Option<QueryKey>,
+    },
+    /// The acceptor's watermark, in Unix milliseconds.
+    Watermark(u64),
+}
+
+fn validate_value(basis: &Basis, entries: &[Entry]) -> Result<(), MessageError> {
+    let identifier_counts = match &basis.scoring {
+        None => 0..=0,
+        Some(scoring) => {
+            require(
+                scoring.answered.iter().count() == scoring.nonces.len(),
+                "a value needs one nonce for each member that answered",
+            )?;
+            1..=MAX_IDENTIFIERS
+        }
+    };
+    require(
+        entries
+            .iter()
+            .all(|entry| identifier_counts.contains(&entry.masked_sums.len())),
+        "a value needs 1 to 8 sums, and a refusal none",
+    )
+}
+
+fn validate_proposal(proposal: &Proposal) -> Result<(), MessageError> {
+    let mut keys = foldhash::HashSet::default();
+    require(
+        proposal.entries.iter().all(|entry| keys.insert(entry.key)),
+        "a proposal's keys must be distinct",
+    )?;
+    validate_value(&proposal.basis, &proposal.entries)
+}
+
+impl CoordinatorMessage {
+    pub(super) fn validate(&self) -> Result<(), MessageError> {
+        let Self::Promise(promise) = self else {
+            return Ok(());
+        };
+        for (_, exception) in &promise.exceptions {
+            if let PromiseException::Accepted(accepted) = exception {
+                validate_value(&accepted.basis, std::slice::from_ref(&accepted.entry))?;
+            }
+        }
+        require(
+            promise.exceptions.is_sorted_by(|left, right| left.0 < right.0),
+            "a promise's exceptions must be strictly ascending",
+        )
+    }
+}
+
+impl AcceptorMessage {
+    pub(super) fn validate(&self) -> Result<(), MessageError> {
+        match self {
+            Self::Accept(accept) => {
+                require(
+                    accept.gateways.len() == accept.proposal.entries.len(),
+                    "an accept needs the gateways of each entry",
+                )?;
+                validate_proposal(&accept.proposal)
+            }
+            Self::RecoveryReply {
+                reply: RecoveryReply::Values { proposals, .. },
+                ..
+            } => proposals.iter().try_for_each(validate_proposal),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Time as the state machines see it, and the constants that divide the query deadline.
+
+use serde::{Deserialize, Serialize};
+
+/// Microseconds: a duration, or a reading of one node's monotonic clock.
+pub type Micros = u64;
+
+/// One millisecond.
+pub const MILLISECOND: Micros = 1_000;
+/// One second.
+pub const SECOND: Micros = 1_000_000;
+
+/// The time within which a client gets its response.
+pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
+/// When a gateway stops waiting. The rest of the deadline covers the HTTP exchange and scheduling.
+pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - 6 * MILLISECOND;
+/// When the last share should reach the gateway if a batch closes at its cut-off. The rest of the
+/// gateway's timeout covers jitter and the acceptors' disk sync.
+pub const OPENING_TARGET: Micros = GATEWAY_TIMEOUT - 9 * MILLISECOND;
+
+/// How often a member node pings each aggregator node.
+pub const PING_INTERVAL: Micros = 500 * MILLISECOND;
+/// The silence after which either end treats a member-to-aggregator link as down: two lost pings.
+pub const LINK_TIMEOUT: Micros = 2 * PING_INTERVAL + 300 * MILLISECOND;
+
+/// The absence after which a member is in an outage, which opens its neighbours' fresh lane.
+pub const OUTAGE_THRESHOLD: Micros = 2 * SECOND;
+/// The time within which an acknowledged report shows in verdicts.
+pub const REPORT_VISIBILITY: Micros = 5 * SECOND;
+
+const _: () = assert!(OUTAGE_THRESHOLD + LINK_TIMEOUT + 2 * PING_INTERVAL < REPORT_VISIBILITY);
+
+/// A reading of both of a node's clocks. Only availability may depend on `unix_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Now {
+    /// The monotonic clock.
+    pub monotonic: Micros,
+    /// The wall clock, in milliseconds since the Unix epoch.
+    pub unix_ms: u64,
+}
+
+impl Now {
+    /// Returns what the wall clock of this reading shows at the later time `monotonic`.
+    pub fn extrapolate_unix_ms(&self, monotonic: Micros) -> u64 {
+        self.unix_ms
+            .saturating_add(monotonic.saturating_sub(self.monotonic) / MILLISECOND)
+    }
+}
+
+/// Returns the `rank`-th smallest of `values`, counting from 1.
+pub(crate) fn select_smallest(values: impl Iterator<Item = u64>, rank: usize) -> Option<u64> {
+    let mut values: smallvec::SmallVec<[u64; 8]> = values.collect();
+    values.sort_unstable();
+    values.get(rank.checked_sub(1)?).copied()
+}
+
+/// Returns the median of wall clock readings, if there are at least `minimum_count`. Of two middle
+/// readings it returns the earlier, since a slow clock expires no query ID too soon.
+pub(crate) fn select_median_clock(
+    readings: impl Iterator<Item = u64> + Clone,
+    minimum_count: usize,
+) -> Option<u64> {
+    let count = readings.clone().count();
+    select_smallest(readings, count.div_ceil(2)).filter(|_| count >= minimum_count)
+}
+
+/// Estimates a link's round-trip time as the median of its last samples, which ignores the single
+/// long sample that a pause of either end produces.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RoundTripEstimator {
+    samples: std::collections::VecDeque<Micros>,
+    median: Option<Micros>,
+}
+
+impl RoundTripEstimator {
+    const SAMPLE_COUNT: usize = 5;
+
+    pub fn add_sample(&mut self, round_trip: Micros) {
+        if self.samples.len() == Self::SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(round_trip);
+        let rank = self.samples.len().div_ceil(2);
+        self.median = select_smallest(self.samples.iter().copied(), rank);
+    }
+
+    pub fn get(&self) -> Option<Micros> {
+        self.median
+    }
+}

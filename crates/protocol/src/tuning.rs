@@ -1,0 +1,31 @@
+//! Settings that trade latency, CPU time and responders against each other. None affects safety.
+
+use serde::{Deserialize, Serialize};
+
+/// The `[tuning]` table of a node's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The least time between two batches of one coordinator.
+    pub batch_interval_ms: u16,
+    /// How many nodes of each member get every batch at once.
+    pub replicas_asked: u8,
+    /// Whether a batch waits for every connected member until the cut-off.
+    pub fixed_cut_off: bool,
+    /// The most queries that one coordinator works on at a time.
+    pub coordinator_query_limit: u32,
+    /// The most identifiers whose tokens one gateway caches.
+    pub token_cache_capacity: u32,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            batch_interval_ms: 5,
+            replicas_asked: 1,
+            fixed_cut_off: false,
+            coordinator_query_limit: 16_384,
+            token_cache_capacity: 65_536,
+        }
+    }
+}
