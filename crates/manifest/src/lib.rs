@@ -1,5 +1,33 @@
 //! The signed, versioned description of a consortium. This crate performs no I/O.
+//!
+//! A [`Manifest`] combines statements with different authors. Each organization signs its own
+//! [`Enrolment`], each member signs its [`SealedSeeds`], one member signs the
+//! [`SealedSealingKey`], and a majority of aggregators signs the whole. Whoever assembles or
+//! signs a manifest therefore cannot substitute a key or a secret of another organization.
 
+mod blob;
+pub mod cohorts;
+mod enrolment;
+mod error;
 mod ids;
+mod manifest;
+mod policy;
+mod secrets;
+mod signed;
+mod statement;
+mod succession;
+pub mod testing;
+mod validation;
 
+pub use blob::Blob;
+pub use enrolment::{Enrolment, OrganizationKeys, Role, SecretKeys};
+pub use error::{ManifestError, SuccessionError};
 pub use ids::{MemberId, NodeId};
+pub use manifest::{AggregatorEntry, Manifest, MemberEntry, OprfKey, Quotas, RoutingEntry, Terms};
+pub use policy::{Policy, Verdict};
+pub use secrets::{
+    AggregatorSecrets, MemberSecrets, SealedSealingKey, SealedSeeds, decrypt_secret, encrypt_secret,
+};
+pub use signed::{MAX_MANIFEST_BYTES, ManifestSignature, SignedManifest};
+pub use statement::{Signed, Statement, hash_value};
+pub use validation::{AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, validate_name};

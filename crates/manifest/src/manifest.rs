@@ -1,0 +1,343 @@
+//! The manifest's contents and accessors.
+
+use nilhaven_crypto::{oprf::PublicKeys, signing::Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, Enrolment, MemberId, OrganizationKeys, Policy, Role, SealedSealingKey, SealedSeeds,
+    Signed, cohorts::assign_cohorts, hash_value,
+};
+
+/// One version of a consortium's membership, keys and rules.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    /// The consortium's name. Every signature and ciphertext is bound to it.
+    pub consortium: String,
+    /// 1 for the genesis manifest, then consecutive.
+    pub version: u32,
+    /// The hash of the previous version; all zero in the genesis manifest.
+    #[serde(with = "hex")]
+    pub previous_hash: [u8; 32],
+    /// k: the fewest members whose sum may be opened.
+    pub min_responders: u16,
+    /// The smallest size of a cohort.
+    pub cohort_size: u16,
+    /// A partition of the members. Its order defines each cohort's cyclic successor.
+    pub cohorts: Vec<Vec<MemberId>>,
+    /// Maps sums to verdicts.
+    pub policy: Policy,
+    /// How long a query ID can be retried, in seconds.
+    pub retention_s: u32,
+    /// The version of identifier normalization that stored tokens were computed with.
+    pub normalization_version: u16,
+    /// The committee count for each range of query ID timestamps, in ascending order.
+    pub routing: Vec<RoutingEntry>,
+    /// Every ID below this one has been assigned, possibly to a member that has since left.
+    pub next_member_id: u16,
+    /// The public side of the threshold OPRF key.
+    pub oprf: OprfKey,
+    /// The aggregator organizations. An index in this list is an aggregator's number.
+    pub aggregators: Vec<AggregatorEntry>,
+    /// The member organizations, in ascending order of ID.
+    pub members: Vec<MemberEntry>,
+    /// The token sealing key, encrypted to each member. Only a draft may lack it.
+    pub sealing_key: Option<SealedSealingKey>,
+}
+
+/// A member organization.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberEntry {
+    /// The member's stable ID.
+    pub id: MemberId,
+    /// See [`Enrolment::name`].
+    pub name: String,
+    /// The member's rate limits.
+    pub quotas: Quotas,
+    /// See [`Enrolment::keys`].
+    pub keys: OrganizationKeys,
+    /// See [`Enrolment::ca_certificates`].
+    pub ca_certificates: Vec<Blob>,
+    /// See [`Enrolment::serial`].
+    pub enrolment_serial: u32,
+    /// The member's signature of its enrolment.
+    pub enrolment_signature: Signature,
+    /// The member's mask seeds. Only a draft may lack them.
+    pub seeds: Option<SealedSeeds>,
+}
+
+/// An aggregator organization.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AggregatorEntry {
+    /// See [`Enrolment::name`].
+    pub name: String,
+    /// The `host:port` of its node in each committee.
+    pub addresses: Vec<String>,
+    /// See [`Enrolment::keys`].
+    pub keys: OrganizationKeys,
+    /// See [`Enrolment::ca_certificates`].
+    pub ca_certificates: Vec<Blob>,
+    /// See [`Enrolment::serial`].
+    pub enrolment_serial: u32,
+    /// The aggregator's signature of its enrolment.
+    pub enrolment_signature: Signature,
+}
+
+/// A member's sustained rate limits, over all of its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quotas {
+    /// Queries per second.
+    pub queries_per_s: u32,
+    /// OPRF evaluations per second for queries and live reports.
+    pub oprf_per_s: u32,
+    /// OPRF evaluations per second for imports.
+    pub import_per_s: u32,
+}
+
+impl Default for Quotas {
+    /// Lets one member send the 12,000 queries/s that a whole consortium is sized for, with up to
+    /// four uncached identifiers each.
+    fn default() -> Self {
+        Self {
+            queries_per_s: 12_000,
+            oprf_per_s: 48_000,
+            import_per_s: 100_000,
+        }
+    }
+}
+
+/// The result of the aggregators' distributed key generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OprfKey {
+    /// The key's number.
+    pub key_version: u16,
+    /// The group key and each aggregator's verification share.
+    pub public_keys: PublicKeys,
+}
+
+/// The committee count for query IDs from a timestamp on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RoutingEntry {
+    /// The first query ID timestamp that the entry covers, in Unix milliseconds.
+    pub from_ms: u64,
+    /// The number of committees that those IDs are spread over.
+    pub committee_count: u8,
+}
+
+/// The rules that a genesis manifest starts with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// See [`Manifest::min_responders`].
+    pub min_responders: u16,
+    /// See [`Manifest::cohort_size`].
+    pub cohort_size: u16,
+    /// See [`Manifest::policy`].
+    pub policy: Policy,
+    /// See [`Manifest::retention_s`].
+    pub retention_s: u32,
+    /// The quotas of every founding member.
+    pub quotas: Quotas,
+}
+
+impl Terms {
+    /// Returns the defaults: k is half of `member_count` rounded up, cohorts have two members, and
+    /// decisions are kept for an hour.
+    pub fn for_member_count(member_count: u16) -> Self {
+        Self {
+            min_responders: member_count.div_ceil(2),
+            cohort_size: 2,
+            policy: Policy::default(),
+            retention_s: 3600,
+            quotas: Quotas::default(),
+        }
+    }
+}
+
+impl Manifest {
+    /// Returns t, the majority of the aggregators.
+    pub fn threshold(&self) -> u8 {
+        self.aggregator_count() / 2 + 1
+    }
+
+    /// Returns n, the number of aggregator organizations.
+    pub fn aggregator_count(&self) -> u8 {
+        u8::try_from(self.aggregators.len()).unwrap_or(u8::MAX)
+    }
+
+    /// Returns the index of `member` in [`Self::members`].
+    pub fn member_index(&self, member: MemberId) -> Option<usize> {
+        self.members
+            .binary_search_by_key(&member, |entry| entry.id)
+            .ok()
+    }
+
+    /// Returns the entry of `member`.
+    pub fn get_member(&self, member: MemberId) -> Option<&MemberEntry> {
+        self.member_index(member).map(|index| &self.members[index])
+    }
+
+    /// Returns the entry of the member called `name`.
+    pub fn find_member(&self, name: &str) -> Option<&MemberEntry> {
+        self.members.iter().find(|entry| entry.name == name)
+    }
+
+    /// Returns the number of committees that every aggregator lists an address for. Some may not
+    /// be routed to yet.
+    pub fn committee_count(&self) -> u8 {
+        let counts = self.aggregators.iter().map(|entry| entry.addresses.len());
+        u8::try_from(counts.min().unwrap_or(0)).unwrap_or(u8::MAX)
+    }
+
+    /// Returns the number of committees that query IDs with `timestamp_ms` are spread over.
+    pub fn get_committee_count_at(&self, timestamp_ms: u64) -> u8 {
+        self.routing
+            .iter()
+            .rfind(|entry| entry.from_ms <= timestamp_ms)
+            .map_or(1, |entry| entry.committee_count)
+    }
+
+    /// Hashes the whole manifest. [`crate::SignedManifest::hash`] returns the same value, cached.
+    pub fn hash(&self) -> [u8; 32] {
+        hash_value("nilhaven v1 manifest", self)
+    }
+
+    /// Appends a member under the next unused ID, without seeds and outside every cohort.
+    /// Call [`Self::reassign_cohorts`] afterwards.
+    pub fn add_member(&mut self, enrolment: Signed<Enrolment>, quotas: Quotas) -> MemberId {
+        let id = MemberId(self.next_member_id);
+        // At the limit the ID is not below next_member_id, which validation refuses.
+        self.next_member_id = self.next_member_id.saturating_add(1);
+        self.members.push(MemberEntry::new(id, enrolment, quotas));
+        id
+    }
+
+    /// Updates the cohorts after a change of the members or of `cohort_size`.
+    pub fn reassign_cohorts(&mut self) {
+        let members: Vec<MemberId> = self.members.iter().map(|entry| entry.id).collect();
+        self.cohorts = assign_cohorts(&self.cohorts, &members, self.cohort_size);
+    }
+
+    /// Returns the signed enrolment of every aggregator, then of every member.
+    pub fn list_enrolments(&self) -> impl Iterator<Item = Signed<Enrolment>> {
+        let aggregators = self.aggregators.iter();
+        let members = self.members.iter();
+        aggregators
+            .map(|entry| entry.to_enrolment(&self.consortium))
+            .chain(members.map(|entry| entry.to_enrolment(&self.consortium)))
+    }
+
+    /// Starts a genesis manifest. It still lacks the members' seeds and the sealing key.
+    pub fn draft_genesis(
+        consortium: &str,
+        aggregators: Vec<Signed<Enrolment>>,
+        members: Vec<Signed<Enrolment>>,
+        public_keys: PublicKeys,
+        terms: Terms,
+    ) -> Self {
+        let mut manifest = Self {
+            consortium: consortium.to_owned(),
+            version: 1,
+            previous_hash: [0; 32],
+            min_responders: terms.min_responders,
+            cohort_size: terms.cohort_size,
+            cohorts: Vec::new(),
+            policy: terms.policy,
+            retention_s: terms.retention_s,
+            normalization_version: nilhaven_identifier::NORMALIZATION_VERSION,
+            routing: Vec::new(),
+            next_member_id: 0,
+            oprf: OprfKey {
+                key_version: 1,
+                public_keys,
+            },
+            aggregators: aggregators.into_iter().map(AggregatorEntry::new).collect(),
+            members: Vec::new(),
+            sealing_key: None,
+        };
+        manifest.routing.push(RoutingEntry {
+            from_ms: 0,
+            committee_count: manifest.committee_count(),
+        });
+        for enrolment in members {
+            manifest.add_member(enrolment, terms.quotas);
+        }
+        manifest.reassign_cohorts();
+        manifest
+    }
+
+    /// Starts the next version as an unchanged copy of this one.
+    pub fn draft_successor(&self) -> Self {
+        Self {
+            version: self.version.saturating_add(1),
+            previous_hash: self.hash(),
+            ..self.clone()
+        }
+    }
+}
+
+impl MemberEntry {
+    /// Creates an entry without seeds.
+    pub fn new(id: MemberId, enrolment: Signed<Enrolment>, quotas: Quotas) -> Self {
+        Self {
+            id,
+            name: enrolment.statement.name,
+            quotas,
+            keys: enrolment.statement.keys,
+            ca_certificates: enrolment.statement.ca_certificates,
+            enrolment_serial: enrolment.statement.serial,
+            enrolment_signature: enrolment.signature,
+            seeds: None,
+        }
+    }
+
+    /// Reconstructs the enrolment that the entry's signature must cover.
+    pub fn to_enrolment(&self, consortium: &str) -> Signed<Enrolment> {
+        Signed {
+            statement: Enrolment {
+                consortium: consortium.to_owned(),
+                role: Role::Member,
+                name: self.name.clone(),
+                serial: self.enrolment_serial,
+                keys: self.keys,
+                ca_certificates: self.ca_certificates.clone(),
+                addresses: Vec::new(),
+            },
+            signature: self.enrolment_signature,
+        }
+    }
+}
+
+impl AggregatorEntry {
+    /// Creates the entry for `enrolment`.
+    pub fn new(enrolment: Signed<Enrolment>) -> Self {
+        Self {
+            name: enrolment.statement.name,
+            addresses: enrolment.statement.addresses,
+            keys: enrolment.statement.keys,
+            ca_certificates: enrolment.statement.ca_certificates,
+            enrolment_serial: enrolment.statement.serial,
+            enrolment_signature: enrolment.signature,
+        }
+    }
+
+    /// Reconstructs the enrolment that the entry's signature must cover.
+    pub fn to_enrolment(&self, consortium: &str) -> Signed<Enrolment> {
+        Signed {
+            statement: Enrolment {
+                consortium: consortium.to_owned(),
+                role: Role::Aggregator,
+                name: self.name.clone(),
+                serial: self.enrolment_serial,
+                keys: self.keys,
+                ca_certificates: self.ca_certificates.clone(),
+                addresses: self.addresses.clone(),
+            },
+            signature: self.enrolment_signature,
+        }
+    }
+}

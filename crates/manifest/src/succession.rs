@@ -1,0 +1,115 @@
+//! The rules for what one manifest version may change.
+
+use crate::{Enrolment, Manifest, MemberEntry, SuccessionError};
+
+impl Manifest {
+    /// Checks that this manifest or draft may follow `previous`. It verifies no signature.
+    pub fn check_succession(&self, previous: &Manifest) -> Result<(), SuccessionError> {
+        if previous.version.checked_add(1) != Some(self.version) {
+            return Err(SuccessionError::VersionGap {
+                previous: previous.version,
+                found: self.version,
+            });
+        }
+        if self.previous_hash != previous.hash() {
+            return Err(SuccessionError::WrongPreviousHash(previous.version));
+        }
+        // Stored tokens depend on the key and on normalization. Quorums of different versions
+        // intersect only while the aggregators stay the same.
+        let immutable_fields = [
+            ("consortium", self.consortium == previous.consortium),
+            (
+                "the aggregator count",
+                self.aggregators.len() == previous.aggregators.len(),
+            ),
+            ("the OPRF key", self.oprf == previous.oprf),
+            (
+                "normalization_version",
+                self.normalization_version == previous.normalization_version,
+            ),
+        ];
+        if let Some((field, _)) = immutable_fields.iter().find(|(_, is_equal)| !is_equal) {
+            return Err(SuccessionError::ImmutableField(field));
+        }
+        if !self.routing.starts_with(&previous.routing) {
+            return Err(SuccessionError::RoutingRewritten);
+        }
+        if self.next_member_id < previous.next_member_id {
+            return Err(SuccessionError::MemberIdReused(crate::MemberId(
+                self.next_member_id,
+            )));
+        }
+        for (new, old) in self.aggregators.iter().zip(&previous.aggregators) {
+            check_enrolment_revision(
+                &new.to_enrolment(&self.consortium).statement,
+                &old.to_enrolment(&self.consortium).statement,
+            )?;
+        }
+        for entry in &self.members {
+            self.check_member_succession(entry, previous)?;
+        }
+        self.check_sealing_key_succession(previous)
+    }
+
+    fn check_member_succession(
+        &self,
+        new: &MemberEntry,
+        previous: &Manifest,
+    ) -> Result<(), SuccessionError> {
+        let old = previous.get_member(new.id);
+        match old {
+            Some(old) => check_enrolment_revision(
+                &new.to_enrolment(&self.consortium).statement,
+                &old.to_enrolment(&self.consortium).statement,
+            )?,
+            // Decisions are keyed by member ID, so a reused ID would inherit another's answers.
+            None if new.id.0 < previous.next_member_id => {
+                return Err(SuccessionError::MemberIdReused(new.id));
+            }
+            None => {}
+        }
+        match &new.seeds {
+            Some(seeds)
+                if seeds.manifest_version != self.version
+                    && old.is_none_or(|old| old.seeds != new.seeds) =>
+            {
+                Err(SuccessionError::StaleSecret {
+                    subject: "set of mask seeds",
+                    organization: new.name.clone(),
+                    version: seeds.manifest_version,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_sealing_key_succession(&self, previous: &Manifest) -> Result<(), SuccessionError> {
+        let (Some(new), Some(old)) = (&self.sealing_key, &previous.sealing_key) else {
+            return Ok(());
+        };
+        let previous_ids = previous.members.iter().map(|entry| entry.id);
+        let has_same_members = self.members.iter().map(|entry| entry.id).eq(previous_ids);
+        if !has_same_members && new.commitment == old.commitment {
+            return Err(SuccessionError::SealingKeyNotRotated);
+        }
+        if new != old && new.manifest_version != self.version {
+            let issuer = self.get_member(new.issuer);
+            return Err(SuccessionError::StaleSecret {
+                subject: "sealing key",
+                organization: issuer.map_or_else(String::new, |entry| entry.name.clone()),
+                version: new.manifest_version,
+            });
+        }
+        Ok(())
+    }
+}
+
+fn check_enrolment_revision(new: &Enrolment, old: &Enrolment) -> Result<(), SuccessionError> {
+    if new.name != old.name || new.keys != old.keys {
+        return Err(SuccessionError::IdentityChanged(old.name.clone()));
+    }
+    if new != old && new.serial <= old.serial {
+        return Err(SuccessionError::StaleEnrolment(old.name.clone()));
+    }
+    Ok(())
+}
