@@ -33,9 +33,11 @@ impl DelayTimer {
     pub(crate) fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        // SAFETY: `OwnedFd` keeps its descriptor open and unchanged until the `AsyncFd` drops it.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
         Ok(Self {
             origin: Instant::now(),
-            timer: AsyncFd::with_interest(timer, Interest::READABLE)?,
+            timer,
             wakers: Mutex::default(),
         })
     }

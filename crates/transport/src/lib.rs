@@ -23,4 +23,5 @@ pub use faults::{Faults, LinkDelays};
 pub use framing::MAX_FRAME_BYTES;
 pub use link::MAX_QUEUED_BYTES;
 pub use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+pub use tls::get_crypto_provider;
 pub use trust::{Organization, Trust};

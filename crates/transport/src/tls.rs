@@ -20,6 +20,10 @@ use crate::certificates::parse_node_name;
 use crate::error::TrustError;
 use crate::trust::Trust;
 
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, and neither has the OPRF that it carries"
+)]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -29,6 +33,11 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         ..ring::default_provider()
     })
 });
+
+/// Returns the TLS 1.3 cryptography of node links, for other TLS clients and servers to share.
+pub fn get_crypto_provider() -> Arc<CryptoProvider> {
+    PROVIDER.clone()
+}
 
 /// Builds both sides' configuration. Session resumption is disabled because it would skip the
 /// certificate check after the trust changes.

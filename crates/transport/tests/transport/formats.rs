@@ -1,0 +1,55 @@
+//! Stored fixtures and properties of the framing and capture formats.
+
+use std::path::Path;
+
+use bytes::BytesMut;
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_transport::capture::read_capture;
+use nilhaven_transport::framing::{FRAMING_VERSION, decode_frame, encode_frame};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+#[test]
+fn framing_version_1_fixture_decodes_and_encodes() {
+    let fixture = include_bytes!("../fixtures/framing-v1.bin");
+    let mut input = BytesMut::from(&fixture[1..]);
+    let mut encoded = vec![FRAMING_VERSION];
+    for expected in [b"hello".to_vec(), Vec::new(), (0..=255).collect()] {
+        assert_eq!(decode_frame(&mut input).unwrap().unwrap(), expected);
+        encode_frame(&expected, &mut encoded);
+    }
+    assert_eq!(encoded, fixture);
+}
+
+#[test]
+fn capture_fixture_opens() {
+    let frames = read_capture(Path::new("tests/fixtures/capture-v1.jsonl")).unwrap();
+    assert_eq!(
+        frames[0].peer,
+        NodeId::Member {
+            member: MemberId(3),
+            node: 1
+        }
+    );
+    assert_eq!(frames[0].payload, b"hi");
+}
+
+proptest! {
+    #[test]
+    fn decoding_is_independent_of_chunk_boundaries(
+        payloads in vec(vec(any::<u8>(), 0..50), 0..10),
+        chunk_bytes in 1..40usize,
+    ) {
+        let mut stream = Vec::new();
+        payloads.iter().for_each(|payload| encode_frame(payload, &mut stream));
+        let (mut input, mut decoded) = (BytesMut::new(), Vec::new());
+        for chunk in stream.chunks(chunk_bytes) {
+            input.extend_from_slice(chunk);
+            while let Some(frame) = decode_frame(&mut input).unwrap() {
+                decoded.push(frame.to_vec());
+            }
+        }
+        prop_assert_eq!(decoded, payloads);
+        prop_assert!(input.is_empty());
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of endpoints over real loopback sockets.
+
+mod delivery;
+mod faults;
+mod formats;
+mod rejection;
+mod support;
