@@ -1,0 +1,44 @@
+//! Bodies of the routes for operators and for the history checker.
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// The answer to `PUT /v1/manifest`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestReceipt {
+    /// Version of the submitted manifest.
+    pub version: u32,
+    /// False if the node already had this manifest.
+    pub installed: bool,
+}
+
+/// Body of `PUT /v1/injection`, which replaces all injected faults of a local cluster's node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Injection {
+    /// Cuts traffic from other nodes.
+    pub partition_inbound: bool,
+    /// Cuts traffic to other nodes.
+    pub partition_outbound: bool,
+    /// Extra one-way delay on all links.
+    pub link_delay_ms: u32,
+    /// Extra delay of the scorer; no effect on an aggregator.
+    pub scoring_delay_ms: u32,
+}
+
+/// One line of `GET /v1/decisions`: a proposal that the aggregator accepted.
+///
+/// A value is chosen when a majority of the committee accepted it with one ballot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DecisionRecord {
+    /// Epoch, round and coordinator incarnation.
+    pub ballot: [u64; 3],
+    /// Version of the manifest under which the batch ran.
+    pub manifest_version: u32,
+    /// The batch digest in hexadecimal, or `None` for a refusal.
+    pub digest: Option<String>,
+    /// IDs of the members that answered the batch.
+    pub answered: Vec<u16>,
+    /// The querying member's ID and the query ID of each query.
+    pub queries: Vec<(u16, Uuid)>,
+}

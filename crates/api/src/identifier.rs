@@ -1,0 +1,60 @@
+//! Identifiers as clients spell them.
+
+use std::fmt;
+
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
+use serde::{Deserialize, Serialize};
+
+use crate::{FieldError, ProblemCode};
+
+/// An identifier before normalization. `Debug` omits the value.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Identifier {
+    /// Selects the normalization rules.
+    #[serde(rename = "type")]
+    pub identifier_type: IdentifierType,
+    /// The identifier in any ordinary spelling.
+    pub value: String,
+    /// ISO 3166-1 alpha-2 code of a phone number in national format.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub country: Option<String>,
+}
+
+impl Identifier {
+    /// Creates an identifier without a `country`.
+    pub fn new(identifier_type: IdentifierType, value: impl Into<String>) -> Self {
+        Self { identifier_type, value: value.into(), country: None }
+    }
+}
+
+impl fmt::Debug for Identifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Identifier({:?}, <redacted>)", self.identifier_type)
+    }
+}
+
+/// Normalizes the `identifiers` field of a request, which must hold 1 to `max_count` entries.
+pub fn normalize_identifiers(
+    identifiers: &[Identifier],
+    max_count: usize,
+) -> Result<Vec<NormalizedIdentifier>, FieldError> {
+    let count = identifiers.len();
+    if !(1..=max_count).contains(&count) {
+        return Err(FieldError::new(
+            "identifiers",
+            format!("expected 1 to {max_count} identifiers, found {count}"),
+        ));
+    }
+    let mut normalized = Vec::with_capacity(count);
+    for (index, identifier) in identifiers.iter().enumerate() {
+        let country = identifier.country.as_deref();
+        let result = normalize(identifier.identifier_type, &identifier.value, country);
+        normalized.push(result.map_err(|error| FieldError {
+            code: ProblemCode::InvalidIdentifier,
+            field: format!("identifiers[{index}].value"),
+            cause: error.to_string(),
+        })?);
+    }
+    Ok(normalized)
+}

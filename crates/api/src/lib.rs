@@ -1,0 +1,30 @@
+//! Request and response types of the HTTP API, shared by the server and its clients.
+//!
+//! Request types reject unknown fields, so that a misspelled field is an error and not a silently
+//! ignored option. Response types accept them, so that old clients can read newer servers.
+
+mod admin;
+mod identifier;
+pub mod limits;
+mod problem;
+mod query;
+mod report;
+mod status;
+
+pub use admin::{DecisionRecord, Injection, ManifestReceipt};
+pub use identifier::{Identifier, normalize_identifiers};
+pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier};
+pub use nilhaven_manifest::Verdict;
+pub use problem::{FieldError, Problem, ProblemCode};
+pub use query::{
+    IdentifierResult, QueryRequest, QueryResponse, RefusalCause, RefusalResponse, VerdictResponse,
+};
+pub use report::{
+    Allowance, Category, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage,
+    ReportReceipt, ReportRecord, ReportRequest, ReportState, UnknownCategory, ValidReport,
+    validate_report_id,
+};
+pub use status::{
+    AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
+    TrafficWindow,
+};

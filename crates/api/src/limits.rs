@@ -1,0 +1,22 @@
+//! Size limits of requests. Input past a limit is refused before any work is done for it.
+
+/// Most identifiers in one query.
+pub const MAX_QUERY_IDENTIFIERS: usize = 8;
+/// Most identifiers in one report.
+pub const MAX_REPORT_IDENTIFIERS: usize = 64;
+/// Most reports in one `POST /v1/reports/batch`.
+pub const MAX_BATCH_REPORTS: usize = 1000;
+/// Most identifiers in one batch, over all of its reports.
+pub const MAX_BATCH_IDENTIFIERS: usize = 8000;
+/// Most reports in one page of `GET /v1/reports`, and the default page size.
+pub const MAX_PAGE_REPORTS: usize = 1000;
+/// Most characters in a `report_id` or `payment_id`.
+pub const MAX_ID_CHARACTERS: usize = 200;
+/// Largest `deadline_ms`. Values above the gateway's own deadline have no effect.
+pub const MAX_DEADLINE_MS: u32 = 60_000;
+/// Largest body of a query or a single report.
+pub const MAX_BODY_BYTES: usize = 64 * 1024;
+/// Largest body of a report batch.
+pub const MAX_BATCH_BODY_BYTES: usize = 4 * 1024 * 1024;
+/// Largest signed manifest; equal to the largest frame in which nodes can pass it on.
+pub const MAX_MANIFEST_BYTES: usize = 16 * 1024 * 1024;

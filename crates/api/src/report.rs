@@ -1,0 +1,285 @@
+//! Bodies of the `/v1/reports` routes, and the validation of a report.
+
+use std::str::FromStr;
+
+use jiff::Timestamp;
+use nilhaven_identifier::NormalizedIdentifier;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
+use crate::{FieldError, Identifier, normalize_identifiers};
+
+/// The kind of fraud. The order of the variants is part of the disk format: only append.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Category {
+    /// An account that receives and forwards the proceeds of fraud.
+    MuleAccount,
+    /// The victim was deceived into sending the payment.
+    AuthorizedPushPayment,
+    /// A third party took control of a genuine account.
+    AccountTakeover,
+    /// A stolen or synthetic identity was used.
+    IdentityFraud,
+    /// A card or its details were used without authorization.
+    CardFraud,
+    /// The account holder committed the fraud in their own name.
+    FirstParty,
+    /// Any other fraud.
+    Other,
+}
+
+impl Category {
+    /// All categories, in index order.
+    pub const ALL: [Self; 7] = [
+        Self::MuleAccount,
+        Self::AuthorizedPushPayment,
+        Self::AccountTakeover,
+        Self::IdentityFraud,
+        Self::CardFraud,
+        Self::FirstParty,
+        Self::Other,
+    ];
+
+    /// Returns the stable index of the category in [`Self::ALL`].
+    pub fn to_index(self) -> u8 {
+        self as u8
+    }
+
+    /// Inverts [`Self::to_index`].
+    pub fn from_index(index: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(index)).copied()
+    }
+
+    /// Returns the category as it appears in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::MuleAccount => "mule_account",
+            Self::AuthorizedPushPayment => "authorized_push_payment",
+            Self::AccountTakeover => "account_takeover",
+            Self::IdentityFraud => "identity_fraud",
+            Self::CardFraud => "card_fraud",
+            Self::FirstParty => "first_party",
+            Self::Other => "other",
+        }
+    }
+}
+
+impl std::fmt::Display for Category {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// The error of parsing a [`Category`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("unknown category, expected one of {}", Category::ALL.map(Category::as_str).join(", "))]
+pub struct UnknownCategory;
+
+impl FromStr for Category {
+    type Err = UnknownCategory;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::ALL.into_iter().find(|category| category.as_str() == name).ok_or(UnknownCategory)
+    }
+}
+
+/// A fraud report as a client sends it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportRequest {
+    /// The client's own reference, unique within the member. Retries must repeat it.
+    pub report_id: String,
+    /// The identifiers involved in the fraud.
+    pub identifiers: Vec<Identifier>,
+    /// The kind of fraud.
+    pub category: Category,
+    /// When the fraud was confirmed.
+    pub confirmed_at: Timestamp,
+    /// The loss, in minor units of `currency`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub amount_minor: Option<u64>,
+    /// ISO 4217 code; present exactly when `amount_minor` is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub currency: Option<String>,
+    /// When the report stops counting.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
+}
+
+/// A report in canonical form: two spellings of one report give equal values.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidReport {
+    /// The client's own reference.
+    pub report_id: String,
+    /// Sorted by their bytes, without duplicates.
+    pub identifiers: Vec<NormalizedIdentifier>,
+    /// The kind of fraud.
+    pub category: Category,
+    /// Unix time of the confirmation; not negative.
+    pub confirmed_at_ms: i64,
+    /// The loss, in minor units of `currency`.
+    pub amount_minor: Option<u64>,
+    /// Three upper-case letters; present exactly when `amount_minor` is.
+    pub currency: Option<String>,
+    /// Unix time of the expiry; after `confirmed_at_ms`.
+    pub expires_at_ms: Option<i64>,
+}
+
+impl ReportRequest {
+    /// Checks every field and returns the canonical form.
+    pub fn validate(&self) -> Result<ValidReport, FieldError> {
+        validate_report_id(&self.report_id)?;
+        let mut identifiers = normalize_identifiers(&self.identifiers, MAX_REPORT_IDENTIFIERS)?;
+        identifiers.sort_unstable_by(|left, right| left.as_bytes().cmp(right.as_bytes()));
+        identifiers.dedup();
+        let confirmed_at_ms = self.confirmed_at.as_millisecond();
+        if confirmed_at_ms < 0 {
+            return Err(FieldError::new("confirmed_at", "must not be before 1970-01-01"));
+        }
+        let expires_at_ms = self.expires_at.map(Timestamp::as_millisecond);
+        if expires_at_ms.is_some_and(|expires_at_ms| expires_at_ms <= confirmed_at_ms) {
+            return Err(FieldError::new("expires_at", "must be after confirmed_at"));
+        }
+        Ok(ValidReport {
+            report_id: self.report_id.clone(),
+            identifiers,
+            category: self.category,
+            confirmed_at_ms,
+            amount_minor: self.amount_minor,
+            currency: self.validate_currency()?,
+            expires_at_ms,
+        })
+    }
+
+    fn validate_currency(&self) -> Result<Option<String>, FieldError> {
+        match (self.amount_minor, self.currency.as_deref()) {
+            (None, None) => Ok(None),
+            (Some(_), None) => Err(FieldError::new("currency", "is required with amount_minor")),
+            (None, Some(_)) => Err(FieldError::new("amount_minor", "is required with currency")),
+            (Some(_), Some(code))
+                if code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_alphabetic()) =>
+            {
+                Ok(Some(code.to_ascii_uppercase()))
+            }
+            _ => Err(FieldError::new("currency", "expected a three-letter ISO 4217 code")),
+        }
+    }
+}
+
+/// Checks that `report_id` is within the length limit and usable as a URL path segment.
+pub fn validate_report_id(report_id: &str) -> Result<(), FieldError> {
+    let length = report_id.chars().count();
+    let cause = if !(1..=MAX_ID_CHARACTERS).contains(&length) {
+        format!("expected 1 to {MAX_ID_CHARACTERS} characters, found {length}")
+    } else if report_id.chars().any(char::is_control) {
+        "must not contain control characters".to_owned()
+    } else if matches!(report_id, "." | "..") {
+        "must not be \".\" or \"..\", which a URL path cannot address".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(FieldError::new("report_id", cause))
+}
+
+/// What a write did to a report.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReportOutcome {
+    /// The report is now saved.
+    Created,
+    /// The report was saved before, with the same content.
+    Duplicate,
+    /// The ID belongs to a report with other content, which is unchanged.
+    Conflict,
+    /// The ID is retracted, and the report does not count.
+    Retracted,
+}
+
+impl ReportOutcome {
+    /// All outcomes, in declaration order.
+    pub const ALL: [Self; 4] = [Self::Created, Self::Duplicate, Self::Conflict, Self::Retracted];
+
+    /// Returns the outcome as it appears in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Created => "created",
+            Self::Duplicate => "duplicate",
+            Self::Conflict => "conflict",
+            Self::Retracted => "retracted",
+        }
+    }
+}
+
+/// The answer to saving or retracting one report.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportReceipt {
+    /// The ID from the request.
+    pub report_id: String,
+    /// What the write did.
+    pub outcome: ReportOutcome,
+}
+
+/// The quota to which the tokenization of reports is charged.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Allowance {
+    /// The quota shared with queries.
+    #[default]
+    Live,
+    /// The quota for bulk loading, which yields to live traffic.
+    Import,
+}
+
+/// Body of `POST /v1/reports/batch`. If one report is invalid, none is saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportBatchRequest {
+    /// The reports, within the batch limits of [`crate::limits`].
+    pub reports: Vec<ReportRequest>,
+    /// The quota to charge.
+    #[serde(default)]
+    pub allowance: Allowance,
+}
+
+/// The answer to `POST /v1/reports/batch`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportBatchResponse {
+    /// One receipt per report, in the order of the request.
+    pub results: Vec<ReportReceipt>,
+}
+
+/// Whether a saved report counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReportState {
+    /// It counts.
+    Live,
+    /// It was retracted.
+    Retracted,
+    /// Its `expires_at` has passed.
+    Expired,
+}
+
+/// A saved report. In JSON the fields of `report` are at the top level, beside `state`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportRecord {
+    /// The content, with identifiers in normalized spelling.
+    #[serde(flatten)]
+    pub report: ReportRequest,
+    /// Whether the report counts.
+    pub state: ReportState,
+}
+
+/// One page of `GET /v1/reports?after=&limit=`, ordered by report ID.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportPage {
+    /// The reports of this page, in any state.
+    pub reports: Vec<ReportRecord>,
+    /// IDs in this page's range that were retracted without a report having been saved.
+    #[serde(default)]
+    pub retracted_ids: Vec<String>,
+    /// The `after` parameter of the next page, or `None` at the end.
+    pub next_after: Option<String>,
+}

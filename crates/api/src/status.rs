@@ -1,0 +1,155 @@
+//! Bodies of `GET /v1/status` and `GET /v1/traffic`.
+//!
+//! A member node's status says nothing about other members, and an aggregator's status says
+//! nothing about identifiers, scores or verdicts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The answer to `GET /v1/status`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The state of the node. In JSON its fields are at the top level.
+    #[serde(flatten)]
+    pub node: NodeStatus,
+    /// The node type.
+    pub role: NodeRole,
+    /// Software version.
+    pub version: String,
+    /// Time since the HTTP server started.
+    pub uptime_s: u64,
+    /// User and system CPU time of the process.
+    pub cpu_us: u64,
+    /// Largest resident set size of the process so far.
+    pub peak_rss_bytes: u64,
+}
+
+/// The node type.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// Gateway, responder and store.
+    #[default]
+    Member,
+    /// OPRF server, coordinator and acceptor.
+    Aggregator,
+}
+
+impl NodeRole {
+    /// Returns the role as it appears in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Member => "member",
+            Self::Aggregator => "aggregator",
+        }
+    }
+}
+
+/// The part of [`Status`] that the node's protocol state provides.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's name, such as `m00-1` or `a0`.
+    pub name: String,
+    /// Whether `GET /readyz` returns 200.
+    pub ready: bool,
+    /// Why `ready` is false.
+    pub not_ready_reasons: Vec<String>,
+    /// Version of the newest installed manifest.
+    pub manifest_version: u32,
+    /// Hash of that manifest, in hexadecimal.
+    pub manifest_hash: String,
+    /// Number of members in that manifest.
+    pub member_count: u16,
+    /// The threshold k of that manifest.
+    pub min_responders: u16,
+    /// Bytes sent to other organizations since the process started.
+    pub external_bytes_sent: u64,
+    /// Links to aggregator nodes; on an aggregator, to the rest of its committee.
+    pub aggregators: Vec<AggregatorLink>,
+    /// The report store; member nodes only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreState>,
+    /// The health of each member; aggregators only.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub members: Vec<MemberHealth>,
+}
+
+/// The state of the link to one aggregator node.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct AggregatorLink {
+    /// The aggregator organization's name.
+    pub name: String,
+    /// Index of the committee in which the node serves.
+    pub committee: u8,
+    /// Whether the connection is established.
+    pub connected: bool,
+    /// Whether the aggregator has finished recovery and votes.
+    pub voting: bool,
+    /// Smoothed round-trip time, once measured.
+    pub round_trip_ms: Option<f64>,
+    /// Result of the last check of the OPRF key share, or `None` if it was not checked.
+    pub key_share_verified: Option<bool>,
+}
+
+/// The state of a member node's replica of the report store.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreState {
+    /// Whether the replica is fresh enough to answer queries.
+    pub ready: bool,
+    /// The replica's role, such as `leader`, `follower` or `recovering`.
+    pub role: String,
+    /// Node index of the leader, if one is known.
+    pub leader: Option<u8>,
+    /// Number of the member's nodes that this node can reach, itself included.
+    pub connected_nodes: u8,
+    /// Number of the member's nodes.
+    pub node_count: u8,
+    /// Index of the last applied log entry.
+    pub applied_index: u64,
+    /// Number of distinct identifiers in the index.
+    pub identifier_count: u64,
+}
+
+/// One member, as an aggregator sees it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberHealth {
+    /// The member's ID in the manifest.
+    pub id: u16,
+    /// The member's name.
+    pub name: String,
+    /// Index of the member's cohort.
+    pub cohort: u16,
+    /// Number of the member's nodes that are connected to this aggregator.
+    pub connected_nodes: u8,
+    /// Whether the coordinator expects the member to answer batches.
+    pub answering: bool,
+    /// Duration of the ongoing absence, if `answering` is false.
+    pub absent_for_ms: Option<u64>,
+    /// Queries of the member that this aggregator has counted since it started.
+    pub query_count: u64,
+}
+
+/// The answer to `GET /v1/traffic` on a member node: the queries that its gateway served lately.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrafficWindow {
+    /// One sample per completed second, oldest first.
+    pub seconds: Vec<TrafficSample>,
+    /// All of `seconds` together.
+    pub total: TrafficSample,
+}
+
+/// The queries that were answered in one interval.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrafficSample {
+    /// Number of verdicts.
+    pub verdicts: u64,
+    /// Number of refusals, by cause. Causes with no refusal are omitted.
+    pub refusals: BTreeMap<String, u64>,
+    /// Median latency of verdicts and refusals, rounded up to a whole millisecond.
+    pub p50_ms: Option<u32>,
+    /// 99th percentile of the same latency.
+    pub p99_ms: Option<u32>,
+    /// Mean responder count of the verdicts.
+    pub mean_responders: Option<f64>,
+}
