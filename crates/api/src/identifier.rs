@@ -24,13 +24,21 @@ pub struct Identifier {
 impl Identifier {
     /// Creates an identifier without a `country`.
     pub fn new(identifier_type: IdentifierType, value: impl Into<String>) -> Self {
-        Self { identifier_type, value: value.into(), country: None }
+        Self {
+            identifier_type,
+            value: value.into(),
+            country: None,
+        }
     }
 }
 
 impl fmt::Debug for Identifier {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Identifier({:?}, <redacted>)", self.identifier_type)
+        write!(
+            formatter,
+            "Identifier({:?}, <redacted>)",
+            self.identifier_type
+        )
     }
 }
 

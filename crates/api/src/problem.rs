@@ -114,7 +114,11 @@ pub struct FieldError {
 impl FieldError {
     /// Creates an error with the code `invalid_request`.
     pub fn new(field: impl Into<String>, cause: impl Into<String>) -> Self {
-        Self { code: ProblemCode::InvalidRequest, field: field.into(), cause: cause.into() }
+        Self {
+            code: ProblemCode::InvalidRequest,
+            field: field.into(),
+            cause: cause.into(),
+        }
     }
 
     /// Replaces the code.
@@ -124,13 +128,19 @@ impl FieldError {
 
     /// Makes `field` relative to the object that contains `parent`.
     pub fn with_parent(self, parent: &str) -> Self {
-        Self { field: format!("{parent}.{}", self.field), ..self }
+        Self {
+            field: format!("{parent}.{}", self.field),
+            ..self
+        }
     }
 }
 
 impl From<FieldError> for Problem {
     fn from(error: FieldError) -> Self {
         let problem = Self::new(error.code, error.to_string());
-        Self { field: Some(error.field), ..problem }
+        Self {
+            field: Some(error.field),
+            ..problem
+        }
     }
 }

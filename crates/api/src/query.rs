@@ -1,7 +1,6 @@
 //! Bodies of `POST /v1/verdicts`.
 
 use jiff::Timestamp;
-use nilhaven_manifest::Verdict;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -121,7 +120,11 @@ pub enum RefusalCause {
 
 impl RefusalCause {
     /// All causes, in declaration order.
-    pub const ALL: [Self; 3] = [Self::TooFewResponders, Self::QuorumUnreachable, Self::Overloaded];
+    pub const ALL: [Self; 3] = [
+        Self::TooFewResponders,
+        Self::QuorumUnreachable,
+        Self::Overloaded,
+    ];
 
     /// Returns whether a refusal with this cause is the query ID's permanent answer.
     pub fn is_final(self) -> bool {
@@ -136,4 +139,16 @@ impl RefusalCause {
             Self::Overloaded => "overloaded",
         }
     }
+}
+
+/// The classification of a sum, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// No member flagged the identifier.
+    Clear,
+    /// The identifier is flagged, below the policy's thresholds.
+    Suspicious,
+    /// The sums reach the policy's thresholds.
+    KnownFraud,
 }

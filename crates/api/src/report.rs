@@ -81,7 +81,10 @@ impl FromStr for Category {
     type Err = UnknownCategory;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::ALL.into_iter().find(|category| category.as_str() == name).ok_or(UnknownCategory)
+        Self::ALL
+            .into_iter()
+            .find(|category| category.as_str() == name)
+            .ok_or(UnknownCategory)
     }
 }
 
@@ -136,7 +139,10 @@ impl ReportRequest {
         identifiers.dedup();
         let confirmed_at_ms = self.confirmed_at.as_millisecond();
         if confirmed_at_ms < 0 {
-            return Err(FieldError::new("confirmed_at", "must not be before 1970-01-01"));
+            return Err(FieldError::new(
+                "confirmed_at",
+                "must not be before 1970-01-01",
+            ));
         }
         let expires_at_ms = self.expires_at.map(Timestamp::as_millisecond);
         if expires_at_ms.is_some_and(|expires_at_ms| expires_at_ms <= confirmed_at_ms) {
@@ -163,7 +169,30 @@ impl ReportRequest {
             {
                 Ok(Some(code.to_ascii_uppercase()))
             }
-            _ => Err(FieldError::new("currency", "expected a three-letter ISO 4217 code")),
+            _ => Err(FieldError::new(
+                "currency",
+                "expected a three-letter ISO 4217 code",
+            )),
+        }
+    }
+}
+
+impl From<ValidReport> for ReportRequest {
+    /// Returns a request that validates to `report` again.
+    fn from(report: ValidReport) -> Self {
+        // `validate` only produces times within the range of `Timestamp`.
+        let to_timestamp = |unix_ms| Timestamp::from_millisecond(unix_ms).unwrap_or(Timestamp::MAX);
+        let identifiers = report.identifiers.iter();
+        Self {
+            report_id: report.report_id,
+            identifiers: identifiers
+                .map(|identifier| Identifier::new(identifier.identifier_type(), identifier.value()))
+                .collect(),
+            category: report.category,
+            confirmed_at: to_timestamp(report.confirmed_at_ms),
+            amount_minor: report.amount_minor,
+            currency: report.currency,
+            expires_at: report.expires_at_ms.map(to_timestamp),
         }
     }
 }
@@ -199,7 +228,12 @@ pub enum ReportOutcome {
 
 impl ReportOutcome {
     /// All outcomes, in declaration order.
-    pub const ALL: [Self; 4] = [Self::Created, Self::Duplicate, Self::Conflict, Self::Retracted];
+    pub const ALL: [Self; 4] = [
+        Self::Created,
+        Self::Duplicate,
+        Self::Conflict,
+        Self::Retracted,
+    ];
 
     /// Returns the outcome as it appears in JSON.
     pub fn as_str(self) -> &'static str {
