@@ -1,0 +1,197 @@
+//! What the HTTP server needs from the node behind it.
+//!
+//! Implementations may write these methods as `async fn`. The server drops a method's future when
+//! an HTTP/2 client resets the stream or a connection fails, so every future must be safe to drop
+//! at any await point: a write then either happens completely or not at all.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::Stream;
+use nilhaven_api::{
+    Allowance, DecisionRecord, IdentifierResult, Injection, ManifestReceipt, NodeStatus,
+    NormalizedIdentifier, RefusalCause, ReportOutcome, ReportState, ValidReport,
+};
+use uuid::Uuid;
+
+/// Operations that both node types provide.
+pub trait NodeBackend: Send + Sync + 'static {
+    /// Returns whether the node has caught up and has its quorums.
+    fn is_ready(&self) -> bool;
+
+    /// Returns the node's state, for `/v1/status` and `/metrics`.
+    fn get_status(&self) -> impl Future<Output = NodeStatus> + Send;
+
+    /// Returns the newest installed signed manifest, as JSON.
+    fn get_manifest(&self) -> impl Future<Output = Bytes> + Send;
+
+    /// Parses, verifies and durably installs a signed manifest.
+    fn submit_manifest(
+        &self,
+        signed_manifest: Bytes,
+    ) -> impl Future<Output = Result<ManifestReceipt, ManifestError>> + Send;
+
+    /// Replaces the injected faults, if the node's configuration allows injection.
+    fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled>;
+}
+
+/// A member node.
+pub trait MemberBackend: NodeBackend {
+    /// Returns the committee's Unix time, which becomes the timestamp of a new query ID.
+    fn get_unix_ms(&self) -> u64;
+
+    /// Returns a secret that all of the member's nodes share, that no other organization knows
+    /// and that does not rotate. Called once; the server derives its own key from it, with which
+    /// it maps payment references to query IDs.
+    fn get_member_secret(&self) -> [u8; 32];
+
+    /// Runs a query. The future must complete by the query's deadline.
+    fn query(
+        &self,
+        query: ValidQuery,
+    ) -> impl Future<Output = Result<QueryOutcome, QueryError>> + Send;
+
+    /// Saves reports durably, and returns one outcome per report, in order.
+    fn save_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send;
+
+    /// Reads one report.
+    fn get_report(
+        &self,
+        report_id: &str,
+    ) -> impl Future<Output = Result<Option<SavedReport>, Unavailable>> + Send;
+
+    /// Retracts one report durably.
+    fn retract_report(
+        &self,
+        report_id: &str,
+    ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send;
+
+    /// Returns up to `limit` reports with IDs above `after`, in ID order; none at the end.
+    fn export_reports(
+        &self,
+        after: Option<String>,
+        limit: usize,
+    ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send;
+}
+
+/// An aggregator node.
+pub trait AggregatorBackend: NodeBackend {
+    /// Streams the accepted proposals with a query ID timestamp in `from_ms..to_ms`.
+    ///
+    /// An error item aborts the response, so that the client cannot take it for complete.
+    fn export_decisions(
+        &self,
+        from_ms: u64,
+        to_ms: u64,
+    ) -> impl Stream<Item = Result<DecisionRecord, Unavailable>> + Send + 'static;
+}
+
+/// A query that passed validation.
+#[derive(Debug, Clone)]
+pub struct ValidQuery {
+    /// A UUIDv7. Its timestamp is not checked against any clock.
+    pub query_id: Uuid,
+    /// 1 to 8 identifiers in request order, possibly with duplicates.
+    pub identifiers: Vec<NormalizedIdentifier>,
+    /// The client's limit on the wait, from `received_at`. It may exceed the gateway's own.
+    pub deadline: Option<Duration>,
+    /// When the request's header was parsed.
+    pub received_at: Instant,
+}
+
+/// The answer to a query.
+///
+/// The response body is a pure function of this value and the query ID. For a final answer,
+/// `min_responders` and the verdicts must therefore come from the manifest version of the decision.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum QueryOutcome {
+    /// The sums were opened.
+    Verdict {
+        /// Number of members whose whole history is in the sums.
+        responders: u16,
+        /// The threshold k.
+        min_responders: u16,
+        /// One result per identifier, in request order.
+        identifiers: Vec<IdentifierResult>,
+    },
+    /// No sum was opened.
+    Refusal {
+        /// Also determines whether the refusal is final.
+        cause: RefusalCause,
+        /// The threshold k.
+        min_responders: u16,
+    },
+}
+
+/// Why a query has no outcome.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    /// The ID was decided for another request.
+    #[error("the query ID was used before with other identifiers, or with another order of them")]
+    Conflict,
+    /// The ID is below the retention watermark.
+    #[error("the timestamp of the query ID is older than the retention period")]
+    Expired,
+    /// The ID is too far ahead of the committee's clock.
+    #[error("the timestamp of the query ID is too far in the future; check the client's clock")]
+    InFuture,
+    /// The member's quota is exhausted.
+    #[error("the member's query or OPRF quota in the manifest is exhausted")]
+    QuotaExceeded,
+}
+
+/// Why a write was not acknowledged. It may still take effect, and a retry is safe.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ReportError {
+    /// Tokenization or replication did not complete. The cause must not contain identifiers.
+    #[error("{0}")]
+    NotSaved(String),
+    /// The member's quota is exhausted.
+    #[error("the member's OPRF or import quota in the manifest is exhausted")]
+    QuotaExceeded,
+}
+
+/// What a retraction found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RetractOutcome {
+    /// The report is retracted, by this request or an earlier one.
+    Retracted,
+    /// No report has the ID. The ID is now blocked, so that a delayed save cannot take effect.
+    NotFound,
+}
+
+/// What the store holds under a report ID.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SavedReport {
+    /// The ID.
+    pub report_id: String,
+    /// `None` if the ID was retracted without a report having been saved.
+    pub report: Option<ValidReport>,
+    /// Whether the report counts.
+    pub state: ReportState,
+}
+
+/// A read failed for now, with the given cause.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+/// Why a manifest was not installed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ManifestError {
+    /// It is malformed, lacks signatures, or does not follow the installed version.
+    #[error("{0}")]
+    Rejected(String),
+    /// It could not be written to disk.
+    #[error("{0}")]
+    NotSaved(String),
+}
+
+/// The node's configuration does not allow fault injection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the node's configuration has no [injection] table")]
+pub struct InjectionDisabled;

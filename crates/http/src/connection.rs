@@ -1,0 +1,123 @@
+//! Serves one connection: TLS, HTTP/1.1 or HTTP/2, and the header and idle timeouts.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
+
+use crate::ServerOptions;
+use crate::body::RequestBody;
+use crate::routes::{Router, answer_request};
+
+/// Limit on the size of a request header. For HTTP/1.1 it is also the read buffer's size.
+const MAX_HEADER_BYTES: u32 = 32 * 1024;
+/// At 200 ms per query, one HTTP/2 connection can carry 20,000 queries/s.
+const MAX_CONCURRENT_STREAMS: u32 = 4096;
+
+type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
+
+/// The state that all connections of a server share.
+pub(crate) struct ConnectionServer<R> {
+    router: Arc<R>,
+    acceptor: Option<TlsAcceptor>,
+    builder: Builder<TokioExecutor>,
+    header_timeout: Duration,
+    body_timeout: Duration,
+    idle_timeout: Duration,
+}
+
+impl<R: Router> ConnectionServer<R> {
+    pub(crate) fn new(router: R, acceptor: Option<TlsAcceptor>, options: &ServerOptions) -> Self {
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder
+            .http1()
+            // A request runs to completion even if its client has closed the connection.
+            .half_close(true)
+            .writev(false)
+            .max_buf_size(MAX_HEADER_BYTES as usize)
+            // hyper's timeout sets a timer per request; `wait_until_idle` sets one per connection.
+            .header_read_timeout(None);
+        builder
+            .http2()
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // A client that hedges cancels many streams at once after this node was paused.
+            .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
+            .max_header_list_size(MAX_HEADER_BYTES);
+        Self {
+            router: Arc::new(router),
+            acceptor,
+            builder,
+            header_timeout: options.header_timeout,
+            body_timeout: options.body_timeout,
+            idle_timeout: options.idle_timeout,
+        }
+    }
+
+    /// Serves `stream` until either side closes it, or the sender of `shutdown` is dropped.
+    pub(crate) async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        shutdown: watch::Receiver<()>,
+    ) -> Result<(), ConnectionError> {
+        stream.set_nodelay(true)?;
+        let header_deadline = Instant::now() + self.header_timeout;
+        // Boxed, so that a connection's task does not reserve memory for both stream types.
+        match &self.acceptor {
+            Some(acceptor) => {
+                let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
+                Box::pin(self.serve_requests(stream, header_deadline, shutdown)).await
+            }
+            None => Box::pin(self.serve_requests(stream, header_deadline, shutdown)).await,
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        header_deadline: Instant,
+        mut shutdown: watch::Receiver<()>,
+    ) -> Result<(), ConnectionError> {
+        let has_new_request = AtomicBool::new(false);
+        let service = service_fn(|request: hyper::Request<_>| {
+            has_new_request.store(true, Ordering::Relaxed);
+            let request = request.map(|body| RequestBody::new(body, self.body_timeout));
+            let router = self.router.clone();
+            async move { Ok::<_, Infallible>(answer_request(&*router, request).await) }
+        });
+        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            result = connection.as_mut() => return result,
+            result = self.wait_until_idle(&has_new_request, header_deadline) => result?,
+            _ = shutdown.changed() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        timeout(self.idle_timeout, connection).await?
+    }
+
+    /// Returns after `idle_timeout` without a request; fails if the first request is late.
+    async fn wait_until_idle(
+        &self,
+        has_new_request: &AtomicBool,
+        header_deadline: Instant,
+    ) -> Result<(), ConnectionError> {
+        sleep_until(header_deadline).await;
+        if !has_new_request.load(Ordering::Relaxed) {
+            return Err("no complete request header within header_timeout".into());
+        }
+        while has_new_request.swap(false, Ordering::Relaxed) {
+            sleep(self.idle_timeout).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! The HTTP server of member and aggregator nodes.
+//!
+//! This crate authenticates, parses, validates and answers requests. The node behind it implements
+//! [`MemberBackend`] or [`AggregatorBackend`] and receives only validated values. Request bodies,
+//! paths and problem details are never logged, since they can hold identifiers.
+
+mod backend;
+mod body;
+mod connection;
+mod exposition;
+mod json;
+mod process;
+mod query_id;
+mod request_metrics;
+mod response;
+mod routes;
+mod server;
+mod traffic;
+
+pub use backend::{
+    AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError,
+    QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
+};
+pub use exposition::install_metrics_recorder;
+pub use server::{
+    HttpServer, ServeError, ServerOptions, TlsIdentity, serve_aggregator, serve_member,
+};

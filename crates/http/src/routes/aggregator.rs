@@ -1,0 +1,72 @@
+//! The routing table of an aggregator node, and `GET /v1/decisions`.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use http_body_util::{BodyExt, Either, StreamBody};
+use hyper::body::Frame;
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, Uri};
+use nilhaven_api::NodeRole;
+
+use super::node::NodeRoutes;
+use super::{Request, Router, parse_integer, parse_parameters, reject_method};
+use crate::response::{Rejection, Response, append_json};
+use crate::{AggregatorBackend, ServerOptions};
+
+/// The largest timestamp that a UUIDv7 can hold.
+const MAX_UNIX_MS: u64 = (1 << 48) - 1;
+/// Records that are serialized before other tasks get to run.
+const RECORDS_PER_FRAME: usize = 32;
+
+pub(crate) struct AggregatorRouter<B> {
+    node: NodeRoutes<B>,
+    backend: Arc<B>,
+}
+
+impl<B: AggregatorBackend> AggregatorRouter<B> {
+    pub(crate) fn new(backend: Arc<B>, options: &ServerOptions) -> Self {
+        Self {
+            node: NodeRoutes::new(backend.clone(), NodeRole::Aggregator, options),
+            backend,
+        }
+    }
+
+    fn export_decisions(&self, uri: &Uri) -> Result<Response, Rejection> {
+        let [from_ms, to_ms] = parse_parameters(uri, ["from_ms", "to_ms"])?;
+        let from_ms = parse_integer("from_ms", from_ms, 0..=u64::MAX)?.unwrap_or(0);
+        let to_ms = parse_integer("to_ms", to_ms, 0..=u64::MAX)?.unwrap_or(u64::MAX);
+        let to_ms = to_ms.min(MAX_UNIX_MS + 1);
+        let records = self.backend.export_decisions(from_ms.min(to_ms), to_ms);
+        let frames = records
+            .ready_chunks(RECORDS_PER_FRAME)
+            .then(async |records| {
+                tokio::task::yield_now().await;
+                let mut lines = Vec::new();
+                for record in records {
+                    append_json(&mut lines, &record?);
+                    lines.push(b'\n');
+                }
+                Ok(Frame::data(lines.into()))
+            });
+        let mut response = Response::new(Either::Right(StreamBody::new(frames).boxed_unsync()));
+        let content_type = HeaderValue::from_static("application/x-ndjson");
+        response
+            .headers_mut()
+            .insert(header::CONTENT_TYPE, content_type);
+        Ok(response)
+    }
+}
+
+impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
+    async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
+        match (request.method(), request.uri().path()) {
+            (&Method::GET, "/v1/decisions") => {
+                self.node.authorize(&request)?;
+                self.export_decisions(request.uri())
+            }
+            (_, "/v1/decisions") => Ok(reject_method("GET, HEAD")),
+            _ => self.node.route_request(request).await,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Maps requests to handlers.
+
+mod aggregator;
+mod assets;
+mod member;
+mod node;
+mod reports;
+mod verdicts;
+
+use std::ops::RangeInclusive;
+
+use http_body_util::{Either, Full};
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, Uri};
+use nilhaven_api::{FieldError, ProblemCode};
+
+pub(crate) use self::aggregator::AggregatorRouter;
+pub(crate) use self::member::MemberRouter;
+use crate::body::RequestBody;
+use crate::json::truncate_text;
+use crate::response::{Rejection, Response};
+
+pub(crate) type Request = hyper::Request<RequestBody>;
+
+/// The routes of one node type.
+pub(crate) trait Router: Send + Sync + 'static {
+    fn route_request(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Rejection>> + Send;
+}
+
+/// Answers any request, with a problem document if it fails.
+pub(crate) async fn answer_request(router: &impl Router, mut request: Request) -> Response {
+    let is_head = request.method() == Method::HEAD;
+    if is_head {
+        *request.method_mut() = Method::GET;
+    }
+    let mut response = router
+        .route_request(request)
+        .await
+        .unwrap_or_else(Rejection::into_response);
+    if is_head {
+        *response.body_mut() = Either::Left(Full::default());
+    }
+    response
+}
+
+/// Creates the 405 response of a route that supports the comma-separated methods in `allowed`.
+fn reject_method(allowed: &'static str) -> Response {
+    let detail = format!("the methods of this route are {allowed}");
+    let mut response = Rejection::new(ProblemCode::MethodNotAllowed, detail).into_response();
+    response
+        .headers_mut()
+        .insert(header::ALLOW, HeaderValue::from_static(allowed));
+    response
+}
+
+/// Returns the values of the query parameters `names`, and rejects unknown or repeated ones.
+fn parse_parameters<const N: usize>(
+    uri: &Uri,
+    names: [&str; N],
+) -> Result<[Option<String>; N], FieldError> {
+    let mut values = [const { None }; N];
+    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        let Some(index) = names.iter().position(|known| *known == name) else {
+            let cause = format!("unknown parameter, expected one of {}", names.join(", "));
+            return Err(FieldError::new(truncate_text(&name), cause));
+        };
+        if values[index].replace(value.into_owned()).is_some() {
+            return Err(FieldError::new(name, "the parameter is repeated"));
+        }
+    }
+    Ok(values)
+}
+
+/// Parses the value of the optional integer parameter `name`.
+fn parse_integer(
+    name: &str,
+    value: Option<String>,
+    range: RangeInclusive<u64>,
+) -> Result<Option<u64>, FieldError> {
+    let Some(value) = value else { return Ok(None) };
+    match value.parse() {
+        Ok(integer) if range.contains(&integer) => Ok(Some(integer)),
+        _ => {
+            let cause = format!(
+                "expected an integer from {} to {}",
+                range.start(),
+                range.end()
+            );
+            Err(FieldError::new(name, cause))
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Authentication, and the routes that both node types serve.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hyper::Method;
+use hyper::header::{self, HeaderValue};
+use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
+use nilhaven_api::{Injection, NodeRole, ProblemCode, Status};
+use subtle::ConstantTimeEq;
+
+use super::{Request, assets, reject_method};
+use crate::exposition::render_metrics;
+use crate::json::parse_json;
+use crate::response::{JSON, Rejection, Response, create_json_response, create_response};
+use crate::{ManifestError, NodeBackend, ServerOptions, process};
+
+const TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
+const PROMETHEUS_TEXT: HeaderValue =
+    HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
+
+pub(super) struct NodeRoutes<B> {
+    backend: Arc<B>,
+    role: NodeRole,
+    api_token: String,
+    started_at: Instant,
+}
+
+impl<B: NodeBackend> NodeRoutes<B> {
+    pub(super) fn new(backend: Arc<B>, role: NodeRole, options: &ServerOptions) -> Self {
+        Self {
+            backend,
+            role,
+            api_token: options.api_token.clone(),
+            started_at: Instant::now(),
+        }
+    }
+
+    /// Checks the bearer token, in a time that depends only on the lengths of the two tokens.
+    pub(super) fn authorize(&self, request: &Request) -> Result<(), Rejection> {
+        const SCHEME: &[u8] = b"Bearer ";
+        let header = request
+            .headers()
+            .get(header::AUTHORIZATION)
+            .map(HeaderValue::as_bytes);
+        let detail = match header.and_then(|value| value.split_at_checked(SCHEME.len())) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
+                if token.trim_ascii().ct_eq(self.api_token.as_bytes()).into() {
+                    return Ok(());
+                }
+                "Authorization: the bearer token is not this node's api_token"
+            }
+            _ => "Authorization: expected a header of the form `Bearer TOKEN`",
+        };
+        Err(Rejection::new(ProblemCode::Unauthorized, detail))
+    }
+
+    pub(super) async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
+        match (request.method(), request.uri().path()) {
+            (&Method::GET, "/healthz") => Ok(create_response(TEXT, "ok\n")),
+            (&Method::GET, "/readyz") => self.check_readiness().await,
+            (&Method::GET, "/metrics") => {
+                // The token is optional here, but a wrong one must not silently hide series.
+                let has_token = request.headers().contains_key(header::AUTHORIZATION);
+                if has_token {
+                    self.authorize(&request)?;
+                }
+                let text = render_metrics(&self.get_status().await, has_token);
+                Ok(create_response(PROMETHEUS_TEXT, text))
+            }
+            (&Method::GET, "/v1/status") => {
+                self.authorize(&request)?;
+                Ok(create_json_response(&self.get_status().await))
+            }
+            (&Method::GET, "/v1/manifest") => {
+                self.authorize(&request)?;
+                Ok(create_response(JSON, self.backend.get_manifest().await))
+            }
+            (&Method::PUT, "/v1/manifest") => {
+                self.authorize(&request)?;
+                self.submit_manifest(request).await
+            }
+            (&Method::PUT, "/v1/injection") => {
+                self.authorize(&request)?;
+                self.set_injection(request).await
+            }
+            (_, "/healthz" | "/readyz" | "/metrics" | "/v1/status") => {
+                Ok(reject_method("GET, HEAD"))
+            }
+            (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
+            (_, "/v1/injection") => Ok(reject_method("PUT")),
+            (method, path) => match assets::create_asset_response(path, self.role) {
+                Some(response) if method == Method::GET => Ok(response),
+                Some(_) => Ok(reject_method("GET, HEAD")),
+                None => {
+                    let role = self.role.as_str();
+                    let detail = format!("{role} nodes have no such route; see /openapi.json");
+                    Err(Rejection::new(ProblemCode::NotFound, detail))
+                }
+            },
+        }
+    }
+
+    async fn check_readiness(&self) -> Result<Response, Rejection> {
+        if self.backend.is_ready() {
+            return Ok(create_response(TEXT, "ready\n"));
+        }
+        let reasons = self.backend.get_status().await.not_ready_reasons;
+        Err(Rejection::new(ProblemCode::NotReady, reasons.join("; ")))
+    }
+
+    async fn get_status(&self) -> Status {
+        Status {
+            node: self.backend.get_status().await,
+            role: self.role,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_s: self.started_at.elapsed().as_secs(),
+            cpu_us: process::get_cpu_us(),
+            peak_rss_bytes: process::get_peak_rss_bytes().unwrap_or(0),
+        }
+    }
+
+    async fn submit_manifest(&self, request: Request) -> Result<Response, Rejection> {
+        let body = request.into_body().read_all(MAX_MANIFEST_BYTES).await?;
+        let receipt = self
+            .backend
+            .submit_manifest(body)
+            .await
+            .map_err(|error| match error {
+                ManifestError::Rejected(cause) => {
+                    Rejection::new(ProblemCode::InvalidManifest, cause)
+                }
+                ManifestError::NotSaved(cause) => Rejection::new(ProblemCode::NotSaved, cause),
+            })?;
+        Ok(create_json_response(&receipt))
+    }
+
+    async fn set_injection(&self, request: Request) -> Result<Response, Rejection> {
+        let injection: Injection =
+            parse_json(&request.into_body().read_all(MAX_BODY_BYTES).await?)?;
+        self.backend
+            .set_injection(injection)
+            .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;
+        Ok(create_json_response(&injection))
+    }
+}

@@ -1,0 +1,223 @@
+//! The `/v1/reports` routes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hyper::{StatusCode, Uri};
+use nilhaven_api::limits::{
+    MAX_BATCH_BODY_BYTES, MAX_BATCH_IDENTIFIERS, MAX_BATCH_REPORTS, MAX_BODY_BYTES,
+    MAX_PAGE_REPORTS,
+};
+use nilhaven_api::{
+    Allowance, FieldError, ProblemCode, ReportBatchRequest, ReportBatchResponse, ReportOutcome,
+    ReportPage, ReportReceipt, ReportRecord, ReportRequest, ReportState, ValidReport,
+    validate_report_id,
+};
+use percent_encoding::percent_decode_str;
+use tokio::sync::Semaphore;
+
+use super::{parse_integer, parse_parameters};
+use crate::body::RequestBody;
+use crate::json::parse_json;
+use crate::request_metrics::RequestMetrics;
+use crate::response::{Rejection, Response, create_json_response};
+use crate::{MemberBackend, ReportError, RetractOutcome, SavedReport};
+
+/// Bounds the memory of batch bodies to 64 x 4 MiB.
+const MAX_CONCURRENT_BATCHES: usize = 64;
+
+pub(super) struct ReportRoutes<B> {
+    backend: Arc<B>,
+    metrics: Arc<RequestMetrics>,
+    batch_permits: Semaphore,
+}
+
+impl<B: MemberBackend> ReportRoutes<B> {
+    pub(super) fn new(backend: Arc<B>, metrics: Arc<RequestMetrics>) -> Self {
+        Self {
+            backend,
+            metrics,
+            batch_permits: Semaphore::new(MAX_CONCURRENT_BATCHES),
+        }
+    }
+
+    pub(super) async fn save_report(&self, body: RequestBody) -> Result<Response, Rejection> {
+        let report =
+            parse_json::<ReportRequest>(&body.read_all(MAX_BODY_BYTES).await?)?.validate()?;
+        let receipt = self
+            .save_valid_reports(vec![report], Allowance::Live)
+            .await?
+            .remove(0);
+        let status = match receipt.outcome {
+            ReportOutcome::Created => StatusCode::CREATED,
+            ReportOutcome::Duplicate | ReportOutcome::Retracted => StatusCode::OK,
+            ReportOutcome::Conflict => {
+                let cause = "a report with this ID and other content is saved, and is unchanged";
+                return Err(reject_report_id(ProblemCode::ReportIdConflict, cause));
+            }
+        };
+        let mut response = create_json_response(&receipt);
+        *response.status_mut() = status;
+        Ok(response)
+    }
+
+    pub(super) async fn save_batch(&self, body: RequestBody) -> Result<Response, Rejection> {
+        let _permit = self.batch_permits.try_acquire().map_err(|_| {
+            let detail = format!("{MAX_CONCURRENT_BATCHES} batches are already in progress");
+            Rejection::new(ProblemCode::NotSaved, detail)
+        })?;
+        let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
+        let (reports, allowance) = run_blocking(move || parse_batch(&body)).await??;
+        let results = self.save_valid_reports(reports, allowance).await?;
+        Ok(create_json_response(&ReportBatchResponse { results }))
+    }
+
+    async fn save_valid_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> Result<Vec<ReportReceipt>, Rejection> {
+        let started_at = Instant::now();
+        let report_ids: Vec<_> = reports
+            .iter()
+            .map(|report| report.report_id.clone())
+            .collect();
+        let outcomes = self.backend.save_reports(reports, allowance).await?;
+        if outcomes.len() != report_ids.len() {
+            let detail = format!(
+                "{} outcomes for {} reports",
+                outcomes.len(),
+                report_ids.len()
+            );
+            return Err(Rejection::new(ProblemCode::InternalError, detail));
+        }
+        self.metrics.record_reports(&outcomes, started_at.elapsed());
+        let pairs = report_ids.into_iter().zip(outcomes);
+        Ok(pairs
+            .map(|(report_id, outcome)| ReportReceipt { report_id, outcome })
+            .collect())
+    }
+
+    pub(super) async fn get_report(&self, report_id: &str) -> Result<Response, Rejection> {
+        match self.backend.get_report(report_id).await? {
+            None => Err(reject_report_id(
+                ProblemCode::ReportNotFound,
+                "no report has this ID",
+            )),
+            Some(SavedReport {
+                report: Some(report),
+                state,
+                ..
+            }) if state != ReportState::Retracted => Ok(create_json_response(&ReportRecord {
+                report: report.into(),
+                state,
+            })),
+            Some(_) => Err(reject_report_id(
+                ProblemCode::ReportRetracted,
+                "this ID is retracted",
+            )),
+        }
+    }
+
+    pub(super) async fn retract_report(&self, report_id: String) -> Result<Response, Rejection> {
+        match self.backend.retract_report(&report_id).await? {
+            RetractOutcome::Retracted => {
+                let outcome = ReportOutcome::Retracted;
+                Ok(create_json_response(&ReportReceipt { report_id, outcome }))
+            }
+            RetractOutcome::NotFound => {
+                let cause = "no report has this ID; a later report with this ID will not count";
+                Err(reject_report_id(ProblemCode::ReportNotFound, cause))
+            }
+        }
+    }
+
+    pub(super) async fn export_reports(&self, uri: &Uri) -> Result<Response, Rejection> {
+        let [after, limit] = parse_parameters(uri, ["after", "limit"])?;
+        let after = after.filter(|after| !after.is_empty());
+        if let Some(after) = &after {
+            validate_report_id(after).map_err(|error| FieldError::new("after", error.cause))?;
+        }
+        let limit = parse_integer("limit", limit, 1..=MAX_PAGE_REPORTS as u64)?;
+        let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
+        let saved = self.backend.export_reports(after, limit).await?;
+        run_blocking(move || create_json_response(&build_page(saved))).await
+    }
+}
+
+/// Runs milliseconds of work on the blocking pool, since the calling thread also serves queries.
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Rejection> {
+    let result = tokio::task::spawn_blocking(work).await;
+    result.map_err(|_| Rejection::new(ProblemCode::InternalError, "a worker task was aborted"))
+}
+
+fn parse_batch(body: &[u8]) -> Result<(Vec<ValidReport>, Allowance), Rejection> {
+    let ReportBatchRequest { reports, allowance } = parse_json(body)?;
+    if !(1..=MAX_BATCH_REPORTS).contains(&reports.len()) {
+        let cause = format!(
+            "expected 1 to {MAX_BATCH_REPORTS} reports, found {}",
+            reports.len()
+        );
+        return Err(FieldError::new("reports", cause).into());
+    }
+    let count: usize = reports.iter().map(|report| report.identifiers.len()).sum();
+    if count > MAX_BATCH_IDENTIFIERS {
+        let cause = format!("expected at most {MAX_BATCH_IDENTIFIERS} identifiers, found {count}");
+        return Err(FieldError::new("reports", cause).into());
+    }
+    let validated = reports.iter().enumerate().map(|(index, report)| {
+        report
+            .validate()
+            .map_err(|error| error.with_parent(&format!("reports[{index}]")))
+    });
+    Ok((validated.collect::<Result<_, _>>()?, allowance))
+}
+
+fn build_page(saved: Vec<SavedReport>) -> ReportPage {
+    let next_after = saved.last().map(|last| last.report_id.clone());
+    let mut page = ReportPage {
+        reports: Vec::new(),
+        retracted_ids: Vec::new(),
+        next_after,
+    };
+    for SavedReport {
+        report_id,
+        report,
+        state,
+    } in saved
+    {
+        match report {
+            Some(report) => page.reports.push(ReportRecord {
+                report: report.into(),
+                state,
+            }),
+            None => page.retracted_ids.push(report_id),
+        }
+    }
+    page
+}
+
+/// Decodes and validates the part of a path that follows `/v1/reports/`.
+pub(super) fn decode_report_id(segment: &str) -> Result<String, FieldError> {
+    let report_id = percent_decode_str(segment)
+        .decode_utf8()
+        .map_err(|_| FieldError::new("report_id", "expected percent-encoded UTF-8"))?;
+    validate_report_id(&report_id)?;
+    Ok(report_id.into_owned())
+}
+
+fn reject_report_id(code: ProblemCode, cause: &str) -> Rejection {
+    FieldError::new("report_id", cause).with_code(code).into()
+}
+
+impl From<ReportError> for Rejection {
+    fn from(error: ReportError) -> Self {
+        let code = match error {
+            ReportError::NotSaved(_) => ProblemCode::NotSaved,
+            ReportError::QuotaExceeded => ProblemCode::QuotaExceeded,
+        };
+        Self::new(code, error.to_string())
+    }
+}

@@ -1,0 +1,242 @@
+//! Starts and stops the server, and accepts its connections.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::ConnectionServer;
+use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
+use crate::routes::{AggregatorRouter, MemberRouter, Router};
+use crate::{AggregatorBackend, MemberBackend};
+
+/// Pause after a failed `accept`, which would otherwise spin while file descriptors are exhausted.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Time that [`HttpServer::shutdown`] allows for requests in progress.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The server's certificate chain and private key.
+#[derive(Debug)]
+pub struct TlsIdentity {
+    /// The leaf certificate first.
+    pub certificate_chain: Vec<CertificateDer<'static>>,
+    /// The key of the leaf certificate.
+    pub private_key: PrivateKeyDer<'static>,
+}
+
+/// Settings of the server.
+#[derive(Clone)]
+pub struct ServerOptions {
+    /// The bearer token that the `/v1` routes require.
+    pub api_token: String,
+    /// Further connections are closed as soon as they are accepted. HTTP/1.1 needs one connection
+    /// per query in progress, so the default of 8,192 allows 40,000 queries/s of 200 ms each.
+    pub max_connections: usize,
+    /// Time from `accept` to the end of the first request header, TLS handshake included.
+    pub header_timeout: Duration,
+    /// Time from a request header to the end of its body.
+    pub body_timeout: Duration,
+    /// A connection is closed after between one and two times this long without a new request.
+    pub idle_timeout: Duration,
+}
+
+impl ServerOptions {
+    /// Creates options with the default limits.
+    pub fn new(api_token: impl Into<String>) -> Self {
+        Self {
+            api_token: api_token.into(),
+            max_connections: 8192,
+            header_timeout: Duration::from_secs(10),
+            body_timeout: Duration::from_secs(30),
+            // Above the 90 s of common client pools, so that the client is the side that closes.
+            idle_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Why the server did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// The listener is reachable from other machines, and no certificate was given.
+    #[error("the HTTP listen address {0} is not loopback, so a TLS certificate is required")]
+    TlsRequired(SocketAddr),
+    /// No client could send the token in a header.
+    #[error("api_token must be one or more printable ASCII characters, without spaces")]
+    InvalidToken,
+    /// rustls rejected the certificate or the key.
+    #[error("the HTTP TLS certificate or private key is unusable: {0}")]
+    Tls(#[from] rustls::Error),
+    /// The listener has no local address.
+    #[error("cannot read the HTTP listen address: {0}")]
+    Listener(#[from] std::io::Error),
+}
+
+/// A running server. Dropping it starts a graceful shutdown without waiting for the end.
+#[must_use = "dropping the handle stops the server"]
+pub struct HttpServer {
+    local_address: SocketAddr,
+    /// Never sent to: connections watch for it to be dropped.
+    shutdown_sender: watch::Sender<()>,
+    accept_task: JoinHandle<()>,
+}
+
+impl HttpServer {
+    /// Returns the address of the listener.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Closes the listener, and waits up to one second for requests in progress.
+    pub async fn shutdown(self) {
+        drop(self.shutdown_sender);
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, self.accept_task)
+            .await
+            .is_err()
+        {
+            tracing::debug!("HTTP connections remained open after the shutdown timeout");
+        }
+    }
+}
+
+/// Starts a member node's server on the current runtime.
+pub fn serve_member(
+    listener: TcpListener,
+    tls: Option<TlsIdentity>,
+    backend: Arc<impl MemberBackend>,
+    options: ServerOptions,
+) -> Result<HttpServer, ServeError> {
+    install_metrics_recorder();
+    start_server(listener, tls, MemberRouter::new(backend, &options), options)
+}
+
+/// Starts an aggregator node's server on the current runtime.
+pub fn serve_aggregator(
+    listener: TcpListener,
+    tls: Option<TlsIdentity>,
+    backend: Arc<impl AggregatorBackend>,
+    options: ServerOptions,
+) -> Result<HttpServer, ServeError> {
+    install_metrics_recorder();
+    start_server(
+        listener,
+        tls,
+        AggregatorRouter::new(backend, &options),
+        options,
+    )
+}
+
+fn start_server(
+    listener: TcpListener,
+    tls: Option<TlsIdentity>,
+    router: impl Router,
+    options: ServerOptions,
+) -> Result<HttpServer, ServeError> {
+    let local_address = listener.local_addr()?;
+    check_tls_requirement(local_address, tls.is_some())?;
+    let token = &options.api_token;
+    if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(ServeError::InvalidToken);
+    }
+    let acceptor = tls.map(create_tls_acceptor).transpose()?;
+    let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
+    let (shutdown_sender, mut shutdown) = watch::channel(());
+    let max_connections = u32::try_from(options.max_connections).unwrap_or(u32::MAX);
+    let accept_task = tokio::spawn(async move {
+        let permits = Arc::new(Semaphore::new(max_connections as usize));
+        tokio::select! {
+            () = accept_connections(listener, server, &permits, shutdown.clone()) => {}
+            () = run_metrics_upkeep() => {}
+            _ = shutdown.changed() => {}
+        }
+        // All permits are free once every connection has closed.
+        drop(permits.acquire_many(max_connections).await);
+    });
+    Ok(HttpServer {
+        local_address,
+        shutdown_sender,
+        accept_task,
+    })
+}
+
+fn check_tls_requirement(address: SocketAddr, has_tls: bool) -> Result<(), ServeError> {
+    if has_tls || address.ip().to_canonical().is_loopback() {
+        Ok(())
+    } else {
+        Err(ServeError::TlsRequired(address))
+    }
+}
+
+fn create_tls_acceptor(identity: TlsIdentity) -> Result<TlsAcceptor, rustls::Error> {
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(identity.certificate_chain, identity.private_key)?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}
+
+async fn accept_connections<R: Router>(
+    listener: TcpListener,
+    server: Arc<ConnectionServer<R>>,
+    permits: &Arc<Semaphore>,
+    shutdown: watch::Receiver<()>,
+) {
+    let open_connections = metrics::gauge!("nilhaven_http_connections");
+    let refused_connections = metrics::counter!("nilhaven_http_connections_refused_total");
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            refused_connections.increment(1);
+            continue;
+        };
+        let (server, shutdown) = (server.clone(), shutdown.clone());
+        let open_connections = open_connections.clone();
+        tokio::spawn(async move {
+            open_connections.increment(1);
+            if let Err(error) = server.serve_connection(stream, shutdown).await {
+                tracing::debug!(%error, "HTTP connection ended with an error");
+            }
+            open_connections.decrement(1);
+            drop(permit);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_addresses_may_omit_tls() {
+        for (address, is_loopback) in [
+            ("127.0.0.1:1", true),
+            ("127.8.9.10:1", true),
+            ("[::1]:1", true),
+            ("[::ffff:127.0.0.1]:1", true),
+            ("0.0.0.0:1", false),
+            ("[::]:1", false),
+            ("192.0.2.1:1", false),
+        ] {
+            let address = address.parse().unwrap();
+            assert_eq!(
+                check_tls_requirement(address, false).is_ok(),
+                is_loopback,
+                "{address}"
+            );
+            assert!(check_tls_requirement(address, true).is_ok());
+        }
+    }
+}
