@@ -134,7 +134,7 @@ fn debug_output_does_not_depend_on_secret_values() {
         let values = (
             Token(rng.random()),
             FieldElement::new(rng.random()),
-            KeyShare::from_bytes(0, [seed as u8; 32]).unwrap(),
+            KeyShare::from_bytes(0, 3, [seed as u8; 32]).unwrap(),
         );
         format!("{:?}", (seeds.select_for(0), seeds, keys, values))
     };

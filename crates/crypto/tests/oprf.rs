@@ -61,9 +61,9 @@ fn split_key(key: Scalar, aggregator_count: u8, rng: &mut StdRng) -> (PublicKeys
         })
         .collect();
     let verification_shares: Vec<Element> = scalars.iter().map(multiply_generator).collect();
-    let shares = (0..)
-        .zip(&scalars)
-        .map(|(index, scalar)| KeyShare::from_bytes(index, scalar.to_bytes()).unwrap());
+    let shares = (0..).zip(&scalars).map(|(index, scalar)| {
+        KeyShare::from_bytes(index, aggregator_count, scalar.to_bytes()).unwrap()
+    });
     (
         PublicKeys::new(threshold, multiply_generator(&key), &verification_shares).unwrap(),
         shares.collect(),
@@ -76,7 +76,7 @@ fn create_committee(rng: &mut StdRng) -> (Client, Vec<KeyShare>) {
 }
 
 fn generate_wrong_share(aggregator: u8, rng: &mut StdRng) -> KeyShare {
-    KeyShare::from_bytes(aggregator, generate_scalar(rng).to_bytes()).unwrap()
+    KeyShare::from_bytes(aggregator, 5, generate_scalar(rng).to_bytes()).unwrap()
 }
 
 /// The identity, a non-canonical field element, a negative one, and a value that is not on the curve.
@@ -111,7 +111,7 @@ fn rfc_outputs_match_through_every_quorum_of_every_committee_size() {
 
 #[test]
 fn evaluation_matches_the_rfc_elements() {
-    let share = KeyShare::from_bytes(0, decode_hex(RFC_KEY)).unwrap();
+    let share = KeyShare::from_bytes(0, 1, decode_hex(RFC_KEY)).unwrap();
     let evaluated = share
         .evaluate(&RFC_BLINDED_ELEMENTS.map(decode_hex))
         .unwrap();
@@ -378,9 +378,9 @@ fn inconsistent_public_keys_are_refused() {
 
 #[test]
 fn invalid_key_shares_are_refused() {
-    for (aggregator, bytes) in [(0, [0; 32]), (0, [0xff; 32]), (MAX_AGGREGATORS, [1; 32])] {
+    for (aggregator, bytes) in [(0, [0; 32]), (0, [0xff; 32]), (5, [1; 32])] {
         assert_eq!(
-            KeyShare::from_bytes(aggregator, bytes),
+            KeyShare::from_bytes(aggregator, 5, bytes),
             Err(OprfError::InvalidKeyShare)
         );
     }

@@ -138,7 +138,7 @@ pub fn run_round3(
     let (key_package, public_package) =
         dkg::part3(state, &commitments, &evaluations).map_err(convert_error)?;
     Ok(CeremonyOutput {
-        key_share: to_key_share(aggregator, &key_package)?,
+        key_share: to_key_share(aggregator, aggregator_count, &key_package)?,
         public_keys: to_public_keys(get_threshold(aggregator_count), &public_package)?,
         transcript_hash: compute_transcript_hash(round1_packages)?,
     })

@@ -47,13 +47,17 @@ pub(super) fn convert_error(error: frost::Error) -> DkgError {
         })
 }
 
-pub(super) fn to_key_share(aggregator: u8, package: &KeyPackage) -> Result<KeyShare, DkgError> {
+pub(super) fn to_key_share(
+    aggregator: u8,
+    aggregator_count: u8,
+    package: &KeyPackage,
+) -> Result<KeyShare, DkgError> {
     let bytes = Zeroizing::new(package.signing_share().serialize());
     let bytes = bytes
         .as_slice()
         .try_into()
         .map_err(|_| OprfError::InvalidKeyShare)?;
-    Ok(KeyShare::from_bytes(aggregator, bytes)?)
+    Ok(KeyShare::from_bytes(aggregator, aggregator_count, bytes)?)
 }
 
 pub(super) fn to_key_package(

@@ -91,7 +91,7 @@ pub fn recover_share(
         to_identifier(target),
         &to_public_key_package(public_keys)?,
     )?;
-    to_key_share(target, &package)
+    to_key_share(target, public_keys.aggregator_count(), &package)
         .ok()
         .filter(|share| share.matches(public_keys))
         .ok_or(DkgError::ShareMismatch { aggregator: target })

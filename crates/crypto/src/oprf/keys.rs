@@ -132,6 +132,7 @@ impl PublicKeys {
 #[serde(try_from = "EncodedKeyShare", into = "EncodedKeyShare")]
 pub struct KeyShare {
     aggregator: u8,
+    aggregator_count: u8,
     scalar: Scalar,
 }
 
@@ -139,6 +140,7 @@ pub struct KeyShare {
 #[serde(deny_unknown_fields)]
 struct EncodedKeyShare {
     aggregator: u8,
+    aggregator_count: u8,
     scalar: SecretBytes<32>,
 }
 
@@ -146,7 +148,11 @@ impl TryFrom<EncodedKeyShare> for KeyShare {
     type Error = OprfError;
 
     fn try_from(encoded: EncodedKeyShare) -> Result<Self, OprfError> {
-        Self::from_bytes(encoded.aggregator, encoded.scalar.0)
+        Self::from_bytes(
+            encoded.aggregator,
+            encoded.aggregator_count,
+            encoded.scalar.0,
+        )
     }
 }
 
@@ -154,18 +160,31 @@ impl From<KeyShare> for EncodedKeyShare {
     fn from(share: KeyShare) -> Self {
         Self {
             aggregator: share.aggregator,
+            aggregator_count: share.aggregator_count,
             scalar: SecretBytes(share.scalar.to_bytes()),
         }
     }
 }
 
 impl KeyShare {
-    /// Decodes `aggregator`'s share from a canonical little-endian scalar.
-    pub fn from_bytes(aggregator: u8, bytes: [u8; 32]) -> Result<Self, OprfError> {
+    /// Decodes the share of `aggregator`, one of `aggregator_count`, from a canonical little-endian scalar.
+    pub fn from_bytes(
+        aggregator: u8,
+        aggregator_count: u8,
+        bytes: [u8; 32],
+    ) -> Result<Self, OprfError> {
         Scalar::from_canonical_bytes(bytes)
             .into_option()
-            .filter(|scalar| *scalar != Scalar::ZERO && aggregator < MAX_AGGREGATORS)
-            .map(|scalar| Self { aggregator, scalar })
+            .filter(|scalar| {
+                *scalar != Scalar::ZERO
+                    && aggregator < aggregator_count
+                    && aggregator_count <= MAX_AGGREGATORS
+            })
+            .map(|scalar| Self {
+                aggregator,
+                aggregator_count,
+                scalar,
+            })
             .ok_or(OprfError::InvalidKeyShare)
     }
 
@@ -181,7 +200,9 @@ impl KeyShare {
     /// Returns whether this is the share that `public_keys` lists for its aggregator.
     pub fn matches(&self, public_keys: &PublicKeys) -> bool {
         let verification_share = RistrettoPoint::mul_base(&self.scalar).compress();
-        public_keys.get_verification_share(self.aggregator) == Some(verification_share.as_bytes())
+        public_keys.aggregator_count() == self.aggregator_count
+            && public_keys.get_verification_share(self.aggregator)
+                == Some(verification_share.as_bytes())
     }
 
     /// Multiplies each of `blinded_elements` by the share, in constant time.
