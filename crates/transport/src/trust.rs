@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage};
 
@@ -63,6 +63,28 @@ impl fmt::Debug for Trust {
 }
 
 impl Trust {
+    /// Trusts the CAs of every organization in `manifest`, with no role filter.
+    ///
+    /// A malformed CA is logged and skipped, so that it locks out only its own organization.
+    pub fn from_manifest(manifest: &Manifest) -> Self {
+        let members = manifest
+            .members
+            .iter()
+            .map(|entry| (Organization::Member(entry.id), &entry.ca_certificates));
+        let aggregators = (0..)
+            .zip(&manifest.aggregators)
+            .map(|(index, entry)| (Organization::Aggregator(index), &entry.ca_certificates));
+        let mut trust = Self::default();
+        for (organization, certificates) in members.chain(aggregators) {
+            for certificate in certificates {
+                if let Err(error) = trust.add_ca(organization, &certificate[..].into()) {
+                    tracing::error!(%organization, %error, "skipped a CA in the manifest");
+                }
+            }
+        }
+        trust
+    }
+
     /// Trusts `certificate` to issue certificates for the nodes of `organization`.
     pub fn add_ca(
         &mut self,
