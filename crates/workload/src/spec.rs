@@ -1,0 +1,161 @@
+//! The tables of a workload file. `docs/workloads.md` is the reference.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Event, Interval, convert_to_us};
+
+/// A workload file after `extends` and overrides are applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Determines the history, the traffic and the fault targets.
+    pub seed: u64,
+    /// Traffic before the measured interval. It is checked but not measured.
+    pub warmup_s: f64,
+    /// Length of the measured interval.
+    pub duration_s: f64,
+    /// Size of the consortium.
+    pub consortium: ConsortiumSpec,
+    /// Reports loaded before the run.
+    pub history: HistorySpec,
+    /// Injected delay between organizations.
+    pub network: NetworkSpec,
+    /// Injected scoring delay.
+    pub scoring: ScoringSpec,
+    /// Query traffic.
+    pub queries: QuerySpec,
+    /// Report traffic.
+    pub reports: ReportSpec,
+    /// Bursts and faults.
+    #[serde(default)]
+    pub events: Vec<Event>,
+    /// Copied into every node's configuration.
+    #[serde(default)]
+    pub tuning: toml::Table,
+}
+
+impl Workload {
+    /// Returns the measured interval, in microseconds since the start of warm-up.
+    pub fn get_measured_interval(&self) -> Interval {
+        Interval {
+            start_us: convert_to_us(self.warmup_s),
+            end_us: convert_to_us(self.warmup_s + self.duration_s),
+        }
+    }
+}
+
+/// The `[consortium]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsortiumSpec {
+    /// Number of members.
+    pub members: u16,
+    /// Replicas in each member.
+    pub nodes_per_member: u8,
+    /// Number of aggregator organizations.
+    pub aggregators: u8,
+    /// The smallest responder count of a verdict.
+    pub min_responders: u16,
+    /// Members in a cohort.
+    #[serde(default = "get_default_cohort_size")]
+    pub cohort_size: u16,
+    /// Number of aggregator committees.
+    #[serde(default = "get_default_committees")]
+    pub committees: u8,
+    /// How long aggregators keep a decision.
+    #[serde(default = "get_default_retention_s")]
+    pub retention_s: u32,
+}
+
+fn get_default_cohort_size() -> u16 {
+    2
+}
+
+fn get_default_committees() -> u8 {
+    1
+}
+
+fn get_default_retention_s() -> u32 {
+    3600
+}
+
+/// The `[history]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistorySpec {
+    /// Expected number of flagged (member, identifier) pairs.
+    pub identifiers: u64,
+    /// Zipf exponent of history size over members.
+    pub member_skew: f64,
+    /// Fraction of flagged identifiers that 2 to 10 members hold.
+    pub overlap: f64,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkSpec {
+    /// Range of the round-trip time of a pair of organizations.
+    pub rtt_ms: [f64; 2],
+    /// Largest extra one-way delay of a message.
+    pub jitter_ms: f64,
+}
+
+/// The `[scoring]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScoringSpec {
+    /// Median of the log-normal delay of one scoring request.
+    pub median_ms: f64,
+    /// Standard deviation of the logarithm of that delay.
+    pub sigma: f64,
+    /// Fraction of time that one node's scorer is stalled.
+    pub node_stall_fraction: f64,
+    /// Fraction of time that all of a member's scorers are stalled.
+    pub member_stall_fraction: f64,
+    /// Range of the length of a stall.
+    pub stall_ms: [f64; 2],
+}
+
+/// The `[queries]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuerySpec {
+    /// Mean arrivals per second.
+    pub rate: f64,
+    /// Weights of 1, 2, 3, ... identifiers per query.
+    pub identifier_count_weights: Vec<f64>,
+    /// Zipf exponent of query volume over members.
+    pub member_skew: f64,
+    /// Number of unflagged identifiers.
+    pub population: u64,
+    /// Zipf exponent over the unflagged identifiers.
+    pub identifier_skew: f64,
+    /// Fraction of queried identifiers that come from the history or from new reports.
+    pub flagged_fraction: f64,
+    /// Fraction of queries that are sent a second time.
+    pub retry_fraction: f64,
+    /// Range of the time from the first attempt to the retry.
+    pub retry_after_ms: [f64; 2],
+    /// Time without a response after which the client also tries another node.
+    pub client_hedge_ms: f64,
+}
+
+/// The `[reports]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportSpec {
+    /// Mean arrivals per second.
+    pub rate: f64,
+    /// Fraction of reports that are sent a second time.
+    pub retry_fraction: f64,
+    /// Range of the time from the first attempt to the retry.
+    pub retry_after_ms: [f64; 2],
+    /// Fraction of reports that are retracted during the run.
+    #[serde(default = "get_default_retract_fraction")]
+    pub retract_fraction: f64,
+}
+
+fn get_default_retract_fraction() -> f64 {
+    0.02
+}

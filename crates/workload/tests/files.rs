@@ -1,0 +1,113 @@
+//! Loading, overriding and rejecting workload files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nilhaven_workload::{Disk, EventKind, Workload, WorkloadError, load_workload};
+
+fn get_workloads_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")
+}
+
+fn load_named(name: &str, overrides: &[&str]) -> Result<Workload, WorkloadError> {
+    let overrides: Vec<String> = overrides.iter().map(|text| text.to_string()).collect();
+    load_workload(&get_workloads_directory().join(name), &overrides)
+}
+
+#[test]
+fn every_bundled_workload_loads() {
+    for entry in fs::read_dir(get_workloads_directory()).unwrap() {
+        let path = entry.unwrap().path();
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "toml")
+        {
+            let result = load_workload(&path, &[]);
+            assert!(result.is_ok(), "{}: {result:?}", path.display());
+        }
+    }
+}
+
+#[test]
+fn extends_merges_tables_and_replaces_events() {
+    let workload = load_named("faults.toml", &[]).unwrap();
+    assert_eq!(
+        (
+            workload.consortium.nodes_per_member,
+            workload.consortium.members
+        ),
+        (5, 40)
+    );
+    assert_eq!(workload.events.len(), 7);
+    assert!(load_named("quiet.toml", &[]).unwrap().events.is_empty());
+}
+
+#[test]
+fn overrides_set_numbers_arrays_bare_words_and_tuning() {
+    let overrides = [
+        "queries.rate=24_000",
+        "network.rtt_ms = [30, 60]",
+        "events.1.disk=old",
+        "tuning.a.b=1",
+    ];
+    let workload = load_named("faults.toml", &overrides).unwrap();
+    assert_eq!(workload.queries.rate, 24_000.0);
+    assert_eq!(workload.network.rtt_ms, [30.0, 60.0]);
+    assert!(matches!(
+        workload.events[1].kind,
+        EventKind::Kill {
+            disk: Disk::Old,
+            ..
+        }
+    ));
+    assert_eq!(workload.tuning["a"]["b"].as_integer(), Some(1));
+}
+
+#[test]
+fn errors_name_the_key() {
+    for (assignment, expected) in [
+        ("queries.rte=1", "rte"),
+        ("colour=1", "colour"),
+        ("events.0.rate=1", "rate"),
+        ("events.0.kind=flood", "flood"),
+        ("events.7.rate=1", "length 2"),
+        ("events.0.members=41", "events[0].members"),
+        ("events.0.whole_run=true", "events[0].at_s"),
+        ("queries.rate=fast", "queries.rate"),
+        ("queries.rate=nan", "queries.rate"),
+        ("queries.rate=-1", "queries.rate"),
+        (
+            "queries.identifier_count_weights=[0]",
+            "identifier_count_weights",
+        ),
+        ("network.rtt_ms=[40, 10]", "network.rtt_ms"),
+        ("consortium.min_responders=41", "consortium.min_responders"),
+        ("seed.x=1", "no key `x`"),
+        ("seed", "KEY=VALUE"),
+    ] {
+        let message = load_named("peak.toml", &[assignment])
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{assignment}: {message}");
+    }
+}
+
+#[test]
+fn extends_cycle_is_rejected() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cycle.toml");
+    fs::write(&path, "extends = \"cycle.toml\"").unwrap();
+    assert!(matches!(
+        load_workload(&path, &[]),
+        Err(WorkloadError::ExtendsTooDeep(_))
+    ));
+}
+
+#[test]
+fn serialized_workload_loads_unchanged() {
+    let workload = load_named("faults.toml", &["tuning.x=1"]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("resolved.toml");
+    fs::write(&path, toml::to_string(&workload).unwrap()).unwrap();
+    assert_eq!(load_workload(&path, &[]).unwrap(), workload);
+}
