@@ -1,0 +1,168 @@
+//! The in-memory index of one second of query IDs: 8 bytes per accepted entry, 12 per record.
+
+use std::hash::BuildHasher;
+
+use nilhaven_protocol::query::QueryKey;
+
+use crate::DecisionError;
+use crate::format::Location;
+
+/// A slot is a 38-bit key hash above a 26-bit index into `Bucket::records`. With 12,000 keys in a
+/// bucket, one lookup of an unknown key in 23 million reads a record needlessly.
+const RECORD_BITS: u32 = 26;
+const RECORD_MASK: u64 = (1 << RECORD_BITS) - 1;
+/// Bounds the bytes that one insertion moves to 64 KiB. There is no rehashing.
+const MAX_RUN_SLOTS: usize = 8192;
+
+/// Hashes keys under a random seed, so that a client cannot choose colliding query IDs.
+#[derive(Default)]
+pub(crate) struct KeyHasher(foldhash::quality::RandomState);
+
+/// The hash bits of a slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct KeyHash(u64);
+
+impl KeyHasher {
+    pub fn hash_key(&self, key: &QueryKey) -> KeyHash {
+        KeyHash(
+            self.0
+                .hash_one((u128::from_le_bytes(key.query_id.0), key.member.0))
+                & !RECORD_MASK,
+        )
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Bucket {
+    /// The XOR of the hashes of all current votes.
+    pub digest: u64,
+    /// The records that have an entry in this bucket, oldest first.
+    pub records: Vec<Location>,
+    /// Sorted arrays of slots, oldest first. A key has one slot for each record that contains it.
+    runs: Vec<Vec<u64>>,
+}
+
+impl Bucket {
+    /// Returns the records that may contain a key, newest first.
+    pub fn find_candidates(&self, hash: KeyHash) -> impl Iterator<Item = Location> {
+        let slots = self.runs.iter().rev().flat_map(move |run| {
+            let end = run.partition_point(|slot| *slot <= hash.0 | RECORD_MASK);
+            run[..end]
+                .iter()
+                .rev()
+                .take_while(move |slot| **slot >= hash.0)
+        });
+        slots.map(|slot| self.get_location(*slot))
+    }
+
+    /// Records that the newest record, at `location`, contains a key of bucket `number`.
+    pub fn insert_key(
+        &mut self,
+        number: u64,
+        hash: KeyHash,
+        location: Location,
+    ) -> Result<(), DecisionError> {
+        let slot = hash.0 | add_record(&mut self.records, number, location)?;
+        match self.runs.last_mut() {
+            Some(run) if run.len() < MAX_RUN_SLOTS => {
+                reserve_one(run, MAX_RUN_SLOTS);
+                run.insert(run.partition_point(|other| *other < slot), slot);
+            }
+            _ => self.runs.push(vec![slot]),
+        }
+        Ok(())
+    }
+
+    /// Returns each hash that has several slots in one run, with its records, oldest first.
+    pub fn list_repeated_hashes(&self) -> impl Iterator<Item = (KeyHash, Vec<Location>)> {
+        let groups = self
+            .runs
+            .iter()
+            .flat_map(|run| run.chunk_by(|a, b| a ^ b <= RECORD_MASK));
+        groups.filter(|slots| slots.len() > 1).map(|slots| {
+            let mut locations: Vec<_> = slots.iter().map(|slot| self.get_location(*slot)).collect();
+            locations.dedup();
+            (KeyHash(slots[0] & !RECORD_MASK), locations)
+        })
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let slot_count: usize = self.runs.iter().map(Vec::capacity).sum();
+        size_of::<Self>()
+            + slot_count * size_of::<u64>()
+            + self.records.capacity() * size_of::<Location>()
+    }
+
+    fn get_location(&self, slot: u64) -> Location {
+        self.records[(slot & RECORD_MASK) as usize]
+    }
+}
+
+/// Collects a bucket's slots unsorted while the store is opened.
+#[derive(Default)]
+pub(crate) struct BucketBuilder {
+    /// The XOR of the hashes of all votes, superseded ones included.
+    digest: u64,
+    records: Vec<Location>,
+    slots: Vec<u64>,
+}
+
+impl BucketBuilder {
+    pub fn add_vote(
+        &mut self,
+        number: u64,
+        hash: KeyHash,
+        vote_hash: u64,
+        location: Location,
+    ) -> Result<(), DecisionError> {
+        self.slots
+            .push(hash.0 | add_record(&mut self.records, number, location)?);
+        self.digest ^= vote_hash;
+        Ok(())
+    }
+
+    /// Joins the parts of bucket `number`, oldest first, into a bucket with a single run.
+    pub fn join_parts(number: u64, parts: Vec<Self>) -> Result<Bucket, DecisionError> {
+        let record_count = parts.iter().map(|part| part.records.len()).sum();
+        if record_count as u64 > RECORD_MASK {
+            return Err(DecisionError::BucketFull { bucket: number });
+        }
+        let mut records = Vec::with_capacity(record_count);
+        let mut slots = Vec::with_capacity(parts.iter().map(|part| part.slots.len()).sum());
+        let mut digest = 0;
+        for part in parts {
+            slots.extend(part.slots.iter().map(|slot| slot + records.len() as u64));
+            records.extend(part.records);
+            digest ^= part.digest;
+        }
+        slots.sort_unstable();
+        Ok(Bucket {
+            digest,
+            records,
+            runs: vec![slots],
+        })
+    }
+}
+
+/// Appends `location` unless it is the last record already, and returns its index.
+fn add_record(
+    records: &mut Vec<Location>,
+    bucket: u64,
+    location: Location,
+) -> Result<u64, DecisionError> {
+    if records.last() != Some(&location) {
+        if records.len() as u64 >= RECORD_MASK {
+            return Err(DecisionError::BucketFull { bucket });
+        }
+        reserve_one(records, usize::MAX);
+        records.push(location);
+    }
+    Ok(records.len() as u64 - 1)
+}
+
+/// Grows by an eighth instead of doubling: spare capacity stays allocated until the bucket expires.
+fn reserve_one<T>(values: &mut Vec<T>, max_length: usize) {
+    if values.len() == values.capacity() {
+        values.reserve_exact((values.len() / 8 + 8).min(max_length - values.len()));
+    }
+}

@@ -1,0 +1,200 @@
+//! Opening: verifies every segment and rebuilds the bucket indexes, on several threads.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::Path;
+use std::thread;
+
+use nilhaven_protocol::decision_store::hash_vote;
+use rustix::fs::{Advice, fadvise};
+
+use crate::DecisionError;
+use crate::bucket::{Bucket, BucketBuilder, KeyHasher};
+use crate::format::{
+    FORMAT_VERSION, FrameParser, HEADER_BYTES, Record, decode_header, get_segment_path,
+    parse_segment_name,
+};
+use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
+
+const MAX_LOAD_THREADS: usize = 8;
+
+pub(crate) struct LoadedLog {
+    pub buckets: BTreeMap<u64, Bucket>,
+    pub summary: Summary,
+    /// A log offset beyond every existing segment.
+    pub next_offset: u64,
+}
+
+/// Creates `path` durably if necessary, and takes its exclusive lock.
+pub(crate) fn lock_directory(path: &Path) -> Result<File, DecisionError> {
+    let open_directory = || {
+        let missing_count = path
+            .ancestors()
+            .take_while(|ancestor| !ancestor.exists())
+            .count();
+        fs::create_dir_all(path)?;
+        for ancestor in fs::canonicalize(path)?.ancestors().take(missing_count + 1) {
+            File::open(ancestor)?.sync_all()?;
+        }
+        File::open(path)
+    };
+    let directory = open_directory().map_err(DecisionError::with_path(path))?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(DecisionError::Locked {
+            path: path.to_owned(),
+        }),
+        Err(TryLockError::Error(source)) => Err(DecisionError::Io {
+            path: path.to_owned(),
+            source,
+        }),
+    }
+}
+
+/// Reads the directory of `log`, and registers its segments there.
+pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, DecisionError> {
+    let base_offsets =
+        list_segments(&log.directory).map_err(DecisionError::with_path(&log.directory))?;
+    if let Some(last) = base_offsets.last() {
+        let path = get_segment_path(&log.directory, *last);
+        sync_and_evict(&path).map_err(DecisionError::with_path(&path))?;
+    }
+    let scans = map_in_parallel(base_offsets.clone(), |base_offset| {
+        scan_segment(&log.directory, base_offset, hasher)
+    })?;
+
+    let mut summary = Summary::default();
+    let mut next_offset = 0;
+    let mut parts = BTreeMap::<u64, Vec<BucketBuilder>>::new();
+    for (base_offset, (segment, builders)) in base_offsets.into_iter().zip(scans) {
+        summary.merge(&segment.summary);
+        next_offset = base_offset + segment.length + 1;
+        log.state.lock().segments.insert(base_offset, segment);
+        for (number, builder) in builders {
+            parts.entry(number).or_default().push(builder);
+        }
+    }
+    let live_parts = parts
+        .split_off(&get_first_live_bucket(summary.marks))
+        .into_iter()
+        .collect();
+    let buckets = map_in_parallel(live_parts, |(number, parts)| {
+        let mut bucket = BucketBuilder::join_parts(number, parts)?;
+        bucket.digest ^= hash_superseded_votes(log, hasher, number, &bucket)?;
+        Ok((number, bucket))
+    })?;
+    Ok(LoadedLog {
+        buckets: buckets.into_iter().collect(),
+        summary,
+        next_offset,
+    })
+}
+
+fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
+    let mut base_offsets = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        base_offsets.extend(entry?.file_name().to_str().and_then(parse_segment_name));
+    }
+    base_offsets.sort_unstable();
+    Ok(base_offsets)
+}
+
+/// Only the last segment can have unsynced pages. After a failed sync Linux marks such pages
+/// clean, so they are also evicted: what is loaded must be what the disk holds.
+fn sync_and_evict(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    file.sync_all()?;
+    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+}
+
+fn scan_segment(
+    directory: &Path,
+    base_offset: u64,
+    hasher: &KeyHasher,
+) -> Result<(Segment, BTreeMap<u64, BucketBuilder>), DecisionError> {
+    let path = get_segment_path(directory, base_offset);
+    let bytes = fs::read(&path).map_err(DecisionError::with_path(&path))?;
+    let mut segment = Segment {
+        length: bytes.len().saturating_sub(HEADER_BYTES) as u64,
+        ..Segment::default()
+    };
+    match decode_header(&bytes) {
+        Some((FORMAT_VERSION, marks)) => segment.summary.marks = marks,
+        Some((version, _)) => return Err(DecisionError::UnsupportedVersion { path, version }),
+        None => {
+            tracing::warn!(path = %path.display(), "ignoring the corrupt header of a decision segment")
+        }
+    }
+    let mut builders = BTreeMap::<u64, BucketBuilder>::new();
+    let mut parser = FrameParser::new(bytes, base_offset);
+    for (location, record) in &mut parser {
+        segment.summary.merge(&Summary::from_record(&record));
+        let Record::Proposal(proposal) = record else {
+            continue;
+        };
+        for key in proposal.entries.iter().map(|entry| &entry.key) {
+            let number = key.get_bucket();
+            builders.entry(number).or_default().add_vote(
+                number,
+                hasher.hash_key(key),
+                hash_vote(key, proposal.ballot),
+                location,
+            )?;
+        }
+    }
+    let dropped_bytes = parser.get_dropped_bytes();
+    if dropped_bytes > 0 {
+        metrics::counter!("nilhaven_decision_dropped_bytes_total").increment(dropped_bytes as u64);
+        tracing::warn!(path = %path.display(), dropped_bytes, "dropping torn or corrupt decision records; recovery restores them from peers");
+    }
+    Ok((segment, builders))
+}
+
+/// Returns the XOR of the hashes of those votes in bucket `number` that a later record replaces.
+fn hash_superseded_votes(
+    log: &Log,
+    hasher: &KeyHasher,
+    number: u64,
+    bucket: &Bucket,
+) -> Result<u64, DecisionError> {
+    let mut reader = RecordReader::new(log);
+    let mut digest = 0;
+    for (hash, locations) in bucket.list_repeated_hashes() {
+        let mut ballots = BTreeMap::new();
+        for location in locations {
+            let proposal = reader.read_proposal(location)?;
+            let keys = proposal.entries.iter().map(|entry| entry.key);
+            for key in keys.filter(|key| key.get_bucket() == number && hasher.hash_key(key) == hash)
+            {
+                if let Some(superseded) = ballots.insert(key, proposal.ballot) {
+                    digest ^= hash_vote(&key, superseded);
+                }
+            }
+        }
+    }
+    Ok(digest)
+}
+
+/// Maps `inputs` in order, on up to [`MAX_LOAD_THREADS`] threads.
+fn map_in_parallel<T: Send, U: Send>(
+    inputs: Vec<T>,
+    process: impl Fn(T) -> Result<U, DecisionError> + Sync,
+) -> Result<Vec<U>, DecisionError> {
+    let thread_count = thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(MAX_LOAD_THREADS);
+    let group_length = inputs.len().div_ceil(thread_count);
+    let mut inputs = inputs.into_iter();
+    thread::scope(|scope| {
+        let mut threads = Vec::new();
+        while inputs.len() > 0 {
+            let group: Vec<_> = inputs.by_ref().take(group_length).collect();
+            threads.push(scope.spawn(|| group.into_iter().map(&process).collect::<Vec<_>>()));
+        }
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("a load thread panicked"))
+            .collect()
+    })
+}

@@ -1,0 +1,167 @@
+//! The state that the store, its sync thread and range readers share, and reads of single records.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use nilhaven_protocol::decision_store::{Marks, Sequence};
+use nilhaven_protocol::value::Proposal;
+use parking_lot::{Condvar, Mutex};
+
+use crate::DecisionError;
+use crate::bucket::Bucket;
+use crate::format::{HEADER_BYTES, Location, Record, decode_frame, get_segment_path};
+
+/// What some records contain, for skipping and deleting segments without reading them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Summary {
+    pub record_count: u64,
+    /// The range of the query timestamps, if there are any.
+    pub timestamps_ms: Option<RangeInclusive<u64>>,
+    pub marks: Marks,
+}
+
+impl Summary {
+    pub fn from_record(record: &Record<'_>) -> Self {
+        let (entries, marks) = match record {
+            Record::Proposal(proposal) => (proposal.entries.as_slice(), Marks::default()),
+            Record::Marks(marks) => ([].as_slice(), *marks),
+        };
+        let timestamps = entries
+            .iter()
+            .map(|entry| entry.key.query_id.get_timestamp_ms());
+        let timestamps_ms = timestamps
+            .map(|timestamp| timestamp..=timestamp)
+            .reduce(join_ranges);
+        Self {
+            record_count: 1,
+            timestamps_ms,
+            marks,
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.record_count += other.record_count;
+        self.timestamps_ms = self
+            .timestamps_ms
+            .iter()
+            .chain(&other.timestamps_ms)
+            .cloned()
+            .reduce(join_ranges);
+        self.marks.epoch = self.marks.epoch.max(other.marks.epoch);
+        self.marks.watermark_ms = self.marks.watermark_ms.max(other.marks.watermark_ms);
+    }
+}
+
+fn join_ranges(a: RangeInclusive<u64>, b: RangeInclusive<u64>) -> RangeInclusive<u64> {
+    *a.start().min(b.start())..=*a.end().max(b.end())
+}
+
+/// Returns the first bucket that is not wholly below the watermark.
+pub(crate) fn get_first_live_bucket(marks: Marks) -> u64 {
+    marks.watermark_ms / 1000
+}
+
+/// The synced part of one segment file.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Segment {
+    /// Bytes after the header.
+    pub length: u64,
+    pub summary: Summary,
+}
+
+/// A record that is not synced yet.
+pub(crate) struct QueuedRecord {
+    pub offset: u64,
+    pub sequence: Sequence,
+    pub frame: Vec<u8>,
+    pub summary: Summary,
+}
+
+#[derive(Default)]
+pub(crate) struct LogState {
+    /// Segments by base offset.
+    pub segments: BTreeMap<u64, Segment>,
+    /// Records leave the queue when they enter `segments`, so each is always readable.
+    pub queue: VecDeque<Arc<QueuedRecord>>,
+    pub queued_bytes: usize,
+    /// Expired buckets, which the sync thread frees.
+    pub expired_buckets: Vec<BTreeMap<u64, Bucket>>,
+    pub has_failed: bool,
+    pub is_closing: bool,
+}
+
+pub(crate) struct Log {
+    pub directory: PathBuf,
+    /// Never held during I/O.
+    pub state: Mutex<LogState>,
+    /// Signalled when a record is queued or the store closes.
+    pub work_available: Condvar,
+}
+
+/// Reads records by location, and keeps the last segment file open.
+pub(crate) struct RecordReader<'a> {
+    log: &'a Log,
+    open_segment: Option<(u64, File)>,
+}
+
+impl<'a> RecordReader<'a> {
+    pub fn new(log: &'a Log) -> Self {
+        Self {
+            log,
+            open_segment: None,
+        }
+    }
+
+    pub fn read_proposal(&mut self, location: Location) -> Result<Proposal, DecisionError> {
+        let offset = location.offset;
+        let (queued, base_offset) = {
+            let state = self.log.state.lock();
+            let index = state
+                .queue
+                .binary_search_by_key(&offset, |record| record.offset);
+            let segment = state.segments.range(..=offset).next_back();
+            (
+                index.ok().map(|index| Arc::clone(&state.queue[index])),
+                segment.map_or(0, |(base, _)| *base),
+            )
+        };
+        let decoded = match queued {
+            Some(record) => decode_frame(&record.frame, offset),
+            None => decode_frame(&self.read_frame(base_offset, location)?, offset),
+        };
+        match decoded {
+            Some((_, Record::Proposal(proposal))) => Ok(proposal.into_owned()),
+            _ => Err(DecisionError::Corrupt {
+                path: get_segment_path(&self.log.directory, base_offset),
+            }),
+        }
+    }
+
+    fn read_frame(
+        &mut self,
+        base_offset: u64,
+        location: Location,
+    ) -> Result<Vec<u8>, DecisionError> {
+        let get_path = || get_segment_path(&self.log.directory, base_offset);
+        let create_error = |source| DecisionError::Io {
+            path: get_path(),
+            source,
+        };
+        let file = match self.open_segment.take() {
+            Some((open_offset, file)) if open_offset == base_offset => file,
+            _ => File::open(get_path()).map_err(create_error)?,
+        };
+        let mut frame = vec![0; location.length as usize];
+        file.read_exact_at(
+            &mut frame,
+            HEADER_BYTES as u64 + location.offset - base_offset,
+        )
+        .map_err(create_error)?;
+        self.open_segment = Some((base_offset, file));
+        Ok(frame)
+    }
+}

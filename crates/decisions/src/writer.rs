@@ -1,0 +1,168 @@
+//! The sync thread: group commit, segment rotation and deletion.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use nilhaven_protocol::decision_store::Sequence;
+
+use crate::format::{HEADER_BYTES, encode_header, get_segment_path};
+use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
+use crate::{DecisionError, DiskOptions};
+
+/// Files are extended with zeros to a multiple of this. Most commits then overwrite allocated
+/// blocks, and their `fdatasync` needs no file system journal commit.
+const PADDING_BYTES: u64 = 256 << 10;
+
+struct ActiveSegment {
+    file: File,
+    path: PathBuf,
+    base_offset: u64,
+    file_length: u64,
+}
+
+pub(crate) struct Writer {
+    log: Arc<Log>,
+    /// The open directory, which also holds the lock.
+    directory: File,
+    options: DiskOptions,
+    /// A reopened store starts a new segment, so it never appends to a torn tail.
+    active_segment: Option<ActiveSegment>,
+    /// Covers every synced record.
+    synced: Summary,
+}
+
+impl Writer {
+    pub fn new(log: Arc<Log>, directory: File, options: DiskOptions, synced: Summary) -> Self {
+        Self {
+            log,
+            directory,
+            options,
+            active_segment: None,
+            synced,
+        }
+    }
+
+    /// Commits queued records until the store closes or a write fails.
+    pub fn run(mut self, mut on_sync: impl FnMut(io::Result<Sequence>)) {
+        while let Some(records) = self.wait_for_records() {
+            let started_at = Instant::now();
+            if let Err(error) = self.commit_records(&records) {
+                self.log.state.lock().has_failed = true;
+                return on_sync(Err(error.into()));
+            }
+            on_sync(Ok(records[records.len() - 1].sequence));
+            metrics::histogram!("nilhaven_decision_sync_seconds").record(started_at.elapsed());
+            self.delete_expired_data();
+            std::thread::sleep(
+                self.options
+                    .min_sync_interval
+                    .saturating_sub(started_at.elapsed()),
+            );
+        }
+    }
+
+    /// Returns at least one record, or `None` once the store is closed and the queue is empty.
+    fn wait_for_records(&self) -> Option<Vec<Arc<QueuedRecord>>> {
+        let mut state = self.log.state.lock();
+        while state.queue.is_empty() {
+            if state.is_closing {
+                return None;
+            }
+            self.log.work_available.wait(&mut state);
+        }
+        Some(state.queue.iter().cloned().collect())
+    }
+
+    fn commit_records(&mut self, records: &[Arc<QueuedRecord>]) -> Result<(), DecisionError> {
+        let offset = records[0].offset;
+        let mut segment = match self.active_segment.take() {
+            Some(segment) if offset - segment.base_offset < self.options.segment_bytes => segment,
+            _ => self.create_segment(offset)?,
+        };
+        let mut bytes = Vec::new();
+        let mut summary = Summary::default();
+        for record in records {
+            bytes.extend_from_slice(&record.frame);
+            summary.merge(&record.summary);
+        }
+        let byte_count = bytes.len();
+        let position = HEADER_BYTES as u64 + offset - segment.base_offset;
+        let end = position + byte_count as u64;
+        if end > segment.file_length {
+            segment.file_length = end
+                .next_multiple_of(PADDING_BYTES)
+                .min(self.options.segment_bytes)
+                .max(end);
+            bytes.resize((segment.file_length - position) as usize, 0);
+        }
+        segment
+            .file
+            .write_all_at(&bytes, position)
+            .and_then(|()| segment.file.sync_data())
+            .map_err(DecisionError::with_path(&segment.path))?;
+
+        self.synced.merge(&summary);
+        let mut state = self.log.state.lock();
+        let published = state.segments.entry(segment.base_offset).or_default();
+        published.length += byte_count as u64;
+        published.summary.merge(&summary);
+        state.queue.drain(..records.len());
+        state.queued_bytes -= byte_count;
+        self.active_segment = Some(segment);
+        Ok(())
+    }
+
+    fn create_segment(&self, base_offset: u64) -> Result<ActiveSegment, DecisionError> {
+        let path = get_segment_path(&self.log.directory, base_offset);
+        let create_file = || {
+            let file = File::create_new(&path)?;
+            file.write_all_at(&encode_header(self.synced.marks), 0)?;
+            self.directory.sync_all()?;
+            Ok(file)
+        };
+        let file = create_file().map_err(DecisionError::with_path(&path))?;
+        Ok(ActiveSegment {
+            file,
+            path,
+            base_offset,
+            file_length: HEADER_BYTES as u64,
+        })
+    }
+
+    /// Frees expired buckets and deletes segments below the synced watermark. After the first
+    /// segment it stops as soon as a record is waiting.
+    fn delete_expired_data(&self) {
+        let expired_buckets = std::mem::take(&mut self.log.state.lock().expired_buckets);
+        drop(expired_buckets);
+        while let Some(base_offset) = self.take_expired_segment() {
+            let path = get_segment_path(&self.log.directory, base_offset);
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot delete an expired decision segment");
+            }
+            if !self.log.state.lock().queue.is_empty() {
+                break;
+            }
+        }
+    }
+
+    fn take_expired_segment(&self) -> Option<u64> {
+        let live_from_ms = get_first_live_bucket(self.synced.marks) * 1000;
+        let mut state = self.log.state.lock();
+        // The newest segment is the only one certain to hold the current marks.
+        let closed_count = state.segments.len().saturating_sub(1);
+        let (&base_offset, _) = state
+            .segments
+            .iter()
+            .take(closed_count)
+            .find(|(_, segment)| {
+                let timestamps_ms = segment.summary.timestamps_ms.as_ref();
+                timestamps_ms.is_none_or(|range| *range.end() < live_from_ms)
+            })?;
+        state.segments.remove(&base_offset);
+        Some(base_offset)
+    }
+}

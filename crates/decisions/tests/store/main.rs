@@ -1,0 +1,7 @@
+//! Tests of the disk store through its public interface.
+
+mod damage;
+mod model;
+mod parser;
+mod retention;
+mod support;

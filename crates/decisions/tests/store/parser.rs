@@ -1,0 +1,88 @@
+//! The segment format.
+
+use std::borrow::Cow;
+use std::fs;
+use std::io::ErrorKind;
+
+use nilhaven_decisions::format::{
+    FrameParser, HEADER_BYTES, Record, decode_frame, decode_header, encode_frame, encode_header,
+};
+use nilhaven_decisions::{DiskOptions, DiskStore};
+use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::support::{TestStore, assert_stores_equal, create_key, create_proposal};
+
+const FIXTURE: &[u8] = include_bytes!("../fixtures/v1.segment");
+const FIRST_SEGMENT_NAME: &str = "00000000000000000000.segment";
+
+proptest! {
+    #[test]
+    fn parser_finds_every_frame_between_arbitrary_bytes(
+        parts in vec((vec(any::<u8>(), 0..40), 0..100_u64), 0..8),
+        base_offset in 0..1_u64 << 60,
+    ) {
+        let mut segment = encode_header(Marks::default());
+        let mut expected = Vec::new();
+        for (garbage, round) in &parts {
+            let record = Record::Proposal(Cow::Owned(create_proposal(*round, [create_key(*round, 1)])));
+            segment.extend(garbage);
+            segment.extend(encode_frame(&record, base_offset + (segment.len() - HEADER_BYTES) as u64));
+            expected.push(record);
+        }
+        segment.extend([0; 50]);
+        let mut parser = FrameParser::new(segment, base_offset);
+        prop_assert_eq!(parser.by_ref().map(|(_, record)| record).collect::<Vec<_>>(), expected);
+        prop_assert_eq!(parser.get_dropped_bytes(), parts.iter().map(|(garbage, _)| garbage.len()).sum::<usize>());
+    }
+
+    #[test]
+    fn arbitrary_bytes_yield_nothing(bytes in vec(any::<u8>(), 0..300), base_offset: u64) {
+        prop_assert_eq!(decode_header(&bytes), None);
+        prop_assert_eq!(FrameParser::new(bytes, base_offset).count(), 0);
+    }
+
+    #[test]
+    fn frame_is_invalid_at_another_offset(offset: u32, other_offset: u32) {
+        let frame = encode_frame(&Record::Marks(Marks::default()), offset.into());
+        prop_assert_eq!(decode_frame(&frame, other_offset.into()).is_some(), offset == other_offset);
+    }
+}
+
+#[test]
+fn version_1_fixture_is_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join(FIRST_SEGMENT_NAME), FIXTURE).unwrap();
+    let keys = [
+        create_key(1_800_000_000_000, 0),
+        create_key(1_800_000_001_000, 3),
+    ];
+    let mut expected = MemoryStore::default();
+    expected.append(&create_proposal(3, keys)).unwrap();
+    expected
+        .write_marks(Marks {
+            epoch: 2,
+            watermark_ms: 1_799_999_000_000,
+        })
+        .unwrap();
+    expected.append(&create_proposal(4, [keys[1]])).unwrap();
+    assert_stores_equal(
+        &TestStore::open(directory.path(), 4096).store,
+        &expected,
+        &keys,
+    );
+}
+
+#[test]
+fn unknown_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut header = FIXTURE[..HEADER_BYTES - 4].to_vec();
+    header[8] = 2;
+    header.extend(crc32fast::hash(&header).to_le_bytes());
+    fs::write(directory.path().join(FIRST_SEGMENT_NAME), header).unwrap();
+    let error = DiskStore::open(directory.path(), DiskOptions::default(), drop)
+        .err()
+        .unwrap();
+    assert_eq!(error.kind(), ErrorKind::Unsupported);
+}

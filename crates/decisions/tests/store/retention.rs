@@ -1,0 +1,64 @@
+//! Expiry bounds disk and memory, and never loses the marks.
+
+use nilhaven_protocol::decision_store::{DecisionStore, Marks};
+
+use crate::support::{TestStore, create_key, create_proposal, list_segments};
+
+#[test]
+fn usage_is_constant_once_the_retention_period_is_full() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = TestStore::open(directory.path(), 1000);
+    // One ID far in the future must retain only its own segment.
+    let future_key = create_key(1 << 40, 0);
+    disk.append_synced(&create_proposal(1, [future_key]));
+    let mut memory_bytes = Vec::new();
+    for second in 5..60 {
+        disk.append_synced(&create_proposal(
+            1,
+            (0..30).map(|number| create_key(second * 1000, number)),
+        ));
+        disk.store
+            .write_marks(Marks {
+                epoch: 3,
+                watermark_ms: (second - 5) * 1000,
+            })
+            .unwrap();
+        memory_bytes.push(disk.store.get_usage().memory_bytes);
+    }
+    assert_eq!(memory_bytes[10], memory_bytes[54]);
+    drop(disk);
+    // Six live seconds, the future ID, the active segment, and one deletion that may be pending.
+    assert!(list_segments(directory.path()).len() <= 9);
+
+    let store = TestStore::open(directory.path(), 1000).store;
+    assert_eq!(
+        store.get_marks(),
+        Marks {
+            epoch: 3,
+            watermark_ms: 54_000
+        }
+    );
+    assert!(store.get(&future_key).unwrap().is_some());
+    assert!(store.get(&create_key(54_000, 0)).unwrap().is_some());
+    assert_eq!(store.get(&create_key(53_000, 0)).unwrap(), None);
+}
+
+#[test]
+fn marks_outlive_the_segment_that_recorded_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = TestStore::open(directory.path(), 1);
+    let marks = Marks {
+        epoch: 9,
+        watermark_ms: 4000,
+    };
+    let sequence = disk.store.write_marks(marks).unwrap();
+    disk.wait_for_sync(sequence).unwrap();
+    let first_segment = list_segments(directory.path()).remove(0);
+    disk.append_synced(&create_proposal(1, [create_key(5000, 0)]));
+    drop(disk);
+    assert!(!first_segment.exists());
+    assert_eq!(
+        TestStore::open(directory.path(), 1).store.get_marks(),
+        marks
+    );
+}
