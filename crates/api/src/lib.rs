@@ -14,10 +14,10 @@ mod status;
 pub use admin::{DecisionRecord, Injection, ManifestReceipt};
 pub use identifier::{Identifier, normalize_identifiers};
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier};
+pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
 pub use query::{
-    IdentifierResult, QueryRequest, QueryResponse, RefusalCause, RefusalResponse, Verdict,
-    VerdictResponse,
+    IdentifierResult, QueryRequest, QueryResponse, RefusalCause, RefusalResponse, VerdictResponse,
 };
 pub use report::{
     Allowance, Category, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage,

@@ -1,5 +1,8 @@
 //! Size limits of requests. Input past a limit is refused before any work is done for it.
 
+pub use nilhaven_identifier::MAX_VALUE_BYTES;
+pub use nilhaven_manifest::MAX_MANIFEST_BYTES;
+
 /// Most identifiers in one query.
 pub const MAX_QUERY_IDENTIFIERS: usize = 8;
 /// Most identifiers in one report.
@@ -18,5 +21,3 @@ pub const MAX_DEADLINE_MS: u32 = 60_000;
 pub const MAX_BODY_BYTES: usize = 64 * 1024;
 /// Largest body of a report batch.
 pub const MAX_BATCH_BODY_BYTES: usize = 4 * 1024 * 1024;
-/// Largest signed manifest; equal to the largest frame in which nodes can pass it on.
-pub const MAX_MANIFEST_BYTES: usize = 16 * 1024 * 1024;

@@ -1,6 +1,7 @@
 //! Bodies of `POST /v1/verdicts`.
 
 use jiff::Timestamp;
+use nilhaven_manifest::Verdict;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -139,16 +140,4 @@ impl RefusalCause {
             Self::Overloaded => "overloaded",
         }
     }
-}
-
-/// The classification of a sum, from best to worst.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Verdict {
-    /// No member flagged the identifier.
-    Clear,
-    /// The identifier is flagged, below the policy's thresholds.
-    Suspicious,
-    /// The sums reach the policy's thresholds.
-    KnownFraud,
 }
