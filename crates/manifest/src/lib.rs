@@ -30,4 +30,6 @@ pub use secrets::{
 };
 pub use signed::{MAX_MANIFEST_BYTES, ManifestSignature, SignedManifest};
 pub use statement::{Signed, Statement, hash_value};
-pub use validation::{AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, validate_name};
+pub use validation::{
+    AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, is_host_and_port, validate_name,
+};

@@ -41,7 +41,8 @@ pub fn validate_name(field: &'static str, name: &str) -> Result<(), ManifestErro
     Ok(())
 }
 
-fn is_host_and_port(address: &str) -> bool {
+/// Returns whether `address` is a DNS name or IP address, a colon, and a nonzero port.
+pub fn is_host_and_port(address: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
     address.rsplit_once(':').is_some_and(|(host, port)| {
         (1..=253).contains(&host.len())

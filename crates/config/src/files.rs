@@ -1,0 +1,165 @@
+//! Atomic, durable writes, bounded reads, and the JSON container of keys and set-up messages.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{Read, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::Path,
+};
+
+use nilhaven_manifest::MAX_MANIFEST_BYTES;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use crate::ConfigError;
+
+const DOCUMENT_FORMAT_VERSION: u32 = 1;
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Mode 0644.
+    Public,
+    /// Mode 0600, from the moment that the file exists.
+    Private,
+}
+
+/// Creates `path` and its missing ancestors with mode 0700.
+pub fn create_private_directory(path: &Path) -> Result<(), ConfigError> {
+    let result = fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path);
+    result.map_err(ConfigError::wrap_io("create", path))
+}
+
+/// Writes `path` atomically and durably, replacing an existing file.
+pub fn replace_file(path: &Path, contents: &[u8], access: Access) -> Result<(), ConfigError> {
+    write_atomically(path, contents, access, |file| file.persist(path))
+}
+
+/// Writes `path` atomically and durably. It is an error if the file exists.
+pub fn create_file(path: &Path, contents: &[u8], access: Access) -> Result<(), ConfigError> {
+    write_atomically(path, contents, access, |file| file.persist_noclobber(path))
+}
+
+fn write_atomically(
+    path: &Path,
+    contents: &[u8],
+    access: Access,
+    persist: impl FnOnce(tempfile::NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> Result<(), ConfigError> {
+    let mode = match access {
+        Access::Public => 0o644,
+        Access::Private => 0o600,
+    };
+    let write = || {
+        let absolute_path = std::path::absolute(path)?;
+        let directory = absolute_path.parent().unwrap_or(&absolute_path);
+        let permissions = Permissions::from_mode(mode);
+        let mut file = tempfile::Builder::new()
+            .permissions(permissions)
+            .tempfile_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        persist(file)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(ConfigError::wrap_io("write", path))
+}
+
+/// Reads a file of at most [`MAX_MANIFEST_BYTES`], the size of the largest kind.
+pub fn read_file(path: &Path) -> Result<Zeroizing<Vec<u8>>, ConfigError> {
+    let mut contents = Zeroizing::new(Vec::new());
+    File::open(path)
+        .and_then(|file| {
+            file.take(MAX_MANIFEST_BYTES as u64 + 1)
+                .read_to_end(&mut contents)
+        })
+        .map_err(ConfigError::wrap_io("read", path))?;
+    if contents.len() > MAX_MANIFEST_BYTES {
+        let reason = format!("the file exceeds {MAX_MANIFEST_BYTES} bytes");
+        return Err(ConfigError::describe_malformed(path, reason));
+    }
+    Ok(contents)
+}
+
+/// Reads a UTF-8 file, with the size limit of [`read_file`].
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
+    let contents = read_file(path)?;
+    let text =
+        str::from_utf8(&contents).map_err(|error| ConfigError::describe_malformed(path, error))?;
+    Ok(Zeroizing::new(text.to_owned()))
+}
+
+/// A value that is stored as `{"format": 1, "kind": KIND, "content": value}`.
+///
+/// The kind turns a mixed-up file into an error that names both kinds.
+pub trait Document: Serialize + DeserializeOwned {
+    /// The name of the type in the file.
+    const KIND: &'static str;
+    /// Whether the value is secret.
+    const ACCESS: Access;
+
+    /// Reads the value from `path`.
+    fn read_from(path: &Path) -> Result<Self, ConfigError> {
+        let contents = read_file(path)?;
+        // A serde_json message can quote the offending value, which may be a key.
+        let describe_error = |error: serde_json::Error| {
+            let cause = match Self::ACCESS {
+                Access::Public => error.to_string(),
+                Access::Private => format!("line {}, column {}", error.line(), error.column()),
+            };
+            ConfigError::describe_malformed(
+                path,
+                format!("not a valid {} file: {cause}", Self::KIND),
+            )
+        };
+        let header: Header = serde_json::from_slice(&contents).map_err(describe_error)?;
+        if header.format != DOCUMENT_FORMAT_VERSION {
+            let reason = format!("format {} is not supported by this release", header.format);
+            return Err(ConfigError::describe_malformed(path, reason));
+        }
+        if header.kind != Self::KIND {
+            let reason = format!("expected kind {:?}, found {:?}", Self::KIND, header.kind);
+            return Err(ConfigError::describe_malformed(path, reason));
+        }
+        let container: Container<Self> =
+            serde_json::from_slice(&contents).map_err(describe_error)?;
+        Ok(container.content)
+    }
+
+    /// Writes the value to `path`, replacing an existing file.
+    fn write_to(&self, path: &Path) -> Result<(), ConfigError> {
+        replace_file(path, &encode_document(self), Self::ACCESS)
+    }
+
+    /// Writes the value to `path`. It is an error if the file exists.
+    fn create_at(&self, path: &Path) -> Result<(), ConfigError> {
+        create_file(path, &encode_document(self), Self::ACCESS)
+    }
+}
+
+#[derive(Deserialize)]
+struct Header {
+    format: u32,
+    kind: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Container<T> {
+    format: u32,
+    kind: String,
+    content: T,
+}
+
+fn encode_document<T: Document>(content: &T) -> Zeroizing<Vec<u8>> {
+    let container = Container {
+        format: DOCUMENT_FORMAT_VERSION,
+        kind: T::KIND.to_owned(),
+        content,
+    };
+    let mut bytes = serde_json::to_vec_pretty(&container).expect("every document encodes as JSON");
+    bytes.push(b'\n');
+    Zeroizing::new(bytes)
+}

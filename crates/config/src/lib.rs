@@ -1,0 +1,23 @@
+//! Node configuration, key files and the manifest directory.
+//!
+//! A node directory holds `node.toml`, `keys/` and `manifests/`. Relative paths in the
+//! configuration are resolved against that directory, so it can be copied to another machine.
+
+mod aggregator;
+mod error;
+pub mod files;
+mod keys;
+mod manifest_directory;
+mod member;
+mod node;
+mod sections;
+
+pub use aggregator::AggregatorConfig;
+pub use error::ConfigError;
+pub use keys::{
+    AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles, TlsIdentity,
+};
+pub use manifest_directory::{ManifestDirectory, read_manifest};
+pub use member::{MemberConfig, StorePeer, StoreSection};
+pub use node::{CONFIG_FILE_NAME, MANIFEST_DIRECTORY_NAME, NodeConfig};
+pub use sections::{ApiToken, HttpSection, InjectionSection, TlsFiles};

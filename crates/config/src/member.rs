@@ -1,0 +1,210 @@
+//! The configuration of a member node.
+
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use nilhaven_manifest::{MemberId, NodeId, is_host_and_port};
+use nilhaven_scoring::ScorerConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ConfigError, HttpSection, InjectionSection, MemberIdentity, MemberKeyFiles, TlsIdentity,
+    files::Document,
+    node::{get_default_manifest_dir, get_default_worker_threads, read_toml, write_toml},
+    sections::{CommonSettings, resolve_paths},
+};
+
+/// The configuration of a member node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberConfig {
+    /// The member's ID in the manifest.
+    pub member: MemberId,
+    /// The node's number within the member.
+    pub node: u8,
+    /// The directory of everything that a lost disk loses.
+    pub data_dir: PathBuf,
+    /// The manifest chain. The node writes newer versions to it.
+    #[serde(default = "get_default_manifest_dir")]
+    pub manifest_dir: PathBuf,
+    /// The number of runtime threads. 1 uses the least CPU per query.
+    #[serde(default = "get_default_worker_threads")]
+    pub worker_threads: usize,
+    /// Marks a node of a single-machine cluster, which alone may have `[injection]`.
+    #[serde(default)]
+    pub local_cluster: bool,
+    /// The HTTP API.
+    pub http: HttpSection,
+    /// The key files.
+    #[serde(default)]
+    pub keys: MemberKeyFiles,
+    /// Replication between the member's nodes.
+    pub store: StoreSection,
+    /// Maps reports to levels. It must be equal on all of the member's nodes.
+    #[serde(default)]
+    pub scorer: ScorerConfig,
+    /// Simulated delays and faults.
+    pub injection: Option<InjectionSection>,
+    /// Protocol parameters, which the node itself interprets.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub tuning: toml::Table,
+}
+
+/// The `[store]` section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreSection {
+    /// The address on which the node accepts the member's other nodes.
+    pub listen: SocketAddr,
+    /// All of the member's nodes, including this one.
+    pub peers: Vec<StorePeer>,
+}
+
+/// One of a member's nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StorePeer {
+    /// The node's number.
+    pub node: u8,
+    /// The `host:port` of its store.
+    pub address: String,
+}
+
+impl StoreSection {
+    /// Numbers `addresses` from 0.
+    pub fn new(listen: SocketAddr, addresses: impl IntoIterator<Item = String>) -> Self {
+        let peers = (0..=u8::MAX)
+            .zip(addresses)
+            .map(|(node, address)| StorePeer { node, address });
+        Self {
+            listen,
+            peers: peers.collect(),
+        }
+    }
+
+    /// Returns each node's number and address.
+    pub fn list_peers(&self) -> Vec<(u8, String)> {
+        self.peers
+            .iter()
+            .map(|peer| (peer.node, peer.address.clone()))
+            .collect()
+    }
+
+    fn validate(&self, local_node: u8) -> Result<(), ConfigError> {
+        let refuse = |reason: String| Err(ConfigError::describe_setting("store.peers", reason));
+        let mut nodes = BTreeSet::new();
+        let mut addresses = BTreeSet::new();
+        for StorePeer { node, address } in &self.peers {
+            if !is_host_and_port(address) {
+                return refuse(format!("{address:?} is not host:port"));
+            }
+            if !nodes.insert(*node) || !addresses.insert(address) {
+                return refuse(format!(
+                    "node {node} or its address {address} is listed twice"
+                ));
+            }
+        }
+        if !nodes.contains(&local_node) {
+            return refuse(format!("this node, number {local_node}, is not listed"));
+        }
+        Ok(())
+    }
+
+    fn is_loopback_only(&self) -> bool {
+        let is_loopback = |address: SocketAddr| address.ip().is_loopback();
+        is_loopback(self.listen)
+            && self
+                .peers
+                .iter()
+                .all(|peer| peer.address.parse().is_ok_and(is_loopback))
+    }
+}
+
+impl MemberConfig {
+    /// Creates a configuration with the default for every optional setting. Its paths are those of
+    /// a node directory.
+    pub fn new(
+        member: MemberId,
+        node: u8,
+        data_dir: PathBuf,
+        http: HttpSection,
+        store: StoreSection,
+    ) -> Self {
+        Self {
+            member,
+            node,
+            data_dir,
+            manifest_dir: get_default_manifest_dir(),
+            worker_threads: get_default_worker_threads(),
+            local_cluster: false,
+            http,
+            keys: MemberKeyFiles::default(),
+            store,
+            scorer: ScorerConfig::default(),
+            injection: None,
+            tuning: toml::Table::new(),
+        }
+    }
+
+    /// Reads and validates `path`. Every path in the result is absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let (mut config, directory): (Self, _) = read_toml(path)?;
+        let paths = [
+            &mut config.data_dir,
+            &mut config.manifest_dir,
+            &mut config.keys.node_certificate,
+            &mut config.keys.encryption_key,
+            &mut config.keys.fingerprint_key,
+        ];
+        resolve_paths(&directory, paths, &mut config.http, &mut config.injection);
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Validates the configuration and writes it to `path` with mode 0600.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        self.validate()?;
+        write_toml(path, self)
+    }
+
+    /// Returns the node's ID.
+    pub fn node_id(&self) -> NodeId {
+        NodeId::Member {
+            member: self.member,
+            node: self.node,
+        }
+    }
+
+    /// Reads the key files.
+    pub fn load_identity(&self) -> Result<MemberIdentity, ConfigError> {
+        Ok(MemberIdentity {
+            tls: TlsIdentity::load(&self.keys.node_certificate, &self.keys.node_certificate)?,
+            encryption_key: Document::read_from(&self.keys.encryption_key)?,
+            fingerprint_key: Document::read_from(&self.keys.fingerprint_key)?,
+        })
+    }
+
+    /// Checks the settings without reading any file.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.store.validate(self.node)?;
+        (self.scorer.validate()).map_err(|error| ConfigError::describe_setting("scorer", error))?;
+        let settings = CommonSettings {
+            data_dir: &self.data_dir,
+            worker_threads: self.worker_threads,
+            local_cluster: self.local_cluster,
+            http: &self.http,
+            injection: self.injection.as_ref(),
+            protected_paths: [
+                &self.manifest_dir,
+                &self.keys.node_certificate,
+                &self.keys.encryption_key,
+                &self.keys.fingerprint_key,
+            ],
+            has_only_loopback_links: self.store.is_loopback_only(),
+        };
+        settings.validate()
+    }
+}

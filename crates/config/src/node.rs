@@ -1,0 +1,78 @@
+//! Reading and writing of configuration files.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    AggregatorConfig, ConfigError, HttpSection, MemberConfig,
+    files::{Access, read_text, replace_file},
+};
+
+/// The name of the configuration file in a generated node directory.
+pub const CONFIG_FILE_NAME: &str = "node.toml";
+/// The name of the manifest directory in a node directory.
+pub const MANIFEST_DIRECTORY_NAME: &str = "manifests";
+
+/// The configuration of either node type.
+#[derive(Clone, Debug, PartialEq)]
+pub enum NodeConfig {
+    /// A member node.
+    Member(Box<MemberConfig>),
+    /// An aggregator node.
+    Aggregator(Box<AggregatorConfig>),
+}
+
+impl NodeConfig {
+    /// Loads `path` as an aggregator's configuration if it has the key `aggregator`, and otherwise
+    /// as a member's.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let (table, _): (toml::Table, _) = read_toml(path)?;
+        Ok(if table.contains_key("aggregator") {
+            Self::Aggregator(Box::new(AggregatorConfig::load(path)?))
+        } else {
+            Self::Member(Box::new(MemberConfig::load(path)?))
+        })
+    }
+
+    /// Returns the `[http]` section.
+    pub fn get_http(&self) -> &HttpSection {
+        match self {
+            Self::Member(config) => &config.http,
+            Self::Aggregator(config) => &config.http,
+        }
+    }
+}
+
+/// Parses `path`, and also returns the absolute directory that contains it.
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<(T, PathBuf), ConfigError> {
+    let text = read_text(path)?;
+    // The library's own message quotes the whole line, which may hold the API token.
+    let value = toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count()
+            + 1;
+        ConfigError::describe_malformed(path, format!("line {line}: {}", error.message()))
+    })?;
+    let mut directory = std::path::absolute(path).map_err(ConfigError::wrap_io("resolve", path))?;
+    directory.pop();
+    Ok((value, directory))
+}
+
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
+    let text =
+        toml::to_string(value).map_err(|error| ConfigError::describe_malformed(path, error))?;
+    replace_file(path, text.as_bytes(), Access::Private)
+}
+
+pub(crate) fn get_default_manifest_dir() -> PathBuf {
+    MANIFEST_DIRECTORY_NAME.into()
+}
+
+pub(crate) fn get_default_worker_threads() -> usize {
+    1
+}

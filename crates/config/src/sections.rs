@@ -1,0 +1,185 @@
+//! Configuration sections that both node types have.
+
+use std::{
+    fmt,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use nilhaven_scoring::ScoringInjection;
+use nilhaven_transport::LinkDelays;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, TlsIdentity};
+
+const MIN_API_TOKEN_BYTES: usize = 16;
+const MAX_WORKER_THREADS: usize = 256;
+
+/// The bearer token of a node's HTTP API.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ApiToken(pub String);
+
+impl ApiToken {
+    /// Generates a token of 192 random bits.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = [0; 24];
+        rng.fill_bytes(&mut bytes);
+        Self(hex::encode(bytes))
+    }
+
+    /// Returns the secret text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for ApiToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ApiToken(<redacted>)")
+    }
+}
+
+/// The `[http]` section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpSection {
+    /// The address of the HTTP API.
+    pub listen: SocketAddr,
+    /// The token that clients must present.
+    pub api_token: ApiToken,
+    /// The server's certificate. It is required unless `listen` is a loopback address.
+    pub tls: Option<TlsFiles>,
+}
+
+/// The `[http.tls]` section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The PEM certificate chain, leaf first.
+    pub certificate: PathBuf,
+    /// The PEM private key.
+    pub private_key: PathBuf,
+}
+
+impl HttpSection {
+    /// Reads the server's certificate and key, if TLS is configured.
+    pub fn load_tls(&self) -> Result<Option<TlsIdentity>, ConfigError> {
+        let load = |files: &TlsFiles| TlsIdentity::load(&files.certificate, &files.private_key);
+        self.tls.as_ref().map(load).transpose()
+    }
+
+    fn validate(&self) -> Result<(), ConfigError> {
+        let token = self.api_token.as_str();
+        if token.len() < MIN_API_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let reason =
+                format!("expected at least {MIN_API_TOKEN_BYTES} visible ASCII characters");
+            return Err(ConfigError::describe_setting("http.api_token", reason));
+        }
+        if self.tls.is_none() && !self.listen.ip().is_loopback() {
+            let reason = format!(
+                "it is required because http.listen, {}, is not loopback",
+                self.listen
+            );
+            return Err(ConfigError::describe_setting("http.tls", reason));
+        }
+        Ok(())
+    }
+}
+
+/// The `[injection]` section: simulated delays and faults for benchmarks and tests.
+///
+/// Its presence also enables `PUT /v1/injection`. It is refused outside a local cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InjectionSection {
+    /// A file that receives every decrypted inbound frame, for privacy tests.
+    pub capture_file: Option<PathBuf>,
+    /// The simulated network between organizations.
+    pub link_delays: LinkDelays,
+    /// The simulated scoring delay of a member node.
+    pub scoring: Option<ScoringInjection>,
+}
+
+/// A view of the settings that both node types have.
+pub(crate) struct CommonSettings<'a> {
+    pub data_dir: &'a Path,
+    pub worker_threads: usize,
+    pub local_cluster: bool,
+    pub http: &'a HttpSection,
+    pub injection: Option<&'a InjectionSection>,
+    /// The manifest directory and every key file.
+    pub protected_paths: [&'a Path; 4],
+    /// Whether every address outside `[http]` is loopback.
+    pub has_only_loopback_links: bool,
+}
+
+impl CommonSettings<'_> {
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.http.validate()?;
+        if !(1..=MAX_WORKER_THREADS).contains(&self.worker_threads) {
+            let reason = format!(
+                "{} is not between 1 and {MAX_WORKER_THREADS}",
+                self.worker_threads
+            );
+            return Err(ConfigError::describe_setting("worker_threads", reason));
+        }
+        if let Some(path) = self
+            .protected_paths
+            .iter()
+            .find(|path| path.starts_with(self.data_dir))
+        {
+            let reason = format!(
+                "it contains {}, which must outlive a lost disk",
+                path.display()
+            );
+            return Err(ConfigError::describe_setting("data_dir", reason));
+        }
+        let Some(injection) = self.injection else {
+            return Ok(());
+        };
+        if !(self.local_cluster
+            && self.has_only_loopback_links
+            && self.http.listen.ip().is_loopback())
+        {
+            let reason = "it requires local_cluster = true and loopback addresses only";
+            return Err(ConfigError::describe_setting("injection", reason));
+        }
+        let LinkDelays {
+            rtt_ms: [low_ms, high_ms],
+            jitter_ms,
+            ..
+        } = injection.link_delays;
+        if !(0.0 <= low_ms
+            && low_ms <= high_ms
+            && jitter_ms >= 0.0
+            && (high_ms + jitter_ms).is_finite())
+        {
+            let reason =
+                "expected finite values with 0 <= rtt_ms[0] <= rtt_ms[1] and 0 <= jitter_ms";
+            return Err(ConfigError::describe_setting(
+                "injection.link_delays",
+                reason,
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Makes the optional paths of `[http]` and `[injection]`, and `paths`, relative to `directory`.
+pub(crate) fn resolve_paths(
+    directory: &Path,
+    paths: [&mut PathBuf; 5],
+    http: &mut HttpSection,
+    injection: &mut Option<InjectionSection>,
+) {
+    let tls_paths =
+        (http.tls.iter_mut()).flat_map(|tls| [&mut tls.certificate, &mut tls.private_key]);
+    let capture_path = injection
+        .as_mut()
+        .and_then(|section| section.capture_file.as_mut());
+    for path in paths.into_iter().chain(tls_paths).chain(capture_path) {
+        *path = directory.join(&path);
+    }
+}
