@@ -1,0 +1,135 @@
+//! The client for a member's whole group of nodes.
+
+use std::sync::Arc;
+
+use nilhaven_api::{
+    Identifier, QueryRequest, QueryResponse, ReportBatchRequest, ReportBatchResponse, ReportPage,
+    ReportReceipt, ReportRecord, ReportRequest, Status,
+};
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ClientConfig, ClientError, ConfigError, NodeClient, RetryPolicy, create_query_id,
+    failover::NodePool, request::Request,
+};
+
+/// A client for one member's nodes. Clones share connections and the nodes' health.
+#[derive(Clone)]
+pub struct Client {
+    pool: Arc<NodePool>,
+    query_policy: RetryPolicy,
+    report_policy: RetryPolicy,
+    provisional_refusal_retries: u32,
+}
+
+impl Client {
+    /// Validates `config`. Connections are opened on first use.
+    pub fn new(config: ClientConfig) -> Result<Self, ConfigError> {
+        Ok(Self {
+            pool: Arc::new(NodePool::new(NodeClient::create_all(&config)?)),
+            query_policy: config.query_policy,
+            report_policy: config.report_policy,
+            provisional_refusal_retries: config.provisional_refusal_retries,
+        })
+    }
+
+    /// Returns a client on the same connections with another [`ClientConfig::report_policy`].
+    pub fn with_report_policy(&self, report_policy: RetryPolicy) -> Self {
+        Self {
+            report_policy,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client for each node, in the order of [`ClientConfig::urls`].
+    pub fn nodes(&self) -> &[NodeClient] {
+        &self.pool.nodes
+    }
+
+    /// Queries `identifiers` under a new query ID.
+    pub async fn query_identifiers(
+        &self,
+        identifiers: Vec<Identifier>,
+    ) -> Result<QueryResponse, ClientError> {
+        self.query(&QueryRequest {
+            identifiers,
+            ..QueryRequest::default()
+        })
+        .await
+    }
+
+    /// Returns a verdict or a refusal. If `query` has neither `query_id` nor `payment_id`, one new
+    /// query ID is used for all attempts.
+    pub async fn query(&self, query: &QueryRequest) -> Result<QueryResponse, ClientError> {
+        let request = if query.query_id.is_none() && query.payment_id.is_none() {
+            let query_id = Some(create_query_id());
+            Request::for_query(&QueryRequest {
+                query_id,
+                ..query.clone()
+            })
+        } else {
+            Request::for_query(query)
+        };
+        let retries = self.provisional_refusal_retries;
+        self.pool
+            .execute(
+                &request,
+                self.query_policy,
+                QueryResponse::is_final,
+                retries,
+            )
+            .await
+    }
+
+    /// Saves a report durably. The outcome is `Duplicate` also if an earlier attempt of this call
+    /// saved it. Other content under the same ID is the problem `report_id_conflict`.
+    pub async fn save_report(&self, report: &ReportRequest) -> Result<ReportReceipt, ClientError> {
+        self.execute(Request::for_report(report)).await
+    }
+
+    /// Saves a batch of reports. A conflict is the outcome of its report, not an error.
+    pub async fn save_reports(
+        &self,
+        batch: &ReportBatchRequest,
+    ) -> Result<Vec<ReportReceipt>, ClientError> {
+        let response: ReportBatchResponse = self.execute(Request::for_batch(batch)).await?;
+        Ok(response.results)
+    }
+
+    /// Reads a report. An unknown ID is the problem `report_not_found`.
+    pub async fn get_report(&self, report_id: &str) -> Result<ReportRecord, ClientError> {
+        self.execute(Request::for_report_id(Method::GET, report_id)?)
+            .await
+    }
+
+    /// Retracts a report permanently. The ID cannot be used again, even if it had no report.
+    pub async fn retract_report(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {
+        self.execute(Request::for_report_id(Method::DELETE, report_id)?)
+            .await
+    }
+
+    /// Returns up to `limit` reports whose IDs sort after `after`.
+    pub async fn list_reports(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<ReportPage, ClientError> {
+        let mut request = Request::new(Method::GET, "v1/reports").with_parameter("limit", limit);
+        if let Some(after) = after {
+            request = request.with_parameter("after", after);
+        }
+        self.execute(request).await
+    }
+
+    /// Returns the status of any one node.
+    pub async fn get_status(&self) -> Result<Status, ClientError> {
+        self.execute(Request::new(Method::GET, "v1/status")).await
+    }
+
+    async fn execute<T: DeserializeOwned>(&self, request: Request<'_>) -> Result<T, ClientError> {
+        self.pool
+            .execute(&request, self.report_policy, |_| true, 0)
+            .await
+    }
+}

@@ -1,0 +1,148 @@
+//! Client settings and their validation.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls_platform_verifier::BuilderVerifierExt;
+use url::{Host, Url};
+
+/// Timing of the attempts of one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RetryPolicy {
+    /// Time limit of the whole call, over all attempts.
+    pub timeout: Duration,
+    /// Time without a response after which another node also gets the request.
+    pub hedge_delay: Duration,
+}
+
+/// Settings of a [`crate::Client`].
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// Base URLs of one member's nodes. `http` is accepted only for a loopback host.
+    pub urls: Vec<String>,
+    /// The member's API token.
+    pub token: String,
+    /// PEM certificates to trust instead of the operating system's roots.
+    pub ca_certificates_pem: Option<Vec<u8>>,
+    /// Timing of queries.
+    pub query_policy: RetryPolicy,
+    /// Timing of all other calls.
+    pub report_policy: RetryPolicy,
+    /// Number of times that a query is repeated after a refusal with `final: false`. Each may add
+    /// 200 ms, so use 0 if a payment cannot wait.
+    pub provisional_refusal_retries: u32,
+}
+
+impl ClientConfig {
+    /// Creates a configuration with the default timing.
+    pub fn new(
+        urls: impl IntoIterator<Item = impl Into<String>>,
+        token: impl Into<String>,
+    ) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            token: token.into(),
+            ca_certificates_pem: None,
+            // A running node answers within 200 ms, so healthy queries are never hedged.
+            query_policy: RetryPolicy {
+                timeout: Duration::from_secs(1),
+                hedge_delay: Duration::from_millis(220),
+            },
+            // Long enough for the member's store to elect a new leader.
+            report_policy: RetryPolicy {
+                timeout: Duration::from_secs(15),
+                hedge_delay: Duration::from_secs(2),
+            },
+            provisional_refusal_retries: 1,
+        }
+    }
+
+    pub(crate) fn parse_urls(&self) -> Result<Vec<Url>, ConfigError> {
+        if self.urls.is_empty() {
+            return Err(ConfigError::NoUrls);
+        }
+        self.urls.iter().map(|url| parse_url(url)).collect()
+    }
+
+    pub(crate) fn build_http_client(&self, urls: &[Url]) -> Result<reqwest::Client, ConfigError> {
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", self.token))
+            .ok()
+            .filter(|_| !self.token.is_empty())
+            .ok_or(ConfigError::InvalidToken)?;
+        authorization.set_sensitive(true);
+        reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            .tls_backend_preconfigured(self.build_tls_config(urls)?)
+            // Plaintext identifiers go only to the configured nodes.
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .build()
+            .map_err(ConfigError::Http)
+    }
+
+    fn build_tls_config(&self, urls: &[Url]) -> Result<rustls::ClientConfig, ConfigError> {
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?;
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(pem) = &self.ca_certificates_pem {
+            for certificate in CertificateDer::pem_slice_iter(pem) {
+                roots.add(certificate.map_err(|_| ConfigError::InvalidCaCertificates)?)?;
+            }
+            if roots.is_empty() {
+                return Err(ConfigError::InvalidCaCertificates);
+            }
+        } else if urls.iter().any(|url| url.scheme() == "https") {
+            return Ok(builder.with_platform_verifier()?.with_no_client_auth());
+        }
+        Ok(builder.with_root_certificates(roots).with_no_client_auth())
+    }
+}
+
+impl fmt::Debug for ClientConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ClientConfig")
+            .field("urls", &self.urls)
+            .field("query_policy", &self.query_policy)
+            .field("report_policy", &self.report_policy)
+            .finish_non_exhaustive()
+    }
+}
+
+fn parse_url(text: &str) -> Result<Url, ConfigError> {
+    let url = Url::parse(text)
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .ok_or_else(|| ConfigError::InvalidUrl(text.to_owned()))?;
+    let is_loopback = match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    };
+    if url.scheme() == "http" && !is_loopback {
+        return Err(ConfigError::PlaintextUrl(text.to_owned()));
+    }
+    Ok(url)
+}
+
+/// An invalid [`ClientConfig`].
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum ConfigError {
+    #[error("at least one node URL is required")]
+    NoUrls,
+    #[error("{0:?} is not an http:// or https:// URL")]
+    InvalidUrl(String),
+    #[error("{0:?} would send the token and identifiers unencrypted; use https:// or loopback")]
+    PlaintextUrl(String),
+    #[error("the API token is empty or contains a control character")]
+    InvalidToken,
+    #[error("the CA file does not contain PEM certificates")]
+    InvalidCaCertificates,
+    #[error("cannot configure TLS")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot create the HTTP client")]
+    Http(#[source] reqwest::Error),
+}

@@ -1,0 +1,40 @@
+//! Client for the HTTP API of a member's nodes.
+//!
+//! [`Client`] spreads requests over the nodes, and retries, hedges and fails over. That is safe
+//! because every request carries an ID: a query ID has one final answer, and a report ID counts
+//! once. [`NodeClient`] sends each request once to one node, and also has the operator routes.
+//!
+//! ```no_run
+//! use nilhaven_client::api::{Identifier, IdentifierType, QueryResponse};
+//! use nilhaven_client::{Client, ClientConfig};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let urls = ["http://127.0.0.1:9000", "http://127.0.0.1:9001"];
+//! let client = Client::new(ClientConfig::new(urls, "TOKEN"))?;
+//! let payee = Identifier::new(IdentifierType::Iban, "GB82 WEST 1234 5698 7654 32");
+//! match client.query_identifiers(vec![payee]).await? {
+//!     QueryResponse::Verdict(response) => println!("{:?}", response.verdict),
+//!     QueryResponse::NotEnoughMembers(refusal) => println!("{:?}", refusal.cause),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod config;
+mod error;
+mod failover;
+mod node;
+mod request;
+
+pub use client::Client;
+pub use config::{ClientConfig, ConfigError, RetryPolicy};
+pub use error::ClientError;
+pub use nilhaven_api as api;
+pub use node::NodeClient;
+
+/// Returns a new query ID, a UUIDv7 with the current time. Store it with the payment to get the
+/// same answer again later.
+pub fn create_query_id() -> uuid::Uuid {
+    uuid::Uuid::now_v7()
+}

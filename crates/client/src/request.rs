@@ -1,0 +1,57 @@
+//! The routes of the API, as values that can be sent any number of times.
+
+use bytes::Bytes;
+use nilhaven_api::{QueryRequest, ReportBatchRequest, ReportRequest, validate_report_id};
+use reqwest::Method;
+use serde::Serialize;
+
+use crate::ClientError;
+
+pub(crate) struct Request<'a> {
+    pub method: Method,
+    pub path_segments: Vec<&'a str>,
+    pub parameters: Vec<(&'static str, String)>,
+    pub body: Option<Bytes>,
+}
+
+impl<'a> Request<'a> {
+    pub fn new(method: Method, path: &'a str) -> Self {
+        Self {
+            method,
+            path_segments: path.split('/').collect(),
+            parameters: Vec::new(),
+            body: None,
+        }
+    }
+
+    pub fn with_json(mut self, body: &impl Serialize) -> Self {
+        let json = serde_json::to_vec(body).expect("API types have only string keys");
+        self.body = Some(json.into());
+        self
+    }
+
+    pub fn with_parameter(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.parameters.push((name, value.to_string()));
+        self
+    }
+
+    pub fn for_query(query: &QueryRequest) -> Self {
+        Self::new(Method::POST, "v1/verdicts").with_json(query)
+    }
+
+    pub fn for_report(report: &ReportRequest) -> Self {
+        Self::new(Method::POST, "v1/reports").with_json(report)
+    }
+
+    pub fn for_batch(batch: &ReportBatchRequest) -> Self {
+        Self::new(Method::POST, "v1/reports/batch").with_json(batch)
+    }
+
+    /// Validates `report_id`, since an empty ID or `..` would address another route.
+    pub fn for_report_id(method: Method, report_id: &'a str) -> Result<Self, ClientError> {
+        validate_report_id(report_id)?;
+        let mut request = Self::new(method, "v1/reports");
+        request.path_segments.push(report_id);
+        Ok(request)
+    }
+}
