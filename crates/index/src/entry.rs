@@ -12,7 +12,7 @@ pub(crate) const ENTRY_BYTES: usize = 20;
 
 /// A 96-bit hash of a token, most significant word first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Key(pub [u32; 3]);
+pub(crate) struct Key([u32; 3]);
 
 impl Key {
     /// Permutes the token and keeps 96 bits. OPRF outputs are uniform already; the permutation
@@ -22,7 +22,23 @@ impl Key {
         let (left, right) = ((bits >> 64) as u64, bits as u64);
         let high = mix_bits(left ^ mix_bits(right));
         let low = mix_bits(right ^ high);
-        Self([(high >> 32) as u32, high as u32, low as u32])
+        Self::from_parts(high, low as u32)
+    }
+
+    pub fn from_parts(high: u64, low: u32) -> Self {
+        Self([(high >> 32) as u32, high as u32, low])
+    }
+
+    /// Returns the 64 high and the 32 low bits.
+    pub fn to_parts(self) -> (u64, u32) {
+        (u64::from(self.0[0]) << 32 | u64::from(self.0[1]), self.0[2])
+    }
+
+    /// Returns the key's two candidate buckets in its shard. They come from disjoint bits.
+    pub fn select_buckets(self, bucket_count: usize) -> [usize; 2] {
+        let (high, low) = self.to_parts();
+        [(high >> (32 - SHARD_BITS)) as u32, low]
+            .map(|hash| ((u64::from(hash) * bucket_count as u64) >> 32) as usize)
     }
 
     pub fn get_shard(self) -> usize {
@@ -42,7 +58,7 @@ fn mix_bits(value: u64) -> u64 {
 pub(crate) struct Entry {
     pub key: Key,
     /// Two words instead of a `u64`, whose alignment would pad the entry to 24 bytes.
-    pub value: [u32; 2],
+    value: [u32; 2],
 }
 
 const _: () = assert!(size_of::<Entry>() == ENTRY_BYTES);
@@ -60,7 +76,7 @@ impl Entry {
         Features::from_bits(u64::from(self.value[0]) | u64::from(self.value[1]) << 32)
     }
 
-    pub fn to_words(self) -> [u32; 5] {
+    fn to_words(self) -> [u32; 5] {
         let Self {
             key: Key([a, b, c]),
             value: [d, e],
@@ -68,7 +84,7 @@ impl Entry {
         [a, b, c, d, e]
     }
 
-    pub fn from_words([a, b, c, d, e]: [u32; 5]) -> Self {
+    fn from_words([a, b, c, d, e]: [u32; 5]) -> Self {
         Self {
             key: Key([a, b, c]),
             value: [d, e],

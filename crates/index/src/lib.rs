@@ -3,6 +3,7 @@
 //! The index keeps a 96-bit hash of each token, so it cannot list its tokens. Among 2 billion
 //! entries a lookup matches falsely with probability 2.5e-20.
 
+mod bucket;
 mod catalog;
 mod disk;
 mod entry;
@@ -10,6 +11,7 @@ mod entry_file;
 mod error;
 mod features;
 mod snapshot;
+mod table;
 mod tables;
 mod worker;
 
@@ -27,7 +29,8 @@ use crate::entry::{Entry, Key, SHARD_COUNT};
 pub use crate::error::IndexError;
 pub use crate::features::{CATEGORY_COUNT, Features, MAX_AMOUNT_DIGITS, MAX_REPORT_COUNT};
 pub use crate::snapshot::{Snapshot, SnapshotReceiver};
-use crate::tables::{TableBuilder, Tables};
+use crate::table::Table;
+use crate::tables::Tables;
 pub use crate::worker::Pending;
 use crate::worker::Worker;
 
@@ -116,7 +119,8 @@ impl Index {
         self.tables.apply_entries(&changes[start..]);
     }
 
-    /// Writes the features of `tokens[i]` to `output[i]`.
+    /// Writes the features of `tokens[i]` to `output[i]`. Takes no lock. A match and a miss execute
+    /// the same instructions and read the same two cache lines.
     ///
     /// # Panics
     /// If `tokens` and `output` differ in length.
@@ -210,13 +214,13 @@ fn load_tables(directory: &Path, catalog: &Catalog, tables: &Tables) -> Result<(
     let changes = entry_file::read_changes(directory, &catalog.logs)?;
     map_shards(changes, |shard, changes| {
         let file = &catalog.shards[shard];
-        let mut table = TableBuilder::with_capacity(file.entry_count as usize + changes.len());
+        let mut table = Table::with_capacity(file.entry_count as usize + changes.len());
         entry_file::read_entries(directory, file, |entries| {
-            table.apply_entries(entries);
+            table.insert_entries(entries);
             Ok(())
         })?;
-        table.apply_entries(&changes);
-        tables.replace_shard(shard, table);
+        table.insert_entries(&changes);
+        tables.replace_shard(shard, table.shrink_if_sparse().unwrap_or(table));
         Ok(())
     })?;
     Ok(())
