@@ -1,0 +1,103 @@
+//! Tracks since when each member has been absent, for its neighbours' fresh lane.
+
+use std::collections::BTreeMap;
+
+use nilhaven_manifest::MemberId;
+
+use crate::cohort_rule::list_neighbours;
+use crate::consortium::Consortium;
+use crate::member_set::MemberSet;
+use crate::time::{Micros, OUTAGE_THRESHOLD};
+
+struct Absence {
+    /// When this node noticed the absence.
+    noticed_at: Micros,
+    /// How long the member had already been absent then, according to a peer.
+    earlier_duration: Micros,
+}
+
+#[derive(Default)]
+struct Presence {
+    absence: Option<Absence>,
+    is_linked: bool,
+    /// Whether this node has seen the member since it started.
+    was_ever_present: bool,
+}
+
+impl Presence {
+    fn set_present(&mut self, is_present: bool, now: Micros) {
+        if is_present {
+            self.absence = None;
+            self.was_ever_present = true;
+        } else {
+            self.absence.get_or_insert(Absence {
+                noticed_at: now,
+                earlier_duration: 0,
+            });
+        }
+    }
+}
+
+/// A member is absent from the moment that it has no ready node or misses a batch of any
+/// coordinator, until it gets a ready node again or is in a batch.
+#[derive(Default)]
+pub(super) struct Absences(BTreeMap<MemberId, Presence>);
+
+impl Absences {
+    pub fn observe_link(&mut self, member: MemberId, is_linked: bool, now: Micros) {
+        let presence = self.0.entry(member).or_default();
+        if !is_linked || !presence.is_linked {
+            presence.set_present(is_linked, now);
+        }
+        presence.is_linked = is_linked;
+    }
+
+    pub fn observe_batch(&mut self, consortium: &Consortium, answered: &MemberSet, now: Micros) {
+        for (member_index, member) in consortium.manifest.members.iter().enumerate() {
+            let presence = self.0.entry(member.id).or_default();
+            presence.set_present(answered.contains(member_index), now);
+        }
+    }
+
+    /// Extends the absences that began before this node started by what a peer knows of them.
+    pub fn observe_peer(&mut self, peer_absences: &[(MemberId, Micros)], now: Micros) {
+        for (member, duration) in peer_absences {
+            if let Some(presence) = self.0.get_mut(member)
+                && let Some(absence) = &mut presence.absence
+                && !presence.was_ever_present
+            {
+                let earlier = duration.saturating_sub(now.saturating_sub(absence.noticed_at));
+                absence.earlier_duration = absence.earlier_duration.max(earlier);
+            }
+        }
+    }
+
+    pub fn get_duration(&self, member: MemberId, now: Micros) -> Option<Micros> {
+        let absence = self.0.get(&member)?.absence.as_ref()?;
+        Some(now.saturating_sub(absence.noticed_at).saturating_add(absence.earlier_duration))
+    }
+
+    fn get_outage(&self, member: MemberId, now: Micros) -> Option<Micros> {
+        self.get_duration(member, now)
+            .filter(|&duration| duration > OUTAGE_THRESHOLD)
+    }
+
+    pub fn list_outages(&self, consortium: &Consortium, now: Micros) -> Vec<(MemberId, Micros)> {
+        let members = consortium.manifest.members.iter();
+        members
+            .filter_map(|member| Some((member.id, self.get_outage(member.id, now)?)))
+            .collect()
+    }
+
+    /// Returns the age of the longest outage among the neighbours of `member`.
+    pub fn get_neighbour_outage(
+        &self,
+        consortium: &Consortium,
+        member: MemberId,
+        now: Micros,
+    ) -> Option<Micros> {
+        list_neighbours(consortium, consortium.get_member_index(member)?)
+            .filter_map(|index| self.get_outage(consortium.manifest.members[index].id, now))
+            .max()
+    }
+}

@@ -1,0 +1,307 @@
+//! One batch in flight: sends it to the members, hedges, and closes its queries into values.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_manifest::{AggregatorSecrets, NodeId};
+use smallvec::SmallVec;
+
+use super::responders::{Replicas, Responders};
+use crate::cohort_rule::{ResponderSet, WholeCohorts};
+use crate::consortium::Version;
+use crate::member_set::MemberSet;
+use crate::message::{AggregatorMessage, Batch, Message, NodeBits, Outbox, Scores, Submit};
+use crate::query::{Fingerprint, PerIdentifier, QueryKey};
+use crate::time::{MILLISECOND, Micros};
+use crate::tuning::Tuning;
+use crate::value::{Basis, Entry, Scoring};
+
+/// How many more nodes a hedge asks. With two, a stall of a whole member shows after one hedge.
+const HEDGE_WIDTH: usize = 2;
+/// How much earlier than the cut-off a query stops waiting for a hedge.
+const HEDGE_MARGIN: Micros = 16 * MILLISECOND;
+/// Queries whose cut-offs are this close are closed together, and share one proposal.
+const CLOSING_WINDOW: Micros = 6 * MILLISECOND;
+
+/// A query that waits for a batch.
+pub(super) struct PendingQuery {
+    pub key: QueryKey,
+    pub querier_index: usize,
+    pub submit: Submit,
+}
+
+struct OpenQuery {
+    key: QueryKey,
+    fingerprint: Fingerprint,
+    querier_index: usize,
+    cut_off: Micros,
+    /// The position in the batch of each identifier's token.
+    slots: PerIdentifier<u32>,
+}
+
+#[derive(Default)]
+struct MemberProgress {
+    /// The node and sending time of each request.
+    requests: SmallVec<[(u8, Micros); 3]>,
+    is_awaited: bool,
+    /// Dropped with the batch: only sums leave the coordinator.
+    scores: Option<Scores>,
+}
+
+/// What a batch needs from its coordinator in order to make progress.
+pub(super) struct Context<'a> {
+    pub responders: &'a mut Responders,
+    pub tuning: &'a Tuning,
+    /// Whether a missing member is known to be at fault, so that a refusal may become final.
+    pub may_refuse: bool,
+    pub now: Micros,
+    pub outbox: &'a mut Outbox,
+}
+
+/// Values that share a basis.
+pub(super) type ValueGroup = (Arc<Basis>, Vec<Entry>);
+
+pub(super) struct Collection {
+    batch_id: u64,
+    version: Arc<Version<AggregatorSecrets>>,
+    pub created_at: Micros,
+    frame: Bytes,
+    digest: [u8; 32],
+    token_count: usize,
+    /// Indexed by member index.
+    members: Vec<MemberProgress>,
+    awaited_count: usize,
+    /// Sorted by cut-off.
+    open: Vec<OpenQuery>,
+}
+
+impl Collection {
+    /// Builds the batch. The first [`Self::poll`] sends it.
+    pub fn new(
+        batch_id: u64,
+        version: Arc<Version<AggregatorSecrets>>,
+        mut queries: Vec<PendingQuery>,
+        unix_ms: u64,
+        now: Micros,
+    ) -> Self {
+        let manifest = &version.consortium.manifest;
+        queries.sort_by_key(|query| query.submit.cut_off);
+        let (mut tokens, mut open) = (Vec::new(), Vec::with_capacity(queries.len()));
+        for (query_index, query) in queries.iter().enumerate() {
+            let Submit { fingerprint, sealed_tokens, cut_off, .. } = &query.submit;
+            let labels = query.key.derive_labels(fingerprint, manifest.version, sealed_tokens.len());
+            for (position, (label, sealed_token)) in labels.iter().zip(sealed_tokens).enumerate() {
+                tokens.push((*label, *sealed_token, query_index, position));
+            }
+            open.push(OpenQuery {
+                key: query.key,
+                fingerprint: *fingerprint,
+                querier_index: query.querier_index,
+                cut_off: *cut_off,
+                slots: smallvec::smallvec![0; labels.len()],
+            });
+        }
+        tokens.sort_unstable_by_key(|token| u128::from_be_bytes(token.0.0));
+        for (slot, &(.., query_index, position)) in (0..).zip(&tokens) {
+            open[query_index].slots[position] = slot;
+        }
+        let batch = Batch {
+            batch_id,
+            manifest_version: manifest.version,
+            unix_ms,
+            labels: tokens.iter().map(|token| token.0).collect(),
+            sealed_tokens: tokens.iter().map(|token| token.1).collect(),
+        };
+        Self {
+            batch_id,
+            created_at: now,
+            digest: batch.compute_digest(&version.consortium.hash),
+            frame: Message::from(AggregatorMessage::Batch(batch)).encode(),
+            token_count: tokens.len(),
+            members: manifest.members.iter().map(|_| MemberProgress::default()).collect(),
+            awaited_count: 0,
+            open,
+            version,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Keeps a member's first response. Returns whether the batch now awaits nobody.
+    pub fn add_scores(&mut self, member: nilhaven_manifest::MemberId, scores: Scores) -> bool {
+        let Some(member_index) = self.version.consortium.get_member_index(member) else {
+            return false;
+        };
+        let progress = &mut self.members[member_index];
+        if progress.scores.is_some() || scores.masked_values.len() != self.token_count {
+            return false;
+        }
+        progress.scores = Some(scores);
+        self.awaited_count -= usize::from(std::mem::take(&mut progress.is_awaited));
+        self.awaited_count == 0
+    }
+
+    /// Sends the requests that are due, and closes the queries for which nothing more can arrive in
+    /// time.
+    pub fn poll(&mut self, context: &mut Context<'_>) -> Vec<ValueGroup> {
+        let next_response_at = self.update_requests(context);
+        if self.open.first().is_none_or(|query| query.cut_off >= next_response_at) {
+            return Vec::new();
+        }
+        let due_before = next_response_at.saturating_add(CLOSING_WINDOW);
+        self.close_queries(due_before, context)
+    }
+
+    /// Asks each member that has no request on time. Returns the earliest time at which a response
+    /// is worth waiting for.
+    fn update_requests(&mut self, context: &mut Context<'_>) -> Micros {
+        let now = context.now;
+        let manifest = &self.version.consortium.manifest;
+        let last_cut_off = self.open.last().map_or(0, |query| query.cut_off);
+        let mut next_response_at = Micros::MAX;
+        self.awaited_count = 0;
+        for (progress, member) in self.members.iter_mut().zip(&manifest.members) {
+            progress.is_awaited = false;
+            if progress.scores.is_some() {
+                continue;
+            }
+            let Some(replicas) = context.responders.members.get_mut(&member.id) else {
+                continue;
+            };
+            if progress.get_expected_time(replicas, self.created_at, now).is_none()
+                && (progress.requests.is_empty() || now < last_cut_off)
+            {
+                let width = match progress.requests.len() {
+                    0 => usize::from(context.tuning.replicas_asked.max(1)),
+                    _ => HEDGE_WIDTH,
+                };
+                for _ in 0..width {
+                    let asked: NodeBits = progress.requests.iter().map(|(node, _)| 1 << node).sum();
+                    let Some(node) = replicas.start_request(self.batch_id, manifest.version, asked, now)
+                    else {
+                        break;
+                    };
+                    progress.requests.push((node, now));
+                    let destination = NodeId::Member { member: member.id, node };
+                    context.outbox.frames.push((destination, self.frame.clone()));
+                }
+            }
+            let expected_at = if context.tuning.fixed_cut_off {
+                replicas.is_available(now).then_some(now)
+            } else {
+                progress.get_expected_time(replicas, self.created_at, now)
+            };
+            if let Some(expected_at) = expected_at {
+                progress.is_awaited = true;
+                self.awaited_count += 1;
+                next_response_at = next_response_at.min(expected_at);
+            }
+        }
+        next_response_at
+    }
+
+    /// Closes each query with a cut-off before `due_before` that has k responders, or cannot get them.
+    fn close_queries(&mut self, due_before: Micros, context: &Context<'_>) -> Vec<ValueGroup> {
+        let consortium = &self.version.consortium;
+        let collect_cohorts = |predicate: &dyn Fn(usize, &MemberProgress) -> bool| {
+            let members = self.members.iter().enumerate();
+            let set: MemberSet = members
+                .filter(|(index, progress)| progress.scores.is_some() || predicate(*index, progress))
+                .map(|(index, _)| index)
+                .collect();
+            (WholeCohorts::new(consortium, &set), set)
+        };
+        let (cohorts, answered) = collect_cohorts(&|_, _| false);
+        let awaited = std::cell::LazyCell::new(|| {
+            collect_cohorts(&|_, progress| progress.is_awaited && !context.tuning.fixed_cut_off).0
+        });
+        let available = std::cell::LazyCell::new(|| {
+            let members = &consortium.manifest.members;
+            collect_cohorts(&|index, _| context.responders.is_available(members[index].id, context.now)).0
+        });
+
+        let (mut scored, mut refused) = (Vec::new(), Vec::new());
+        for query in std::mem::take(&mut self.open) {
+            if query.cut_off >= due_before {
+                self.open.push(query);
+            } else if let Some(set) = cohorts.select_set(query.querier_index) {
+                scored.push((query, set));
+            } else {
+                // Until the cut-off, a stalled member may still answer. After it, a query that
+                // started late waits for the members that are on time: its retry gets a verdict.
+                let possible = if context.now < query.cut_off { &*available } else { &*awaited };
+                if context.may_refuse && possible.select_set(query.querier_index).is_none() {
+                    refused.push(query.create_entry(PerIdentifier::new()));
+                } else {
+                    self.open.push(query);
+                }
+            }
+        }
+
+        let create_basis = |scoring| {
+            let manifest_version = consortium.manifest.version;
+            Arc::new(Basis { manifest_version, scoring })
+        };
+        let mut groups = Vec::new();
+        if !refused.is_empty() {
+            groups.push((create_basis(None), refused));
+        }
+        if !scored.is_empty() {
+            let responses = self.members.iter().filter_map(|progress| progress.scores.as_ref());
+            let scoring = Scoring {
+                digest: self.digest,
+                answered,
+                nonces: responses.map(|scores| scores.nonce).collect(),
+            };
+            groups.push((create_basis(Some(scoring)), self.add_responses(&cohorts, &scored)));
+        }
+        groups
+    }
+
+    fn add_responses(
+        &self,
+        cohorts: &WholeCohorts<'_>,
+        queries: &[(OpenQuery, ResponderSet)],
+    ) -> Vec<Entry> {
+        let (slots, sets): (Vec<u32>, Vec<ResponderSet>) = queries
+            .iter()
+            .flat_map(|(query, set)| query.slots.iter().map(|&slot| (slot, *set)))
+            .unzip();
+        let mut sums = vec![FieldElement::default(); slots.len()];
+        for (member_index, progress) in self.members.iter().enumerate() {
+            if let Some(scores) = &progress.scores {
+                let values = slots.iter().map(|&slot| scores.masked_values[slot as usize]);
+                cohorts.add_member(member_index, values, &sets, &mut sums);
+            }
+        }
+        let mut sums = sums.into_iter();
+        queries
+            .iter()
+            .map(|(query, _)| query.create_entry(sums.by_ref().take(query.slots.len()).collect()))
+            .collect()
+    }
+}
+
+impl OpenQuery {
+    fn create_entry(&self, masked_sums: PerIdentifier<FieldElement>) -> Entry {
+        Entry {
+            key: self.key,
+            fingerprint: self.fingerprint,
+            masked_sums,
+        }
+    }
+}
+
+impl MemberProgress {
+    /// Returns the earliest cut-off for which one of the member's requests is worth waiting for.
+    fn get_expected_time(&self, replicas: &Replicas, created_at: Micros, now: Micros) -> Option<Micros> {
+        let expected_times = self.requests.iter().filter_map(|&(node, sent_at)| {
+            let margin = if sent_at > created_at { HEDGE_MARGIN } else { 0 };
+            Some(replicas.get_expected_time(node, sent_at, now)?.max(now) + margin)
+        });
+        expected_times.min()
+    }
+}

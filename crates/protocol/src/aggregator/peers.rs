@@ -1,0 +1,152 @@
+//! What an aggregator node knows of its committee, from heartbeats.
+
+use super::acceptor::AcceptorState;
+use super::position::Position;
+use crate::message::{Heartbeat, NodeBits};
+use crate::time::{
+    LINK_TIMEOUT, MILLISECOND, Micros, Now, RoundTripEstimator, SECOND, select_median_clock,
+    select_smallest,
+};
+
+/// How often a node sends a heartbeat to each peer. A query survives its coordinator's failure only
+/// if the failure is noticed within a few tens of milliseconds.
+pub(super) const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
+/// The bounds of the silence after which a peer is suspected. Within them the timeout is twice the
+/// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
+const SUSPICION_TIMEOUTS: (Micros, Micros) = (3 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
+/// The silence of a quorum after which the node assumes that it has lost its member links too.
+const ISOLATION_TIMEOUT: Micros = 400 * MILLISECOND;
+/// How long members take to reconnect and ping after a start or an isolation.
+const WARM_UP_TIME: Micros = SECOND;
+
+#[derive(Default)]
+struct Peer {
+    /// The peer's clocks in its last heartbeat, and the local time of its arrival.
+    last_heartbeat: Option<(Now, Micros)>,
+    /// The longest recent gap between heartbeats; it decays by 1/256 with each one.
+    longest_gap: Micros,
+    round_trip: RoundTripEstimator,
+    is_voting: bool,
+}
+
+impl Peer {
+    fn is_heard_within(&self, timeout: Micros, now: Micros) -> bool {
+        self.last_heartbeat
+            .is_some_and(|(_, heard_at)| now < heard_at + timeout)
+    }
+}
+
+pub(super) struct Peers {
+    position: Position,
+    /// Indexed by aggregator number. The local entry is unused.
+    peers: Vec<Peer>,
+    pub acceptor: AcceptorState,
+    isolated_at: Micros,
+}
+
+impl Peers {
+    pub fn new(position: Position, now: Micros) -> Self {
+        Self {
+            position,
+            peers: (0..position.aggregator_count).map(|_| Peer::default()).collect(),
+            acceptor: AcceptorState::default(),
+            isolated_at: now,
+        }
+    }
+
+    fn list_others(&self) -> impl Iterator<Item = (u8, &Peer)> + Clone {
+        (0..).zip(&self.peers).filter(|(number, _)| *number != self.position.aggregator)
+    }
+
+    fn is_quorum_with(&self, predicate: impl Fn(&Peer) -> bool, includes_local: bool) -> bool {
+        let peer_count = self.list_others().filter(|(_, peer)| predicate(peer)).count();
+        peer_count + usize::from(includes_local) >= self.position.get_threshold()
+    }
+
+    pub fn handle_heartbeat(&mut self, sender: u8, heartbeat: &Heartbeat, now: Micros) {
+        self.check_isolation(now);
+        let Some(peer) = self.peers.get_mut(usize::from(sender)) else {
+            return;
+        };
+        peer.longest_gap -= peer.longest_gap / 256;
+        if let Some((_, heard_at)) = peer.last_heartbeat
+            && now.saturating_sub(heard_at) < SUSPICION_TIMEOUTS.1
+        {
+            peer.longest_gap = peer.longest_gap.max(now.saturating_sub(heard_at));
+        }
+        if let Some(round_trip) = heartbeat.echo.and_then(|echo| now.checked_sub(echo)) {
+            peer.round_trip.add_sample(round_trip);
+        }
+        peer.last_heartbeat = Some((heartbeat.now, now));
+        peer.is_voting = heartbeat.is_voting;
+    }
+
+    pub fn handle_disconnect(&mut self, aggregator: u8) {
+        if let Some(peer) = self.peers.get_mut(usize::from(aggregator)) {
+            peer.last_heartbeat = None;
+        }
+    }
+
+    /// Restarts the warm-up while no quorum is heard.
+    pub fn check_isolation(&mut self, now: Micros) {
+        if !self.is_quorum_with(|peer| peer.is_heard_within(ISOLATION_TIMEOUT, now), true) {
+            self.isolated_at = now;
+        }
+    }
+
+    /// Returns whether a missing member is really missing, rather than not yet reconnected.
+    pub fn is_warm(&self, now: Micros) -> bool {
+        now >= self.isolated_at + WARM_UP_TIME
+    }
+
+    pub fn has_voting_quorum(&self, now: Micros) -> bool {
+        self.is_quorum_with(
+            |peer| peer.is_voting && peer.is_heard_within(LINK_TIMEOUT, now),
+            self.acceptor.is_voting,
+        )
+    }
+
+    /// Returns the silent peers. The local bit is set if the fault is more likely the local node's.
+    pub fn get_suspected(&self, now: Micros) -> NodeBits {
+        let is_on_time = |peer: &Peer| {
+            let timeout = (2 * peer.longest_gap).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1);
+            peer.is_heard_within(timeout, now)
+        };
+        if !self.is_warm(now) || !self.is_quorum_with(is_on_time, true) {
+            return 1 << self.position.aggregator;
+        }
+        let silent_peers = self.list_others().filter(|(_, peer)| !is_on_time(peer));
+        silent_peers.map(|(number, _)| 1 << number).sum()
+    }
+
+    pub fn get_echo(&self, aggregator: u8, now: Micros) -> Option<Micros> {
+        let (peer_now, heard_at) = self.peers[usize::from(aggregator)].last_heartbeat?;
+        peer_now.monotonic.checked_add(now.saturating_sub(heard_at))
+    }
+
+    /// Returns the round-trip time to each aggregator that is heard, by aggregator number.
+    pub fn list_round_trips(&self, now: Micros) -> impl Iterator<Item = Option<Micros>> {
+        (0..).zip(&self.peers).map(move |(number, peer)| {
+            if number == self.position.aggregator {
+                return Some(0);
+            }
+            peer.round_trip.get().filter(|_| peer.is_heard_within(LINK_TIMEOUT, now))
+        })
+    }
+
+    /// Returns the time in which a quorum answers.
+    pub fn get_quorum_round_trip(&self, now: Micros) -> Micros {
+        let round_trips = self.list_round_trips(now).flatten();
+        select_smallest(round_trips, self.position.get_threshold()).unwrap_or_default()
+    }
+
+    /// Returns the median wall clock of the committee, if a quorum is heard.
+    pub fn get_committee_unix_ms(&self, now: Now) -> Option<u64> {
+        let readings = self.list_others().filter_map(|(_, peer)| {
+            let (peer_now, heard_at) = peer.last_heartbeat?;
+            let age = now.monotonic.saturating_sub(heard_at);
+            (age < LINK_TIMEOUT).then(|| peer_now.unix_ms.saturating_add(age / MILLISECOND))
+        });
+        select_median_clock(readings.chain([now.unix_ms]), self.position.get_threshold())
+    }
+}

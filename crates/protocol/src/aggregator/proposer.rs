@@ -1,0 +1,325 @@
+//! The Paxos proposer of a coordinator: phase 1 while members score, then one proposal per query.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use nilhaven_manifest::{MemberId, NodeId};
+use rand::rngs::StdRng;
+use rand::{Rng as _, RngExt as _};
+
+use super::collection::ValueGroup;
+use super::position::Position;
+use crate::message::{
+    Accept, AcceptorMessage, AggregatorMessage, NodeBits, Outbox, Prepare, Promise,
+    PromiseException, Rejection, list_nodes,
+};
+use crate::query::QueryKey;
+use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE};
+use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
+
+/// How long a coordinator works on a query. A value that is chosen late still serves a retry.
+pub(super) const QUERY_LIFETIME: Micros = 3 * QUERY_DEADLINE;
+
+/// Phase 1 of one query, in its current ballot.
+struct Preparation {
+    ballot: Ballot,
+    promise_count: usize,
+    /// The value with the highest ballot among the promises.
+    prior: Option<Accepted>,
+}
+
+struct Query {
+    gateways: NodeBits,
+    started_at: Micros,
+    /// How many more prepares may override another coordinator. Two that both preempt soon stop.
+    preemption_count: u8,
+    preparation: Option<Preparation>,
+    /// The value from the members' responses, proposed if phase 1 finds no other.
+    value: Option<(Arc<Basis>, Entry)>,
+}
+
+/// One prepare message that awaits promises.
+struct Attempt {
+    keys: Vec<QueryKey>,
+    replied: NodeBits,
+    sent_at: Micros,
+    is_blocked: bool,
+}
+
+pub(super) struct Proposer {
+    position: Position,
+    rng: StdRng,
+    /// The highest epoch and round that this process has seen or used, and its incarnation.
+    ballot: Ballot,
+    queries: HashMap<QueryKey, Query>,
+    query_counts: HashMap<MemberId, usize>,
+    /// Every query's start, oldest first.
+    starts: VecDeque<(Micros, QueryKey)>,
+    unprepared: Vec<QueryKey>,
+    attempts: BTreeMap<Ballot, Attempt>,
+}
+
+impl Proposer {
+    pub fn new(position: Position, mut rng: StdRng) -> Self {
+        Self {
+            position,
+            ballot: Ballot {
+                incarnation: rng.next_u64(),
+                ..Ballot::default()
+            },
+            rng,
+            queries: HashMap::default(),
+            query_counts: HashMap::default(),
+            starts: VecDeque::new(),
+            unprepared: Vec::new(),
+            attempts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the highest usable epoch, or 0 if none is known.
+    pub fn get_epoch(&self) -> u32 {
+        self.ballot.epoch
+    }
+
+    /// Moves to `epoch`, which must be synced on a quorum.
+    pub fn observe_epoch(&mut self, epoch: u32) {
+        self.ballot.epoch = self.ballot.epoch.max(epoch);
+    }
+
+    /// Makes later ballots higher than `ballot`.
+    pub fn observe_ballot(&mut self, ballot: Ballot) {
+        self.observe_epoch(ballot.epoch);
+        self.ballot.round = self.ballot.round.max(ballot.round);
+    }
+
+    /// Returns the number of queries in flight, in all and of `member`.
+    pub fn count_queries(&self, member: MemberId) -> (usize, usize) {
+        let member_count = self.query_counts.get(&member).copied();
+        (self.queries.len(), member_count.unwrap_or_default())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queries.is_empty()
+    }
+
+    /// Adds gateway `node` to the query, if it is in flight here. Returns whether it is.
+    pub fn join_query(&mut self, key: QueryKey, node: u8, preempts: bool) -> bool {
+        let Some(query) = self.queries.get_mut(&key) else {
+            return false;
+        };
+        query.gateways |= 1 << node;
+        if preempts {
+            // The gateway has tried another coordinator meanwhile, which may hold the promises.
+            query.preemption_count = 2;
+            query.preparation = None;
+            self.unprepared.push(key);
+        }
+        true
+    }
+
+    /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it.
+    pub fn start_query(&mut self, key: QueryKey, node: u8, preempts: bool, now: Micros) {
+        let query = Query {
+            gateways: 1 << node,
+            started_at: now,
+            preemption_count: if preempts { 2 } else { 0 },
+            preparation: None,
+            value: None,
+        };
+        self.queries.insert(key, query);
+        *self.query_counts.entry(key.member).or_default() += 1;
+        self.starts.push_back((now, key));
+        self.unprepared.push(key);
+    }
+
+    fn remove_query(&mut self, key: &QueryKey) -> Option<Query> {
+        let query = self.queries.remove(key)?;
+        *self.query_counts.entry(key.member).or_default() -= 1;
+        Some(query)
+    }
+
+    /// Starts phase 1, under new ballots, for every query that needs it.
+    pub fn send_prepares(&mut self, now: Micros, outbox: &mut Outbox) {
+        let unprepared = std::mem::take(&mut self.unprepared);
+        for preempts in [true, false] {
+            let ballot = Ballot {
+                round: self.ballot.round + 1,
+                ..self.ballot
+            };
+            let mut keys = unprepared.clone();
+            keys.retain(|key| {
+                let Some(query) = self.queries.get_mut(key) else {
+                    return false;
+                };
+                if query.preparation.is_some() || (query.preemption_count > 0) != preempts {
+                    return false;
+                }
+                query.preemption_count = query.preemption_count.saturating_sub(1);
+                query.preparation = Some(Preparation {
+                    ballot,
+                    promise_count: 0,
+                    prior: None,
+                });
+                true
+            });
+            if keys.is_empty() {
+                continue;
+            }
+            self.ballot = ballot;
+            let attempt = Attempt {
+                keys: keys.clone(),
+                replied: 0,
+                sent_at: now,
+                is_blocked: false,
+            };
+            self.attempts.insert(ballot, attempt);
+            let prepare = Prepare { ballot, preempts, keys };
+            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Prepare(prepare));
+        }
+    }
+
+    pub fn handle_promise(&mut self, sender: u8, promise: Promise, outbox: &mut Outbox) {
+        let Some(mut attempt) = self.attempts.remove(&promise.ballot) else {
+            return;
+        };
+        if attempt.replied & (1 << sender) != 0 {
+            self.attempts.insert(promise.ballot, attempt);
+            return;
+        }
+        attempt.replied |= 1 << sender;
+        let threshold = self.position.get_threshold();
+        let mut exceptions = promise.exceptions.into_iter().peekable();
+        let (mut prepared, mut is_complete) = (Vec::new(), true);
+        for (index, key) in (0..).zip(&attempt.keys) {
+            let exception = exceptions.next_if(|exception| exception.0 == index);
+            let query = self.queries.get_mut(key);
+            let Some(preparation) = query.and_then(|query| query.preparation.as_mut()) else {
+                continue;
+            };
+            if preparation.ballot != promise.ballot || preparation.promise_count >= threshold {
+                continue;
+            }
+            match exception.map(|exception| exception.1) {
+                Some(PromiseException::Expired) => {
+                    self.reject_query(key, Rejection::Expired, outbox);
+                    continue;
+                }
+                Some(PromiseException::Blocked(ballot)) => {
+                    self.observe_ballot(ballot);
+                    (attempt.is_blocked, is_complete) = (true, false);
+                    continue;
+                }
+                Some(PromiseException::Accepted(accepted)) => {
+                    let prior_ballot = preparation.prior.as_ref().map(|prior| prior.ballot);
+                    if prior_ballot < Some(accepted.ballot) {
+                        preparation.prior = Some(accepted);
+                    }
+                }
+                None => {}
+            }
+            preparation.promise_count += 1;
+            if preparation.promise_count == threshold {
+                prepared.push(*key);
+            } else {
+                is_complete = false;
+            }
+        }
+        if !is_complete {
+            self.attempts.insert(promise.ballot, attempt);
+        }
+        self.propose_ready(&prepared, outbox);
+    }
+
+    fn reject_query(&mut self, key: &QueryKey, rejection: Rejection, outbox: &mut Outbox) {
+        let gateways = self.remove_query(key).map_or(0, |query| query.gateways);
+        let QueryKey { query_id, member } = *key;
+        outbox.send_to_all(
+            list_nodes(gateways).map(|node| NodeId::Member { member, node }),
+            AggregatorMessage::Rejected { query_id, rejection },
+        );
+    }
+
+    /// Takes the values of closed queries.
+    pub fn handle_values(&mut self, (basis, entries): ValueGroup, outbox: &mut Outbox) {
+        let keys: Vec<QueryKey> = entries.iter().map(|entry| entry.key).collect();
+        for entry in entries {
+            if let Some(query) = self.queries.get_mut(&entry.key) {
+                query.value = Some((basis.clone(), entry));
+            }
+        }
+        self.propose_ready(&keys, outbox);
+    }
+
+    /// Proposes for each of `keys` that has a quorum of promises and a value. The query is removed,
+    /// so that its ballot carries no second value.
+    fn propose_ready(&mut self, keys: &[QueryKey], outbox: &mut Outbox) {
+        let threshold = self.position.get_threshold();
+        let mut accepts: Vec<Accept> = Vec::new();
+        for key in keys {
+            let Some(query) = self.queries.get_mut(key) else {
+                continue;
+            };
+            let preparation = query.preparation.as_mut();
+            let Some(preparation) = preparation.filter(|state| state.promise_count >= threshold) else {
+                continue;
+            };
+            let (ballot, is_new) = (preparation.ballot, preparation.prior.is_none());
+            let prior = preparation.prior.take().map(|prior| (prior.basis, prior.entry));
+            let Some((basis, entry)) = prior.or_else(|| query.value.take()) else {
+                continue;
+            };
+            let gateways = query.gateways;
+            self.remove_query(key);
+            let index = accepts.iter().rposition(|accept| {
+                accept.proposal.ballot == ballot && Arc::ptr_eq(&accept.proposal.basis, &basis)
+            });
+            let index = index.unwrap_or_else(|| {
+                accepts.push(Accept {
+                    proposal: Proposal { ballot, basis, entries: Vec::new() },
+                    gateways: Vec::new(),
+                    zero_seed: self.rng.random(),
+                    is_new,
+                });
+                accepts.len() - 1
+            });
+            accepts[index].proposal.entries.push(entry);
+            accepts[index].gateways.push(gateways);
+        }
+        for accept in accepts {
+            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));
+        }
+    }
+
+    /// Drops old queries, and queues a new prepare for those that failed to get a quorum. Returns
+    /// whether any query awaits a prepare.
+    pub fn handle_tick(&mut self, quorum_round_trip: Micros, now: Micros) -> bool {
+        while let Some(&(started_at, key)) = self.starts.front()
+            && now >= started_at + QUERY_LIFETIME
+        {
+            self.starts.pop_front();
+            if self.queries.get(&key).is_some_and(|query| query.started_at == started_at) {
+                self.remove_query(&key);
+            }
+        }
+        let threshold = self.position.get_threshold();
+        self.attempts.retain(|&ballot, attempt| {
+            let slack = if attempt.is_blocked { 10 } else { 100 } * MILLISECOND;
+            if now < attempt.sent_at + quorum_round_trip + slack {
+                return true;
+            }
+            for key in &attempt.keys {
+                if let Some(query) = self.queries.get_mut(key)
+                    && query
+                        .preparation
+                        .take_if(|state| state.ballot == ballot && state.promise_count < threshold)
+                        .is_some()
+                {
+                    self.unprepared.push(*key);
+                }
+            }
+            false
+        });
+        !self.unprepared.is_empty()
+    }
+}

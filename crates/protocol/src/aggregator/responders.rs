@@ -1,0 +1,242 @@
+//! What a coordinator knows of member nodes: which to ask, and how long to wait for each.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use nilhaven_manifest::{MemberId, NodeId};
+
+use crate::message::{NodeBits, Ping};
+use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, SECOND};
+
+/// When an unanswered request is forgotten, so that its node is tried again.
+const REQUEST_LIFETIME: Micros = 2 * SECOND;
+
+/// Estimates how long a member takes to score a batch, beyond the round trip.
+struct ScoringTimes {
+    samples: VecDeque<Micros>,
+    median: Micros,
+    /// The time after which a request is overdue.
+    timeout: Micros,
+    last_outlier_at: Micros,
+}
+
+impl Default for ScoringTimes {
+    fn default() -> Self {
+        Self {
+            samples: VecDeque::new(),
+            median: 5 * MILLISECOND,
+            timeout: 30 * MILLISECOND,
+            last_outlier_at: 0,
+        }
+    }
+}
+
+impl ScoringTimes {
+    const SAMPLE_COUNT: usize = 64;
+    const UPDATE_INTERVAL: usize = 8;
+    /// The end of a stall releases many late responses at once, and they count as one sample. A
+    /// member that has really become slower sends them steadily, and moves the estimate.
+    const OUTLIER_INTERVAL: Micros = 25 * MILLISECOND;
+    const MARGINS: (Micros, Micros) = (8 * MILLISECOND, 40 * MILLISECOND);
+
+    fn add_sample(&mut self, scoring_time: Micros, now: Micros) {
+        if scoring_time > self.timeout {
+            if now < self.last_outlier_at + Self::OUTLIER_INTERVAL {
+                return;
+            }
+            self.last_outlier_at = now;
+        }
+        self.samples.push_back(scoring_time);
+        if !self.samples.len().is_multiple_of(Self::UPDATE_INTERVAL) {
+            return;
+        }
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_unstable();
+        self.median = sorted[sorted.len() / 2];
+        // For log-normal delays this is near the 99th percentile, which 64 samples cannot show.
+        let margin = 3 * (sorted[sorted.len() * 7 / 8] - self.median);
+        self.timeout = self.median + margin.clamp(Self::MARGINS.0, Self::MARGINS.1);
+        if self.samples.len() == Self::SAMPLE_COUNT {
+            self.samples.drain(..Self::UPDATE_INTERVAL);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Responder {
+    /// `None` while the node is disconnected.
+    heard_at: Option<Micros>,
+    is_ready: bool,
+    manifest_version: u32,
+    round_trip: Micros,
+    /// The batch ID and sending time of each unanswered request, oldest first.
+    outstanding: VecDeque<(u64, Micros)>,
+    /// The latest sending time among answered requests.
+    answered_through: Micros,
+}
+
+impl Responder {
+    fn is_linked(&self, now: Micros) -> bool {
+        self.heard_at.is_some_and(|time| now < time + LINK_TIMEOUT)
+    }
+
+    fn is_available(&self, now: Micros) -> bool {
+        self.is_ready && self.is_linked(now)
+    }
+
+    /// A node is stalled if a request is overdue and no later one has been answered.
+    fn is_stalled(&self, timeout: Micros, now: Micros) -> bool {
+        let mut sending_times = self.outstanding.iter().map(|request| request.1);
+        sending_times
+            .find(|&sent_at| sent_at > self.answered_through)
+            .is_some_and(|sent_at| now > sent_at + self.round_trip + timeout)
+    }
+}
+
+/// The nodes of one member.
+#[derive(Default)]
+pub(super) struct Replicas {
+    /// Indexed by node number.
+    nodes: Vec<Responder>,
+    /// The node that answered last. Staying with it keeps its stall state current.
+    preferred: usize,
+    times: ScoringTimes,
+}
+
+impl Replicas {
+    pub fn is_available(&self, now: Micros) -> bool {
+        self.nodes.iter().any(|node| node.is_available(now))
+    }
+
+    pub fn count_linked(&self, now: Micros) -> usize {
+        self.nodes.iter().filter(|node| node.is_linked(now)).count()
+    }
+
+    /// Returns the usual time from sending a batch to the member's response.
+    pub fn get_response_time(&self, now: Micros) -> Option<Micros> {
+        let available = self.nodes.iter().filter(|node| node.is_available(now));
+        Some(available.map(|node| node.round_trip).min()? + self.times.median)
+    }
+
+    /// Picks an available node outside `asked` that holds `manifest_version`, and records a request
+    /// to it. A stalled node is picked only for a batch's first request, in case its stall ends.
+    pub fn start_request(
+        &mut self,
+        batch_id: u64,
+        manifest_version: u32,
+        asked: NodeBits,
+        now: Micros,
+    ) -> Option<u8> {
+        let node_count = self.nodes.len();
+        let mut candidates = (0..node_count)
+            .map(|offset| (self.preferred + offset) % node_count)
+            .filter(|&number| {
+                let node = &self.nodes[number];
+                asked & (1 << number) == 0
+                    && node.is_available(now)
+                    && node.manifest_version >= manifest_version
+            });
+        let number = candidates
+            .clone()
+            .find(|&number| !self.nodes[number].is_stalled(self.times.timeout, now))
+            .or_else(|| candidates.next().filter(|_| asked == 0))?;
+        if asked == 0 {
+            self.preferred = number;
+        }
+        self.nodes[number].outstanding.push_back((batch_id, now));
+        Some(number as u8)
+    }
+
+    /// Returns when the response to a request sent to `node` at `sent_at` is expected, or `None` if
+    /// it is not worth waiting for.
+    pub fn get_expected_time(&self, node: u8, sent_at: Micros, now: Micros) -> Option<Micros> {
+        let node = &self.nodes[usize::from(node)];
+        let is_on_time = node.is_available(now)
+            && now <= sent_at + node.round_trip + self.times.timeout
+            && !node.is_stalled(self.times.timeout, now);
+        is_on_time.then_some(sent_at + node.round_trip + self.times.median)
+    }
+
+    pub fn handle_response(&mut self, node: u8, batch_id: u64, now: Micros) {
+        let Some(node) = self.nodes.get_mut(usize::from(node)) else {
+            return;
+        };
+        let index = node.outstanding.iter().position(|request| request.0 == batch_id);
+        if let Some((_, sent_at)) = index.and_then(|index| node.outstanding.remove(index)) {
+            node.answered_through = node.answered_through.max(sent_at);
+            let scoring_time = now.saturating_sub(sent_at + node.round_trip);
+            self.times.add_sample(scoring_time, now);
+        }
+    }
+
+    /// Stops asking `node` until its next ping says that it is ready.
+    pub fn handle_decline(&mut self, node: u8, batch_id: u64) {
+        if let Some(node) = self.nodes.get_mut(usize::from(node)) {
+            node.is_ready = false;
+            node.outstanding.retain(|request| request.0 != batch_id);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, node: u8) {
+        if let Some(node) = self.nodes.get_mut(usize::from(node)) {
+            *node = Responder::default();
+        }
+    }
+}
+
+/// All member nodes that have pinged this coordinator.
+pub(super) struct Responders {
+    pub members: HashMap<MemberId, Replicas>,
+    /// Differs between coordinators, so that they spread over a member's nodes.
+    first_preference: usize,
+}
+
+impl Responders {
+    pub fn new(first_preference: usize) -> Self {
+        Self {
+            members: HashMap::default(),
+            first_preference,
+        }
+    }
+
+    pub fn handle_ping(&mut self, member: MemberId, node: u8, ping: &Ping, now: Micros) {
+        let replicas = self.members.entry(member).or_insert_with(|| Replicas {
+            preferred: self.first_preference,
+            ..Replicas::default()
+        });
+        let number = usize::from(node);
+        if replicas.nodes.len() <= number {
+            replicas.nodes.resize_with(number + 1, Responder::default);
+        }
+        let node = &mut replicas.nodes[number];
+        node.heard_at = Some(now);
+        node.is_ready = ping.is_responder_ready && ping.round_trip.is_some();
+        node.manifest_version = ping.manifest_version;
+        node.round_trip = ping.round_trip.unwrap_or_default().into();
+        node.outstanding.retain(|request| now < request.1 + REQUEST_LIFETIME);
+    }
+
+    pub fn is_available(&self, member: MemberId, now: Micros) -> bool {
+        let replicas = self.members.get(&member);
+        replicas.is_some_and(|replicas| replicas.is_available(now))
+    }
+
+    /// Returns the nodes that have pinged recently, in ascending order.
+    pub fn list_linked(&self, now: Micros) -> Vec<NodeId> {
+        let mut linked = Vec::new();
+        for (&member, replicas) in &self.members {
+            let nodes = (0..).zip(&replicas.nodes).filter(|(_, node)| node.is_linked(now));
+            linked.extend(nodes.map(|(node, _)| NodeId::Member { member, node }));
+        }
+        linked.sort_unstable();
+        linked
+    }
+
+    /// Returns the time in which nine members of ten usually answer.
+    pub fn estimate_scoring_time(&self, now: Micros) -> Micros {
+        let replicas = self.members.values();
+        let mut times: Vec<Micros> = replicas.filter_map(|r| r.get_response_time(now)).collect();
+        times.sort_unstable();
+        times.get(times.len() * 9 / 10).copied().unwrap_or_default()
+    }
+}
