@@ -123,9 +123,9 @@ impl DecisionStore for MemoryStore {
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {
         let compute_digest = |(&bucket, registers): (&u64, &BTreeMap<QueryKey, Accepted>)| {
-            let digest = registers
-                .iter()
-                .fold(0, |digest, (key, value)| digest ^ hash_vote(key, value.ballot));
+            let digest = registers.iter().fold(0, |digest, (key, value)| {
+                digest ^ hash_vote(key, value.ballot)
+            });
             BucketDigest { bucket, digest }
         };
         self.buckets.iter().map(compute_digest).collect()

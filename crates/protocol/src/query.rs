@@ -1,12 +1,15 @@
 //! What identifies a query, and the values derived from that identity.
 
 use nilhaven_crypto::{FingerprintKey, Label};
-use nilhaven_manifest::MemberId;
+use nilhaven_manifest::{Manifest, MemberId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The most identifiers that one query may hold.
 pub const MAX_IDENTIFIERS: usize = 8;
+
+/// How far a query ID's timestamp may be ahead of the committee's clock.
+pub const MAX_FUTURE_MS: u64 = 60_000;
 
 /// One value for each identifier of a query, in request order.
 pub type PerIdentifier<T> = SmallVec<[T; 4]>;
@@ -35,6 +38,29 @@ impl QueryKey {
     /// Returns the time bucket of the key: the Unix second of its query ID.
     pub fn get_bucket(&self) -> u64 {
         self.query_id.get_timestamp_ms() / 1000
+    }
+
+    /// Returns the committee that owns the register. The result depends only on the routing entry
+    /// for the ID's timestamp, and an entry with more committees moves keys to the new ones only.
+    pub fn select_committee(&self, manifest: &Manifest) -> u8 {
+        let committee_count = manifest.get_committee_count_at(self.query_id.get_timestamp_ms());
+        if committee_count == 1 {
+            return 0;
+        }
+        // Rendezvous hashing: each committee's weight is one word of the key's hash.
+        let mut weights = blake3::Hasher::new()
+            .update(b"nilhaven committee 1")
+            .update(&self.query_id.0)
+            .update(&self.member.0.to_le_bytes())
+            .finalize_xof();
+        let read_weight = |_: &u8| {
+            let mut weight = [0; 4];
+            weights.fill(&mut weight);
+            weight
+        };
+        (0..committee_count)
+            .max_by_key(read_weight)
+            .unwrap_or_default()
     }
 
     /// Derives the labels of the query's identifiers.

@@ -74,7 +74,10 @@ impl Absences {
 
     pub fn get_duration(&self, member: MemberId, now: Micros) -> Option<Micros> {
         let absence = self.0.get(&member)?.absence.as_ref()?;
-        Some(now.saturating_sub(absence.noticed_at).saturating_add(absence.earlier_duration))
+        Some(
+            now.saturating_sub(absence.noticed_at)
+                .saturating_add(absence.earlier_duration),
+        )
     }
 
     fn get_outage(&self, member: MemberId, now: Micros) -> Option<Micros> {

@@ -168,7 +168,10 @@ impl<S: DecisionStore> Acceptor<S> {
             for node in list_nodes(accept.gateways[index]) {
                 let member = entries[index].key.member;
                 let gateway = NodeId::Member { member, node };
-                shares_by_gateway.entry(gateway).or_default().push(shares.clone());
+                shares_by_gateway
+                    .entry(gateway)
+                    .or_default()
+                    .push(shares.clone());
             }
         }
         for (gateway, shares) in shares_by_gateway {

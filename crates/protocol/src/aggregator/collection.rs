@@ -89,8 +89,16 @@ impl Collection {
         queries.sort_by_key(|query| query.submit.cut_off);
         let (mut tokens, mut open) = (Vec::new(), Vec::with_capacity(queries.len()));
         for (query_index, query) in queries.iter().enumerate() {
-            let Submit { fingerprint, sealed_tokens, cut_off, .. } = &query.submit;
-            let labels = query.key.derive_labels(fingerprint, manifest.version, sealed_tokens.len());
+            let Submit {
+                fingerprint,
+                sealed_tokens,
+                cut_off,
+                ..
+            } = &query.submit;
+            let labels =
+                query
+                    .key
+                    .derive_labels(fingerprint, manifest.version, sealed_tokens.len());
             for (position, (label, sealed_token)) in labels.iter().zip(sealed_tokens).enumerate() {
                 tokens.push((*label, *sealed_token, query_index, position));
             }
@@ -119,7 +127,11 @@ impl Collection {
             digest: batch.compute_digest(&version.consortium.hash),
             frame: Message::from(AggregatorMessage::Batch(batch)).encode(),
             token_count: tokens.len(),
-            members: manifest.members.iter().map(|_| MemberProgress::default()).collect(),
+            members: manifest
+                .members
+                .iter()
+                .map(|_| MemberProgress::default())
+                .collect(),
             awaited_count: 0,
             open,
             version,
@@ -148,7 +160,11 @@ impl Collection {
     /// time.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Vec<ValueGroup> {
         let next_response_at = self.update_requests(context);
-        if self.open.first().is_none_or(|query| query.cut_off >= next_response_at) {
+        if self
+            .open
+            .first()
+            .is_none_or(|query| query.cut_off >= next_response_at)
+        {
             return Vec::new();
         }
         let due_before = next_response_at.saturating_add(CLOSING_WINDOW);
@@ -171,7 +187,9 @@ impl Collection {
             let Some(replicas) = context.responders.members.get_mut(&member.id) else {
                 continue;
             };
-            if progress.get_expected_time(replicas, self.created_at, now).is_none()
+            if progress
+                .get_expected_time(replicas, self.created_at, now)
+                .is_none()
                 && (progress.requests.is_empty() || now < last_cut_off)
             {
                 let width = match progress.requests.len() {
@@ -180,13 +198,20 @@ impl Collection {
                 };
                 for _ in 0..width {
                     let asked: NodeBits = progress.requests.iter().map(|(node, _)| 1 << node).sum();
-                    let Some(node) = replicas.start_request(self.batch_id, manifest.version, asked, now)
+                    let Some(node) =
+                        replicas.start_request(self.batch_id, manifest.version, asked, now)
                     else {
                         break;
                     };
                     progress.requests.push((node, now));
-                    let destination = NodeId::Member { member: member.id, node };
-                    context.outbox.frames.push((destination, self.frame.clone()));
+                    let destination = NodeId::Member {
+                        member: member.id,
+                        node,
+                    };
+                    context
+                        .outbox
+                        .frames
+                        .push((destination, self.frame.clone()));
                 }
             }
             let expected_at = if context.tuning.fixed_cut_off {
@@ -209,7 +234,9 @@ impl Collection {
         let collect_cohorts = |predicate: &dyn Fn(usize, &MemberProgress) -> bool| {
             let members = self.members.iter().enumerate();
             let set: MemberSet = members
-                .filter(|(index, progress)| progress.scores.is_some() || predicate(*index, progress))
+                .filter(|(index, progress)| {
+                    progress.scores.is_some() || predicate(*index, progress)
+                })
                 .map(|(index, _)| index)
                 .collect();
             (WholeCohorts::new(consortium, &set), set)
@@ -220,7 +247,12 @@ impl Collection {
         });
         let available = std::cell::LazyCell::new(|| {
             let members = &consortium.manifest.members;
-            collect_cohorts(&|index, _| context.responders.is_available(members[index].id, context.now)).0
+            collect_cohorts(&|index, _| {
+                context
+                    .responders
+                    .is_available(members[index].id, context.now)
+            })
+            .0
         });
 
         let (mut scored, mut refused) = (Vec::new(), Vec::new());
@@ -232,7 +264,11 @@ impl Collection {
             } else {
                 // Until the cut-off, a stalled member may still answer. After it, a query that
                 // started late waits for the members that are on time: its retry gets a verdict.
-                let possible = if context.now < query.cut_off { &*available } else { &*awaited };
+                let possible = if context.now < query.cut_off {
+                    &*available
+                } else {
+                    &*awaited
+                };
                 if context.may_refuse && possible.select_set(query.querier_index).is_none() {
                     refused.push(query.create_entry(PerIdentifier::new()));
                 } else {
@@ -243,20 +279,29 @@ impl Collection {
 
         let create_basis = |scoring| {
             let manifest_version = consortium.manifest.version;
-            Arc::new(Basis { manifest_version, scoring })
+            Arc::new(Basis {
+                manifest_version,
+                scoring,
+            })
         };
         let mut groups = Vec::new();
         if !refused.is_empty() {
             groups.push((create_basis(None), refused));
         }
         if !scored.is_empty() {
-            let responses = self.members.iter().filter_map(|progress| progress.scores.as_ref());
+            let responses = self
+                .members
+                .iter()
+                .filter_map(|progress| progress.scores.as_ref());
             let scoring = Scoring {
                 digest: self.digest,
                 answered,
                 nonces: responses.map(|scores| scores.nonce).collect(),
             };
-            groups.push((create_basis(Some(scoring)), self.add_responses(&cohorts, &scored)));
+            groups.push((
+                create_basis(Some(scoring)),
+                self.add_responses(&cohorts, &scored),
+            ));
         }
         groups
     }
@@ -273,7 +318,9 @@ impl Collection {
         let mut sums = vec![FieldElement::default(); slots.len()];
         for (member_index, progress) in self.members.iter().enumerate() {
             if let Some(scores) = &progress.scores {
-                let values = slots.iter().map(|&slot| scores.masked_values[slot as usize]);
+                let values = slots
+                    .iter()
+                    .map(|&slot| scores.masked_values[slot as usize]);
                 cohorts.add_member(member_index, values, &sets, &mut sums);
             }
         }
@@ -297,9 +344,18 @@ impl OpenQuery {
 
 impl MemberProgress {
     /// Returns the earliest cut-off for which one of the member's requests is worth waiting for.
-    fn get_expected_time(&self, replicas: &Replicas, created_at: Micros, now: Micros) -> Option<Micros> {
+    fn get_expected_time(
+        &self,
+        replicas: &Replicas,
+        created_at: Micros,
+        now: Micros,
+    ) -> Option<Micros> {
         let expected_times = self.requests.iter().filter_map(|&(node, sent_at)| {
-            let margin = if sent_at > created_at { HEDGE_MARGIN } else { 0 };
+            let margin = if sent_at > created_at {
+                HEDGE_MARGIN
+            } else {
+                0
+            };
             Some(replicas.get_expected_time(node, sent_at, now)?.max(now) + margin)
         });
         expected_times.min()

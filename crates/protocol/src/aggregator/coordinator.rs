@@ -135,15 +135,25 @@ impl Coordinator {
     }
 
     /// Charges `member` for `unit_count` units. Returns false if its quota is used up.
-    pub fn try_charge(&mut self, member: MemberId, resource: Resource, unit_count: usize, now: Micros) -> bool {
+    pub fn try_charge(
+        &mut self,
+        member: MemberId,
+        resource: Resource,
+        unit_count: usize,
+        now: Micros,
+    ) -> bool {
         let consortium = self.versions.get_newest();
-        self.quotas.try_charge(consortium, member, resource, unit_count, now)
+        self.quotas
+            .try_charge(consortium, member, resource, unit_count, now)
     }
 
     /// Handles the loss of the link to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId) {
         match peer {
-            NodeId::Aggregator { aggregator, committee } if committee == self.position.committee => {
+            NodeId::Aggregator {
+                aggregator,
+                committee,
+            } if committee == self.position.committee => {
                 self.peers.handle_disconnect(aggregator);
             }
             NodeId::Aggregator { .. } => {}
@@ -167,13 +177,20 @@ impl Coordinator {
         let sender = NodeId::Member { member, node };
         match message {
             MemberMessage::Ping(ping) => {
-                self.responders.handle_ping(member, node, &ping, now.monotonic);
+                self.responders
+                    .handle_ping(member, node, &ping, now.monotonic);
                 outbox.send(sender, self.create_status(member, Some(ping.sent_at), now));
             }
             MemberMessage::Submit(submit) => {
                 let query_id = submit.query_id;
                 if let Err(rejection) = self.admit_query(member, node, submit, now) {
-                    outbox.send(sender, AggregatorMessage::Rejected { query_id, rejection });
+                    outbox.send(
+                        sender,
+                        AggregatorMessage::Rejected {
+                            query_id,
+                            rejection,
+                        },
+                    );
                 }
                 self.send_due_batches(now, outbox);
             }
@@ -210,7 +227,9 @@ impl Coordinator {
                 self.proposer.observe_epoch(heartbeat.usable_epoch);
                 self.absences.observe_peer(&heartbeat.absences, now);
             }
-            CoordinatorMessage::Promise(promise) => self.proposer.handle_promise(sender, promise, outbox),
+            CoordinatorMessage::Promise(promise) => {
+                self.proposer.handle_promise(sender, promise, outbox)
+            }
         }
     }
 
@@ -221,7 +240,8 @@ impl Coordinator {
                 self.proposer.observe_ballot(prepare.ballot);
                 let consortium = self.versions.get_newest();
                 for key in &prepare.keys {
-                    self.quotas.debit(consortium, key.member, Resource::Queries, 1, now);
+                    self.quotas
+                        .debit(consortium, key.member, Resource::Queries, 1, now);
                 }
             }
             AcceptorMessage::Accept(accept) if accept.is_new => {
@@ -229,15 +249,25 @@ impl Coordinator {
                 if let Some(scoring) = &basis.scoring
                     && let Some(version) = self.versions.get(basis.manifest_version)
                 {
-                    self.absences.observe_batch(&version.consortium, &scoring.answered, now);
+                    self.absences
+                        .observe_batch(&version.consortium, &scoring.answered, now);
                 }
             }
             _ => {}
         }
     }
 
-    fn admit_query(&mut self, member: MemberId, node: u8, submit: Submit, now: Now) -> Result<(), Rejection> {
-        let key = QueryKey { query_id: submit.query_id, member };
+    fn admit_query(
+        &mut self,
+        member: MemberId,
+        node: u8,
+        submit: Submit,
+        now: Now,
+    ) -> Result<(), Rejection> {
+        let key = QueryKey {
+            query_id: submit.query_id,
+            member,
+        };
         if self.proposer.join_query(key, node, submit.preempts) {
             return Ok(());
         }
@@ -245,30 +275,41 @@ impl Coordinator {
             return Err(Rejection::Overloaded);
         }
         let newest = self.versions.get_newest();
-        let version = self.versions.get_current(submit.manifest_version, now.monotonic);
+        let version = self
+            .versions
+            .get_current(submit.manifest_version, now.monotonic);
         let querier_index = version.and_then(|version| version.consortium.get_member_index(member));
         let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         let is_servable = self.is_coordinating(now.monotonic)
             && key.select_committee(&newest.manifest) == self.position.committee
             && key.query_id.get_timestamp_ms() <= unix_ms.saturating_add(2 * MAX_FUTURE_MS);
-        let querier_index = querier_index.filter(|_| is_servable).ok_or(Rejection::Unavailable)?;
+        let querier_index = querier_index
+            .filter(|_| is_servable)
+            .ok_or(Rejection::Unavailable)?;
 
         // Half of the limit is open to anybody. The other half is reserved in equal shares.
         let limit = self.tuning.coordinator_query_limit as usize;
         let (total_count, member_count) = self.proposer.count_queries(member);
-        if total_count >= limit / 2 && member_count >= (limit / 2).div_ceil(newest.manifest.members.len()) {
+        if total_count >= limit / 2
+            && member_count >= (limit / 2).div_ceil(newest.manifest.members.len())
+        {
             return Err(Rejection::Overloaded);
         }
         if !self.try_charge(member, Resource::Queries, 1, now.monotonic) {
             return Err(Rejection::QuotaExceeded);
         }
-        self.proposer.start_query(key, node, submit.preempts, now.monotonic);
+        self.proposer
+            .start_query(key, node, submit.preempts, now.monotonic);
         if submit.preempts {
             // A hedge has no time to spare. Others from the same failure arrive within moments.
             self.next_batch_at = self.next_batch_at.min(now.monotonic + 2 * MILLISECOND);
         }
         let pending = self.pending.entry(submit.manifest_version).or_default();
-        pending.push(PendingQuery { key, querier_index, submit });
+        pending.push(PendingQuery {
+            key,
+            querier_index,
+            submit,
+        });
         if pending.len() >= MAX_BATCH_QUERIES {
             self.next_batch_at = now.monotonic;
         }
@@ -279,26 +320,33 @@ impl Coordinator {
         if self.pending.is_empty() || now.monotonic < self.next_batch_at {
             return;
         }
-        self.next_batch_at = now.monotonic + Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
+        self.next_batch_at =
+            now.monotonic + Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
         let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         let first_batch_id = self.next_batch_id;
         for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {
             let Some(version) = self.versions.get(manifest_version) else {
                 continue;
             };
-            // A query can finish on a prior value and be submitted again within one interval.
+            // After a pause, a pending query can outlive its proposer state and be admitted again.
             queries.sort_by_key(|query| query.key);
             queries.dedup_by_key(|query| query.key);
             let batch_id = self.next_batch_id;
             self.next_batch_id += 1;
-            let collection = Collection::new(batch_id, version.clone(), queries, unix_ms, now.monotonic);
+            let collection =
+                Collection::new(batch_id, version.clone(), queries, unix_ms, now.monotonic);
             self.collections.insert(batch_id, collection);
         }
         self.proposer.send_prepares(now.monotonic, outbox);
         self.poll_collections(first_batch_id..=self.next_batch_id, now.monotonic, outbox);
     }
 
-    fn poll_collections(&mut self, batch_ids: std::ops::RangeInclusive<u64>, now: Micros, outbox: &mut Outbox) {
+    fn poll_collections(
+        &mut self,
+        batch_ids: std::ops::RangeInclusive<u64>,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
         let mut context = Context {
             responders: &mut self.responders,
             tuning: &self.tuning,
@@ -332,7 +380,9 @@ impl Coordinator {
     /// Sends heartbeats and due batches, hedges, and closes batches at their cut-off.
     pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
-        if time >= self.ticked_at + PAUSE_THRESHOLD && time >= self.caught_up_at + PAUSE_THRESHOLD * 2 {
+        if time >= self.ticked_at + PAUSE_THRESHOLD
+            && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
+        {
             self.caught_up_at = time + CATCH_UP_TIME;
         }
         self.ticked_at = time;
@@ -355,7 +405,11 @@ impl Coordinator {
         }
         self.announce_changes(now, outbox);
         self.poll_collections(0..=u64::MAX, time, outbox);
-        if self.proposer.handle_tick(self.peers.get_quorum_round_trip(time), time) && self.pending.is_empty() {
+        if self
+            .proposer
+            .handle_tick(self.peers.get_quorum_round_trip(time), time)
+            && self.pending.is_empty()
+        {
             self.proposer.send_prepares(time, outbox);
         }
     }
@@ -363,7 +417,9 @@ impl Coordinator {
     fn send_heartbeats(&self, now: Now, outbox: &mut Outbox) {
         let newest = self.versions.get_newest();
         let absences = self.absences.list_outages(newest, now.monotonic);
-        for aggregator in (0..self.position.aggregator_count).filter(|&peer| peer != self.position.aggregator) {
+        for aggregator in
+            (0..self.position.aggregator_count).filter(|&peer| peer != self.position.aggregator)
+        {
             let heartbeat = Heartbeat {
                 now,
                 echo: self.peers.get_echo(aggregator, now.monotonic),
@@ -372,14 +428,21 @@ impl Coordinator {
                 usable_epoch: self.proposer.get_epoch(),
                 absences: absences.clone(),
             };
-            outbox.send(self.position.get_node(aggregator), CoordinatorMessage::Heartbeat(heartbeat));
+            outbox.send(
+                self.position.get_node(aggregator),
+                CoordinatorMessage::Heartbeat(heartbeat),
+            );
         }
     }
 
     /// Tells every member node at once when the committee's state changes, so that gateways hedge.
     fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
         self.suspected = self.peers.get_suspected(now.monotonic);
-        let state = (self.peers.acceptor.is_voting, self.is_coordinating(now.monotonic), self.suspected);
+        let state = (
+            self.peers.acceptor.is_voting,
+            self.is_coordinating(now.monotonic),
+            self.suspected,
+        );
         if std::mem::replace(&mut self.announced, state) == state {
             return;
         }
@@ -401,9 +464,13 @@ impl Coordinator {
             is_voting: self.peers.acceptor.is_voting,
             is_coordinating: self.is_coordinating(now.monotonic),
             suspected: self.suspected,
-            peer_round_trips: round_trips.map(|round_trip| round_trip.map(narrow)).collect(),
+            peer_round_trips: round_trips
+                .map(|round_trip| round_trip.map(narrow))
+                .collect(),
             scoring_time: narrow(self.scoring_time),
-            neighbour_outage: self.absences.get_neighbour_outage(newest, member, now.monotonic),
+            neighbour_outage: self
+                .absences
+                .get_neighbour_outage(newest, member, now.monotonic),
         })
     }
 }

@@ -48,18 +48,25 @@ impl Peers {
     pub fn new(position: Position, now: Micros) -> Self {
         Self {
             position,
-            peers: (0..position.aggregator_count).map(|_| Peer::default()).collect(),
+            peers: (0..position.aggregator_count)
+                .map(|_| Peer::default())
+                .collect(),
             acceptor: AcceptorState::default(),
             isolated_at: now,
         }
     }
 
     fn list_others(&self) -> impl Iterator<Item = (u8, &Peer)> + Clone {
-        (0..).zip(&self.peers).filter(|(number, _)| *number != self.position.aggregator)
+        (0..)
+            .zip(&self.peers)
+            .filter(|(number, _)| *number != self.position.aggregator)
     }
 
     fn is_quorum_with(&self, predicate: impl Fn(&Peer) -> bool, includes_local: bool) -> bool {
-        let peer_count = self.list_others().filter(|(_, peer)| predicate(peer)).count();
+        let peer_count = self
+            .list_others()
+            .filter(|(_, peer)| predicate(peer))
+            .count();
         peer_count + usize::from(includes_local) >= self.position.get_threshold()
     }
 
@@ -130,7 +137,9 @@ impl Peers {
             if number == self.position.aggregator {
                 return Some(0);
             }
-            peer.round_trip.get().filter(|_| peer.is_heard_within(LINK_TIMEOUT, now))
+            peer.round_trip
+                .get()
+                .filter(|_| peer.is_heard_within(LINK_TIMEOUT, now))
         })
     }
 

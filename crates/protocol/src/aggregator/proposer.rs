@@ -174,8 +174,15 @@ impl Proposer {
                 is_blocked: false,
             };
             self.attempts.insert(ballot, attempt);
-            let prepare = Prepare { ballot, preempts, keys };
-            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Prepare(prepare));
+            let prepare = Prepare {
+                ballot,
+                preempts,
+                keys,
+            };
+            outbox.send_to_all(
+                self.position.list_nodes(),
+                AcceptorMessage::Prepare(prepare),
+            );
         }
     }
 
@@ -236,7 +243,10 @@ impl Proposer {
         let QueryKey { query_id, member } = *key;
         outbox.send_to_all(
             list_nodes(gateways).map(|node| NodeId::Member { member, node }),
-            AggregatorMessage::Rejected { query_id, rejection },
+            AggregatorMessage::Rejected {
+                query_id,
+                rejection,
+            },
         );
     }
 
@@ -261,11 +271,15 @@ impl Proposer {
                 continue;
             };
             let preparation = query.preparation.as_mut();
-            let Some(preparation) = preparation.filter(|state| state.promise_count >= threshold) else {
+            let Some(preparation) = preparation.filter(|state| state.promise_count >= threshold)
+            else {
                 continue;
             };
             let (ballot, is_new) = (preparation.ballot, preparation.prior.is_none());
-            let prior = preparation.prior.take().map(|prior| (prior.basis, prior.entry));
+            let prior = preparation
+                .prior
+                .take()
+                .map(|prior| (prior.basis, prior.entry));
             let Some((basis, entry)) = prior.or_else(|| query.value.take()) else {
                 continue;
             };
@@ -276,7 +290,11 @@ impl Proposer {
             });
             let index = index.unwrap_or_else(|| {
                 accepts.push(Accept {
-                    proposal: Proposal { ballot, basis, entries: Vec::new() },
+                    proposal: Proposal {
+                        ballot,
+                        basis,
+                        entries: Vec::new(),
+                    },
                     gateways: Vec::new(),
                     zero_seed: self.rng.random(),
                     is_new,
@@ -298,7 +316,11 @@ impl Proposer {
             && now >= started_at + QUERY_LIFETIME
         {
             self.starts.pop_front();
-            if self.queries.get(&key).is_some_and(|query| query.started_at == started_at) {
+            if self
+                .queries
+                .get(&key)
+                .is_some_and(|query| query.started_at == started_at)
+            {
                 self.remove_query(&key);
             }
         }

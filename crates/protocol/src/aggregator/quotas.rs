@@ -66,7 +66,11 @@ impl Quotas {
     ) -> bool {
         let is_granted = self.debit(consortium, member, resource, unit_count, now);
         let usage = &mut self.0.entry((member, resource)).or_default().usage;
-        *(if is_granted { &mut usage.granted } else { &mut usage.refused }) += unit_count as u64;
+        *(if is_granted {
+            &mut usage.granted
+        } else {
+            &mut usage.refused
+        }) += unit_count as u64;
         is_granted
     }
 
@@ -93,8 +97,9 @@ impl Quotas {
             return false;
         }
         // Each committee sees its share of a member's traffic, and grants that share of the rate.
-        let units = unit_count as u64 * u64::from(consortium.get_committee_count());
-        account.paid_until_ns = account.paid_until_ns.max(now * 1000) + units * SECOND * 1000 / rate;
+        let units = unit_count as u64 * u64::from(consortium.manifest.committee_count());
+        account.paid_until_ns =
+            account.paid_until_ns.max(now * 1000) + units * SECOND * 1000 / rate;
         true
     }
 

@@ -13,7 +13,9 @@ use rand::rngs::StdRng;
 use super::position::Position;
 use super::registers::Registers;
 use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
-use crate::message::{AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, list_nodes};
+use crate::message::{
+    AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, list_nodes,
+};
 use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE, SECOND};
 
 /// How often the first round is sent again, while peers start and connect.
@@ -197,7 +199,11 @@ impl Recovery {
         if !self.sources.contains_key(&local) {
             return;
         }
-        let voting_count = self.sources.values().filter(|source| source.is_voting).count();
+        let voting_count = self
+            .sources
+            .values()
+            .filter(|source| source.is_voting)
+            .count();
         if voting_count >= self.position.get_threshold() {
             self.sources
                 .retain(|&aggregator, source| source.is_voting || aggregator == local);
@@ -214,7 +220,9 @@ impl Recovery {
         let sources = self.get_source_bits();
         match self.round.request {
             RecoveryRequest::ReadEpoch => {}
-            RecoveryRequest::SyncEpoch(_) => self.start_round(RecoveryRequest::Confirm, sources, now),
+            RecoveryRequest::SyncEpoch(_) => {
+                self.start_round(RecoveryRequest::Confirm, sources, now)
+            }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
                 let request = RecoveryRequest::Fence(self.epoch);
@@ -244,7 +252,10 @@ impl Recovery {
             .map(|digest| (digest.bucket, digest.digest))
             .collect();
         let local = self.position.aggregator;
-        let mut peers = self.sources.iter_mut().filter(|(source, _)| **source != local);
+        let mut peers = self
+            .sources
+            .iter_mut()
+            .filter(|(source, _)| **source != local);
         peers.find_map(|(&aggregator, source)| {
             let buckets: Vec<u64> = std::mem::take(&mut source.digests)
                 .into_iter()

@@ -175,7 +175,9 @@ impl<S: DecisionStore> Registers<S> {
         self.last_sequence = if is_selected.contains(&false) {
             let mut selected = proposal.clone();
             let mut is_selected = is_selected.iter();
-            selected.entries.retain(|_| is_selected.next() == Some(&true));
+            selected
+                .entries
+                .retain(|_| is_selected.next() == Some(&true));
             self.store.append(&selected)?
         } else {
             self.store.append(proposal)?

@@ -161,7 +161,10 @@ impl Replicas {
         let Some(node) = self.nodes.get_mut(usize::from(node)) else {
             return;
         };
-        let index = node.outstanding.iter().position(|request| request.0 == batch_id);
+        let index = node
+            .outstanding
+            .iter()
+            .position(|request| request.0 == batch_id);
         if let Some((_, sent_at)) = index.and_then(|index| node.outstanding.remove(index)) {
             node.answered_through = node.answered_through.max(sent_at);
             let scoring_time = now.saturating_sub(sent_at + node.round_trip);
@@ -213,7 +216,8 @@ impl Responders {
         node.is_ready = ping.is_responder_ready && ping.round_trip.is_some();
         node.manifest_version = ping.manifest_version;
         node.round_trip = ping.round_trip.unwrap_or_default().into();
-        node.outstanding.retain(|request| now < request.1 + REQUEST_LIFETIME);
+        node.outstanding
+            .retain(|request| now < request.1 + REQUEST_LIFETIME);
     }
 
     pub fn is_available(&self, member: MemberId, now: Micros) -> bool {
@@ -225,7 +229,9 @@ impl Responders {
     pub fn list_linked(&self, now: Micros) -> Vec<NodeId> {
         let mut linked = Vec::new();
         for (&member, replicas) in &self.members {
-            let nodes = (0..).zip(&replicas.nodes).filter(|(_, node)| node.is_linked(now));
+            let nodes = (0..)
+                .zip(&replicas.nodes)
+                .filter(|(_, node)| node.is_linked(now));
             linked.extend(nodes.map(|(node, _)| NodeId::Member { member, node }));
         }
         linked.sort_unstable();

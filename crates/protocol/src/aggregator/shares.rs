@@ -66,7 +66,10 @@ pub(super) fn compute_shares(
     }
 
     let threshold = consortium.manifest.threshold();
-    let shares = results.iter_mut().flatten().flat_map(|result| &mut result.shares);
+    let shares = results
+        .iter_mut()
+        .flatten()
+        .flat_map(|result| &mut result.shares);
     for ((share, mask_sum), label) in shares.zip(mask_sums).zip(&labels) {
         let zero_share = derive_zero_share(&accept.zero_seed, label, aggregator, threshold);
         *share = *share - mask_sum + zero_share;

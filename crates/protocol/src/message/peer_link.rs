@@ -193,7 +193,9 @@ impl CoordinatorMessage {
             }
         }
         require(
-            promise.exceptions.is_sorted_by(|left, right| left.0 < right.0),
+            promise
+                .exceptions
+                .is_sorted_by(|left, right| left.0 < right.0),
             "a promise's exceptions must be strictly ascending",
         )
     }

@@ -1,0 +1,126 @@
+//! One OPRF request: asks the t nearest servers, and another for each that is late.
+
+use nilhaven_crypto::oprf::Element;
+use smallvec::SmallVec;
+
+use super::links::{AggregatorNode, Links};
+use crate::message::{Allowance, Evaluate, MemberMessage, NodeBits, Outbox, Rejection};
+use crate::time::{MILLISECOND, Micros};
+
+/// The partial evaluations of t servers.
+pub type Partials = SmallVec<[(AggregatorNode, Vec<Element>); 4]>;
+
+/// A generous bound on a server's time for one element.
+const ELEMENT_TIME: Micros = 100;
+/// How long an import's request may wait behind other work before it is hedged.
+const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
+
+struct Request {
+    server: AggregatorNode,
+    sent_at: Micros,
+    /// When another server is asked; `None` once that has happened.
+    hedge_at: Option<Micros>,
+}
+
+pub(super) struct Evaluation {
+    /// Its `expires_at` is on the local clock.
+    message: Evaluate,
+    asked: NodeBits,
+    requests: SmallVec<[Request; 5]>,
+    partials: Partials,
+    rejection: Rejection,
+}
+
+impl Evaluation {
+    pub fn new(message: Evaluate) -> Self {
+        Self {
+            message,
+            asked: 0,
+            requests: SmallVec::new(),
+            partials: Partials::new(),
+            rejection: Rejection::Unavailable,
+        }
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        let hedge_times = self.requests.iter().filter_map(|request| request.hedge_at);
+        hedge_times.fold(self.message.expires_at, Micros::min)
+    }
+
+    /// Takes a reply. Returns how long it took, if it is typical of a query's OPRF request.
+    pub fn handle_reply(
+        &mut self,
+        server: AggregatorNode,
+        result: Result<Vec<Element>, Rejection>,
+        now: Micros,
+    ) -> Option<Micros> {
+        let index = self
+            .requests
+            .iter()
+            .position(|request| request.server == server)?;
+        let request = self.requests.swap_remove(index);
+        match result {
+            Ok(elements) => self.partials.push((server, elements)),
+            Err(rejection) => self.rejection = rejection,
+        }
+        let is_typical = self.message.elements.len() <= crate::query::MAX_IDENTIFIERS
+            && self.message.allowance == Allowance::Live;
+        is_typical.then_some(now.saturating_sub(request.sent_at))
+    }
+
+    /// Asks as many servers as are needed. Returns the result once there is one. `hedge_margin` is
+    /// how long past the round trip a reply is still on time.
+    pub fn poll(
+        &mut self,
+        links: &mut Links,
+        threshold: usize,
+        hedge_margin: Micros,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Option<Result<Partials, Rejection>> {
+        if self.partials.len() >= threshold {
+            return Some(Ok(std::mem::take(&mut self.partials)));
+        }
+        self.requests
+            .retain(|request| links.links.contains_key(&request.server));
+        let mut on_time_count = self.partials.len();
+        for request in &mut self.requests {
+            if request
+                .hedge_at
+                .take_if(|hedge_at| now >= *hedge_at)
+                .is_some()
+                && let Some(link) = links.links.get_mut(&request.server)
+            {
+                link.is_lagging = true;
+            }
+            on_time_count += usize::from(request.hedge_at.is_some());
+        }
+        while on_time_count < threshold && now < self.message.expires_at {
+            let Some(server) =
+                links.select_oprf_server(self.asked, self.message.request_id, threshold, now)
+            else {
+                break;
+            };
+            let link = &links.links[&server];
+            let work_time = match self.message.allowance {
+                Allowance::Live => ELEMENT_TIME * self.message.elements.len() as Micros,
+                Allowance::Import => IMPORT_QUEUE_TIME,
+            };
+            let round_trip = link.get_round_trip().unwrap_or_default();
+            self.requests.push(Request {
+                server,
+                sent_at: now,
+                hedge_at: Some(now + round_trip + work_time + hedge_margin),
+            });
+            self.asked |= 1 << server.aggregator;
+            on_time_count += 1;
+            let message = Evaluate {
+                expires_at: link.convert_time(self.message.expires_at),
+                ..self.message.clone()
+            };
+            outbox.send(server.into(), MemberMessage::Evaluate(message));
+        }
+        let is_possible = self.partials.len() + self.requests.len() >= threshold;
+        (!is_possible || now >= self.message.expires_at).then_some(Err(self.rejection))
+    }
+}

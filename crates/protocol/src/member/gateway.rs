@@ -1,0 +1,416 @@
+//! The gateway: a member node's side of OPRF requests and queries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nilhaven_crypto::Token;
+use nilhaven_crypto::oprf::Element;
+use nilhaven_manifest::{MemberId, MemberSecrets};
+use rand::rngs::StdRng;
+use rand::{Rng as _, SeedableRng as _};
+
+use super::evaluation::{Evaluation, Partials};
+use super::links::{AggregatorNode, KeyState, Link, LinkHealth, Links};
+use super::responder::FreshWindow;
+use super::submission::{Outcome, Submission};
+use crate::consortium::Versions;
+use crate::message::{
+    AggregatorMessage, Allowance, Evaluate, MemberMessage, Outbox, Ping, Rejection, Submit,
+};
+use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryId, QueryKey};
+use crate::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+
+/// The least time past the round trip after which an OPRF request is hedged.
+const MIN_HEDGE_MARGIN: Micros = 8 * MILLISECOND;
+
+/// Names one OPRF request or one query of a gateway.
+pub type Ticket = u64;
+
+/// The end of the operation with some ticket.
+#[derive(Debug)]
+pub enum Completion {
+    /// The result of [`Gateway::start_evaluation`].
+    Evaluated(Result<Partials, Rejection>),
+    /// The result of [`Gateway::start_query`].
+    Decided(Outcome),
+}
+
+/// A query whose tokens are known.
+pub struct Query<'a> {
+    /// The ID, scoped to the local member.
+    pub query_id: QueryId,
+    /// The fingerprint of the request.
+    pub fingerprint: Fingerprint,
+    /// 1 to [`MAX_IDENTIFIERS`](crate::query::MAX_IDENTIFIERS) tokens, in request order.
+    pub tokens: &'a [Token],
+    /// When the client's request arrived, from which the query deadline runs.
+    pub received_at: Micros,
+    /// When the gateway stops waiting.
+    pub timeout_at: Micros,
+}
+
+/// The links and in-flight operations of one member node.
+///
+/// Each operation ends with exactly one entry in `completions`, unless it is cancelled. Until then
+/// its owner calls [`Gateway::handle_timeout`] at the time that [`Gateway::get_timeout`] gives.
+pub struct Gateway {
+    member: MemberId,
+    versions: Versions<MemberSecrets>,
+    rng: StdRng,
+    links: Links,
+    evaluations: BTreeMap<Ticket, Evaluation>,
+    submissions: BTreeMap<Ticket, Submission>,
+    tickets_by_query: BTreeSet<(QueryId, Ticket)>,
+    /// The smoothed time that OPRF replies take beyond their round trip.
+    queueing_time: Micros,
+    is_responder_ready: bool,
+    next_ping_at: Micros,
+    /// Finished operations, for the owner to drain.
+    pub completions: Vec<(Ticket, Completion)>,
+}
+
+impl Gateway {
+    /// Creates the gateway of a node of `member`. `seed` must be fresh randomness.
+    pub fn new(member: MemberId, versions: Versions<MemberSecrets>, seed: [u8; 32]) -> Self {
+        Self {
+            member,
+            versions,
+            rng: StdRng::from_seed(seed),
+            links: Links::default(),
+            evaluations: BTreeMap::new(),
+            submissions: BTreeMap::new(),
+            tickets_by_query: BTreeSet::new(),
+            queueing_time: 0,
+            is_responder_ready: false,
+            next_ping_at: 0,
+            completions: Vec::new(),
+        }
+    }
+
+    /// Returns the manifest versions.
+    pub fn get_versions(&self) -> &Versions<MemberSecrets> {
+        &self.versions
+    }
+
+    /// Replaces the manifest versions after a new one was installed.
+    pub fn set_versions(&mut self, versions: Versions<MemberSecrets>) {
+        self.versions = versions;
+        self.next_ping_at = 0;
+    }
+
+    fn get_threshold(&self) -> usize {
+        self.versions.get_newest().get_threshold()
+    }
+
+    /// Returns the committee's wall clock, or the local one while no quorum is heard.
+    pub fn get_committee_unix_ms(&self, now: Now) -> u64 {
+        self.links.get_committee_unix_ms(self.get_threshold(), now)
+    }
+
+    /// Returns which reports belong in the fresh lane, or `None` while no majority is heard.
+    pub fn get_fresh_window(&self, now: Micros) -> Option<FreshWindow> {
+        let outage = self.links.get_neighbour_outage(self.get_threshold(), now)?;
+        Some(FreshWindow::from_outage(outage))
+    }
+
+    /// Returns the state of the link to `node`, if it is connected.
+    pub fn get_link_health(&self, node: AggregatorNode, now: Micros) -> Option<LinkHealth> {
+        Some(self.links.links.get(&node)?.get_health(now))
+    }
+
+    /// Returns whether a query would find its OPRF servers and its coordinator.
+    pub fn has_quorums(&self, now: Now) -> bool {
+        let threshold = self.get_threshold();
+        let manifest = &self.versions.get_active(now.monotonic).consortium.manifest;
+        let committee_count = manifest.get_committee_count_at(self.get_committee_unix_ms(now));
+        let has_route = |committee| {
+            let route =
+                self.links
+                    .select_route(committee, 0, manifest.version, threshold, now.monotonic);
+            route.is_some()
+        };
+        let servers = (0..threshold).try_fold(0, |asked, _| {
+            let server = self
+                .links
+                .select_oprf_server(asked, 0, threshold, now.monotonic)?;
+            Some(asked | (1 << server.aggregator))
+        });
+        servers.is_some() && (0..committee_count).all(has_route)
+    }
+
+    /// Records the result of checking the key share of `server`.
+    pub fn set_key_state(&mut self, server: AggregatorNode, key_state: KeyState) {
+        if let Some(link) = self.links.links.get_mut(&server) {
+            link.key_state = key_state;
+        }
+    }
+
+    /// Handles a new connection to `node`.
+    pub fn handle_connect(&mut self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
+        self.links.links.insert(node, Link::default());
+        self.send_ping(node, now, outbox);
+    }
+
+    /// Handles the loss of the connection to `node`.
+    pub fn handle_disconnect(&mut self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
+        self.links.links.remove(&node);
+        for ticket in Vec::from_iter(self.evaluations.keys().copied()) {
+            self.poll_evaluation(ticket, now, outbox);
+        }
+        self.update_coordinators(now, outbox);
+    }
+
+    /// Pings every link when that is due or the responder's readiness has changed.
+    pub fn handle_tick(&mut self, is_store_ready: bool, now: Micros, outbox: &mut Outbox) {
+        let is_ready = is_store_ready && self.get_fresh_window(now).is_some();
+        if std::mem::replace(&mut self.is_responder_ready, is_ready) != is_ready
+            || now >= self.next_ping_at
+        {
+            // A little early, so that a tick which is due at the same time does not miss it.
+            self.next_ping_at = now + PING_INTERVAL - 10 * MILLISECOND;
+            for &node in self.links.links.keys() {
+                self.send_ping(node, now, outbox);
+            }
+        }
+    }
+
+    /// Returns whether coordinators were last told that this node can score batches.
+    pub fn is_responder_ready(&self) -> bool {
+        self.is_responder_ready
+    }
+
+    fn send_ping(&self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
+        let round_trip = self.links.links[&node].get_round_trip();
+        let ping = Ping {
+            sent_at: now,
+            round_trip: round_trip.and_then(|round_trip| round_trip.try_into().ok()),
+            manifest_version: self.versions.get_newest().manifest.version,
+            is_responder_ready: self.is_responder_ready,
+        };
+        outbox.send(node.into(), MemberMessage::Ping(ping));
+    }
+
+    /// Handles a message from `sender`. Batches are the responder's, not the gateway's.
+    pub fn handle_message(
+        &mut self,
+        sender: AggregatorNode,
+        message: AggregatorMessage,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let Some(link) = self.links.links.get_mut(&sender) else {
+            return;
+        };
+        link.is_lagging = false;
+        match message {
+            AggregatorMessage::Status(status) => {
+                let had_round_trip = link.get_round_trip().is_some();
+                let reports_failure = status.suspected != 0;
+                link.handle_status(status, now);
+                if !had_round_trip {
+                    self.send_ping(sender, now, outbox);
+                }
+                if reports_failure {
+                    self.update_coordinators(now, outbox);
+                }
+            }
+            AggregatorMessage::Evaluated { request_id, result } => {
+                let evaluation = self.evaluations.get_mut(&request_id);
+                if let Some(time) =
+                    evaluation.and_then(|state| state.handle_reply(sender, result, now))
+                {
+                    let excess = time.saturating_sub(link.get_round_trip().unwrap_or_default());
+                    self.queueing_time = (7 * self.queueing_time + excess) / 8;
+                }
+                self.poll_evaluation(request_id, now, outbox);
+            }
+            AggregatorMessage::Shares(all_shares) => {
+                for shares in &all_shares {
+                    for ticket in self.list_tickets(shares.query_id) {
+                        let submission = self.submissions.get_mut(&ticket);
+                        if let Some(outcome) = submission
+                            .and_then(|state| state.add_shares(sender, shares, &self.versions))
+                        {
+                            self.finish_query(ticket, outcome);
+                        }
+                    }
+                }
+            }
+            AggregatorMessage::Rejected {
+                query_id,
+                rejection,
+            } => {
+                for ticket in self.list_tickets(query_id) {
+                    self.handle_rejection(ticket, sender, rejection, now, outbox);
+                }
+            }
+            AggregatorMessage::Batch(_) => {}
+        }
+    }
+
+    fn list_tickets(&self, query_id: QueryId) -> smallvec::SmallVec<[Ticket; 2]> {
+        let range = self
+            .tickets_by_query
+            .range((query_id, 0)..=(query_id, Ticket::MAX));
+        range.map(|&(_, ticket)| ticket).collect()
+    }
+
+    fn handle_rejection(
+        &mut self,
+        ticket: Ticket,
+        sender: AggregatorNode,
+        rejection: Rejection,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let submission = self.submissions.get_mut(&ticket);
+        if submission
+            .and_then(|state| state.coordinator.take_if(|node| *node == sender))
+            .is_none()
+        {
+            return;
+        }
+        match rejection {
+            Rejection::Unavailable => self.update_coordinator(ticket, now, outbox),
+            _ => self.finish_query(ticket, Outcome::Rejected(rejection)),
+        }
+    }
+
+    /// Asks t OPRF servers to evaluate `elements`, until `timeout_at`.
+    pub fn start_evaluation(
+        &mut self,
+        elements: Vec<Element>,
+        allowance: Allowance,
+        timeout_at: Micros,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Ticket {
+        let request_id = self.rng.next_u64();
+        let message = Evaluate {
+            request_id,
+            allowance,
+            expires_at: timeout_at,
+            elements,
+        };
+        self.evaluations
+            .insert(request_id, Evaluation::new(message));
+        self.poll_evaluation(request_id, now, outbox);
+        request_id
+    }
+
+    fn poll_evaluation(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
+        let threshold = self.get_threshold();
+        // The margin grows under load, so that hedges do not add to an overload.
+        let hedge_margin = MIN_HEDGE_MARGIN.max(4 * self.queueing_time);
+        if let Some(evaluation) = self.evaluations.get_mut(&ticket)
+            && let Some(result) =
+                evaluation.poll(&mut self.links, threshold, hedge_margin, now, outbox)
+        {
+            self.evaluations.remove(&ticket);
+            self.completions
+                .push((ticket, Completion::Evaluated(result)));
+        }
+    }
+
+    /// Returns the outcome of a query ID that is too old or too new to submit.
+    pub fn check_query_id(&self, query_id: QueryId, now: Now) -> Result<(), Outcome> {
+        let unix_ms = self.get_committee_unix_ms(now);
+        let retention_ms = u64::from(self.versions.get_newest().manifest.retention_s) * 1000;
+        match query_id.get_timestamp_ms() {
+            timestamp_ms if timestamp_ms + retention_ms < unix_ms => {
+                Err(Outcome::Rejected(Rejection::Expired))
+            }
+            timestamp_ms if timestamp_ms > unix_ms.saturating_add(MAX_FUTURE_MS) => {
+                Err(Outcome::FutureId)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Seals the tokens of `query` and submits it.
+    pub fn start_query(&mut self, query: &Query<'_>, now: Micros, outbox: &mut Outbox) -> Ticket {
+        let Query {
+            query_id,
+            fingerprint,
+            tokens,
+            ..
+        } = *query;
+        let version = self.versions.get_active(now);
+        let manifest_version = version.consortium.manifest.version;
+        let key = QueryKey {
+            query_id,
+            member: self.member,
+        };
+        let labels = key.derive_labels(&fingerprint, manifest_version, tokens.len());
+        let seal_token = |(label, token)| version.secrets.sealing_key.seal(label, token);
+        let submission = Submission {
+            message: Submit {
+                query_id,
+                fingerprint,
+                manifest_version,
+                sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
+                cut_off: 0,
+                expires_at: 0,
+                preempts: false,
+            },
+            committee: key.select_committee(&self.versions.get_newest().manifest),
+            received_at: query.received_at,
+            timeout_at: query.timeout_at,
+            coordinator: None,
+            tried: 0,
+            shares: Vec::new(),
+        };
+        let ticket = self.rng.next_u64();
+        self.submissions.insert(ticket, submission);
+        self.tickets_by_query.insert((query_id, ticket));
+        self.update_coordinator(ticket, now, outbox);
+        ticket
+    }
+
+    fn update_coordinators(&mut self, now: Micros, outbox: &mut Outbox) {
+        for ticket in Vec::from_iter(self.submissions.keys().copied()) {
+            self.update_coordinator(ticket, now, outbox);
+        }
+    }
+
+    fn update_coordinator(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
+        let threshold = self.get_threshold();
+        if let Some(submission) = self.submissions.get_mut(&ticket)
+            && !submission.update_coordinator(&self.links, threshold, now, outbox)
+        {
+            self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
+        }
+    }
+
+    fn finish_query(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.cancel(ticket);
+        self.completions
+            .push((ticket, Completion::Decided(outcome)));
+    }
+
+    /// Forgets the operation.
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.evaluations.remove(&ticket);
+        if let Some(submission) = self.submissions.remove(&ticket) {
+            self.tickets_by_query
+                .remove(&(submission.message.query_id, ticket));
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] is due for the operation, or `None` if it has ended.
+    pub fn get_timeout(&self, ticket: Ticket) -> Option<Micros> {
+        let evaluation_timeout = self.evaluations.get(&ticket).map(Evaluation::get_timeout);
+        evaluation_timeout.or_else(|| Some(self.submissions.get(&ticket)?.timeout_at))
+    }
+
+    /// Hedges or ends the operation.
+    pub fn handle_timeout(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
+        self.poll_evaluation(ticket, now, outbox);
+        if self
+            .submissions
+            .get(&ticket)
+            .is_some_and(|submission| now >= submission.timeout_at)
+        {
+            self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! The state machines of a member node: the [`Gateway`] asks, and the responder answers.
+
+mod evaluation;
+mod gateway;
+mod key_check;
+mod links;
+mod responder;
+mod submission;
+
+pub use evaluation::Partials;
+pub use gateway::{Completion, Gateway, Query, Ticket};
+pub use key_check::KeyChecks;
+pub use links::{AggregatorNode, KeyState, LinkHealth};
+pub use responder::{BatchError, FreshWindow, OpenedBatch};
+pub use submission::Outcome;

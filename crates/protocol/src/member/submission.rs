@@ -1,0 +1,155 @@
+//! One query after its tokens are known: picks a coordinator, hedges, and opens the shares.
+
+use nilhaven_crypto::sharing::{FieldElement, reconstruct};
+use nilhaven_manifest::{MemberSecrets, Verdict};
+use smallvec::SmallVec;
+
+use super::links::{AggregatorNode, Links};
+use crate::consortium::Versions;
+use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit};
+use crate::query::PerIdentifier;
+use crate::tally::Tally;
+use crate::time::{GATEWAY_TIMEOUT, Micros, OPENING_TARGET};
+
+/// How a query ended at a gateway.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Final: the sums over a responder set of at least k.
+    Verdict {
+        /// The sum and its verdict for each identifier.
+        identifiers: PerIdentifier<(Tally, Verdict)>,
+        /// The size of the responder set.
+        responder_count: u16,
+        /// k, in the manifest version of the value.
+        min_responders: u16,
+    },
+    /// Final: fewer than k members counted.
+    TooFewResponders {
+        /// k, in the manifest version of the value.
+        min_responders: u16,
+    },
+    /// Final: the query ID was decided for other identifiers.
+    Conflict,
+    /// The query ID's timestamp is ahead of the committee's clock.
+    FutureId,
+    /// The opened value is impossible, so a member or an aggregator is faulty. Nothing is returned.
+    InvalidValue,
+    /// Nothing was opened. A value may have been chosen all the same, and a retry returns it.
+    Rejected(Rejection),
+}
+
+pub(super) struct Submission {
+    /// Its times are set for each coordinator.
+    pub message: Submit,
+    pub committee: u8,
+    pub received_at: Micros,
+    pub timeout_at: Micros,
+    pub coordinator: Option<AggregatorNode>,
+    pub tried: NodeBits,
+    pub shares: Vec<(u8, QueryShares)>,
+}
+
+impl Submission {
+    /// Sends the query to a coordinator if it has none, or if its coordinator has become suspect and
+    /// another can still finish in time. Returns false if no coordinator has the query.
+    pub fn update_coordinator(
+        &mut self,
+        links: &Links,
+        threshold: usize,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> bool {
+        self.coordinator
+            .take_if(|node| !links.links.contains_key(node));
+        if self
+            .coordinator
+            .is_some_and(|node| !links.is_suspect(node, threshold, now))
+        {
+            return true;
+        }
+        let manifest_version = self.message.manifest_version;
+        let route =
+            links.select_route(self.committee, self.tried, manifest_version, threshold, now);
+        let route = route.filter(|route| {
+            // A hedge overrides the first coordinator, which may only be slow. k members answer in
+            // about three quarters of the time that nearly all need.
+            let finish_at = now + route.scoring_time * 3 / 4 + route.opening_time;
+            self.coordinator.is_none() || (!route.is_suspect && finish_at < self.timeout_at)
+        });
+        let Some(route) = route else {
+            return self.coordinator.is_some();
+        };
+        let link = &links.links[&route.coordinator];
+        let cut_off = (self.received_at + OPENING_TARGET).saturating_sub(route.opening_time);
+        let message = Submit {
+            cut_off: link.convert_time(cut_off),
+            expires_at: link.convert_time(self.received_at + GATEWAY_TIMEOUT),
+            preempts: self.tried != 0,
+            ..self.message.clone()
+        };
+        outbox.send(route.coordinator.into(), MemberMessage::Submit(message));
+        self.tried |= 1 << route.coordinator.aggregator;
+        self.coordinator = Some(route.coordinator);
+        true
+    }
+
+    /// Takes one acceptor's shares. Returns the outcome once a quorum has voted in one ballot, which
+    /// is exactly when the value is chosen.
+    pub fn add_shares(
+        &mut self,
+        acceptor: AggregatorNode,
+        shares: &QueryShares,
+        versions: &Versions<MemberSecrets>,
+    ) -> Option<Outcome> {
+        let consortium = &versions.get(shares.manifest_version)?.consortium;
+        let is_duplicate = |(aggregator, earlier): &(u8, QueryShares)| {
+            *aggregator == acceptor.aggregator && earlier.ballot == shares.ballot
+        };
+        if acceptor.committee != self.committee || self.shares.iter().any(is_duplicate) {
+            return None;
+        }
+        self.shares.push((acceptor.aggregator, shares.clone()));
+        let votes = self.shares.iter().filter(|(_, vote)| {
+            vote.ballot == shares.ballot
+                && vote.fingerprint == shares.fingerprint
+                && vote.manifest_version == shares.manifest_version
+                && vote.responder_count == shares.responder_count
+                && vote.shares.len() == shares.shares.len()
+        });
+        if votes.clone().count() < consortium.get_threshold() {
+            return None;
+        }
+        if shares.fingerprint != self.message.fingerprint {
+            return Some(Outcome::Conflict);
+        }
+        let manifest = &consortium.manifest;
+        let min_responders = manifest.min_responders;
+        let Some(responder_count) = shares.responder_count else {
+            return Some(Outcome::TooFewResponders { min_responders });
+        };
+        let open_sum = |position: usize| {
+            let points: SmallVec<[(u8, FieldElement); 5]> = votes
+                .clone()
+                .map(|(aggregator, vote)| (*aggregator, vote.shares[position]))
+                .collect();
+            let tally = Tally::decode(reconstruct(&points), manifest.members.len())?;
+            Some((
+                tally,
+                manifest.policy.classify(tally.score_sum, tally.flagged_by),
+            ))
+        };
+        let identifiers: Option<PerIdentifier<_>> =
+            (0..shares.shares.len()).map(open_sum).collect();
+        let identifiers = identifiers.filter(|identifiers| {
+            responder_count >= min_responders
+                && identifiers.len() == self.message.sealed_tokens.len()
+        });
+        Some(
+            identifiers.map_or(Outcome::InvalidValue, |identifiers| Outcome::Verdict {
+                identifiers,
+                responder_count,
+                min_responders,
+            }),
+        )
+    }
+}
