@@ -1,0 +1,24 @@
+//! Postcard encoding of disk records and wire frames.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    // Postcard fails only on sequences of unknown length, and the store's types have none.
+    postcard::to_vec(&value).expect("store types are serializable")
+}
+
+/// Decodes all of `bytes`. A failure has kind `InvalidData`, which marks storage as corrupt.
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
+    postcard::from_bytes_exact(bytes).map_err(|error| {
+        create_corruption_error(format!(
+            "cannot decode {}: {error}",
+            std::any::type_name::<T>()
+        ))
+    })
+}
+
+pub(crate) fn create_corruption_error(cause: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.into())
+}

@@ -1,0 +1,55 @@
+//! Settings of one store node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use nilhaven_manifest::NodeId;
+use nilhaven_transport::{CertificateDer, Faults, PrivateKeyDer, Trust};
+use serde::{Deserialize, Serialize};
+
+/// Identity, peers and data directory of one store node.
+pub struct StoreConfig {
+    /// This node. It must be a member node.
+    pub local: NodeId,
+    /// Number and store address of every other node of the member. The local node may be listed.
+    pub peers: Vec<(u8, String)>,
+    /// Address on which nodes with higher numbers connect to this one.
+    pub listen: SocketAddr,
+    /// Directory that the store owns. It is created if it is missing.
+    pub data_directory: PathBuf,
+    /// This node's TLS certificate chain, leaf first.
+    pub certificate_chain: Vec<CertificateDer<'static>>,
+    /// Private key of the leaf certificate.
+    pub private_key: PrivateKeyDer<'static>,
+    /// Trusted certificate authorities. The store talks only to the nodes in `peers`.
+    pub trust: Trust,
+    /// Injected link faults, in local clusters.
+    pub faults: Option<Faults>,
+    /// Resource limits.
+    pub options: StoreOptions,
+}
+
+/// Resource limits of one store node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreOptions {
+    /// Time after which an unconfirmed write or read fails with `Unavailable`.
+    pub request_timeout_ms: u64,
+    /// Size of the block cache for report records. Lookups do not use it.
+    pub cache_bytes: u64,
+    /// Size of the applied log that is kept. A node further behind receives a full snapshot.
+    pub retained_log_bytes: u64,
+    /// Token changes between index checkpoints, which bounds what a restart replays.
+    pub checkpoint_interval_changes: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            request_timeout_ms: 3_000,
+            cache_bytes: 32 << 20,
+            retained_log_bytes: 128 << 20,
+            checkpoint_interval_changes: 500_000,
+        }
+    }
+}

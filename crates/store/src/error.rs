@@ -1,0 +1,79 @@
+//! Errors of the store.
+
+use std::io;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// Why a store operation failed. Every write is idempotent, so it may be retried after any error.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The caller passed a report or report ID outside the limits. Nothing was saved.
+    #[error("invalid report at position {position}: {cause}")]
+    InvalidReport {
+        /// Position of the report in the call.
+        position: usize,
+        /// The limit that the report breaks.
+        cause: String,
+    },
+    /// The operation was not confirmed in time. A write may still take effect.
+    #[error("the report store is unavailable: {0}")]
+    Unavailable(#[from] Unavailability),
+    /// `StoreConfig` is inconsistent.
+    #[error("invalid store configuration: {0}")]
+    InvalidConfig(String),
+    /// The data directory cannot be used.
+    #[error("cannot use data directory {path}: {source}")]
+    DataDirectory {
+        /// The data directory.
+        path: PathBuf,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The store's listener could not be started.
+    #[error("cannot start the store endpoint: {0}")]
+    Transport(#[from] nilhaven_transport::StartError),
+    /// The store's thread or runtime could not be created.
+    #[error("cannot start the store thread: {0}")]
+    Thread(#[source] io::Error),
+}
+
+/// A transient cause of failure, on this node or on the peer that it asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unavailability {
+    /// The group has no reachable leader.
+    #[error("the member's nodes have no reachable leader")]
+    NoLeader,
+    /// Too few machines can take a copy.
+    #[error("fewer than {required} of the member's nodes hold a durable copy")]
+    TooFewCopies {
+        /// Number of copies that an acknowledgement needs.
+        required: u8,
+    },
+    /// The node is opening its storage or taking part in a group recovery.
+    #[error("the node is recovering")]
+    Recovering,
+    /// A bounded queue is full.
+    #[error("a request queue is full")]
+    Overloaded,
+    /// The connection to the peer is down.
+    #[error("the connection to a peer node is down")]
+    Disconnected,
+    /// The peer did not respond in time.
+    #[error("the request timed out")]
+    Timeout,
+    /// A disk operation failed. The node's log has the cause.
+    #[error("a disk operation failed")]
+    StorageFailure,
+    /// The peer sent a message that does not fit the protocol.
+    #[error("a peer node sent an invalid message")]
+    InvalidMessage,
+    /// The store has been shut down.
+    #[error("the store has been shut down")]
+    Stopped,
+}
+
+/// The node holds no freshness lease, so its index may lack acknowledged reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node holds no freshness lease")]
+pub struct Stale;

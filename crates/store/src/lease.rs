@@ -1,0 +1,109 @@
+//! The freshness lease, which bounds how stale a lookup can be.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+
+use crate::clock::get_boot_time_ms;
+use crate::error::{Stale, Unavailability};
+use crate::network::messages::{ReadIndex, Request};
+use crate::node::Node;
+use crate::replica::Replica;
+use crate::storage::state::State;
+
+/// A lookup includes every write that was acknowledged at least this long before it.
+pub const LEASE_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// `state` includes everything that was committed at `requested_at_ms`, in boot time.
+struct Grant {
+    state: Arc<State>,
+    requested_at_ms: u64,
+}
+
+impl Grant {
+    fn get_age_ms(&self) -> u64 {
+        get_boot_time_ms().saturating_sub(self.requested_at_ms)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    grant: RwLock<Option<Grant>>,
+}
+
+impl Lease {
+    /// Runs `read` on the state if the lease is valid.
+    pub(crate) fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Result<T, Stale> {
+        match &*self.grant.read() {
+            Some(grant) if grant.get_age_ms() < LEASE_DURATION.as_millis() as u64 => {
+                Ok(read(&grant.state))
+            }
+            _ => Err(Stale),
+        }
+    }
+
+    pub(crate) fn get_age_ms(&self) -> Option<u64> {
+        self.grant.read().as_ref().map(Grant::get_age_ms)
+    }
+
+    pub(crate) fn revoke(&self) {
+        let previous = self.grant.write().take();
+        drop(previous);
+    }
+
+    fn extend(&self, grant: Grant) {
+        let previous = self.grant.write().replace(grant);
+        // After a snapshot, dropping the last reference closes and deletes the superseded state.
+        if let Some(state) = previous.and_then(|previous| Arc::into_inner(previous.state)) {
+            tokio::task::spawn_blocking(move || drop(state));
+        }
+    }
+}
+
+/// Returns a state that includes everything committed before this call.
+pub(crate) async fn read_current_state(
+    node: &Node,
+    replica: &Replica,
+    is_urgent: bool,
+) -> Result<Arc<State>, Unavailability> {
+    let request = Request::ReadIndex { is_urgent };
+    let read_index: ReadIndex = replica
+        .call_leader(|leader| node.links.call(leader, request, READ_INDEX_TIMEOUT))
+        .await?;
+    replica.record_leader_contact();
+    if !replica.raft.is_leader() {
+        node.clock.set_time_ms(read_index.store_time_ms);
+    }
+    let applied = replica
+        .storage
+        .machine
+        .wait_until_applied(read_index.log_id);
+    tokio::time::timeout(LEASE_DURATION, applied)
+        .await
+        .map_err(|_| Unavailability::Recovering)
+}
+
+/// Tries to renew the lease, and returns the time to wait before the next attempt.
+pub(crate) async fn renew_lease(node: &Node, replica: &Replica) -> Duration {
+    let requested_at_ms = get_boot_time_ms();
+    // A healthy renewal shares the leader's periodic heartbeat round, which halves idle traffic.
+    let is_urgent = node
+        .lease
+        .get_age_ms()
+        .is_none_or(|age_ms| age_ms > 2 * RENEWAL_INTERVAL.as_millis() as u64);
+    match read_current_state(node, replica, is_urgent).await {
+        Ok(state) => {
+            node.lease.extend(Grant {
+                state,
+                requested_at_ms,
+            });
+            RENEWAL_INTERVAL
+                .saturating_sub(Duration::from_millis(get_boot_time_ms() - requested_at_ms))
+        }
+        Err(_) => RETRY_INTERVAL,
+    }
+}

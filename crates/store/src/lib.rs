@@ -1,0 +1,36 @@
+//! A member's fraud reports, replicated over its nodes, and the index that answers lookups.
+//!
+//! Each node runs one [`Store`]. The stores of a member form a Raft group (`openraft`) over local
+//! `fjall` databases. A write is acknowledged once three machines hold it durably. A lookup is
+//! served from memory, and only under a freshness lease. Any start may be from an old or empty
+//! disk: the `recovery` module explains why that is safe.
+
+mod clock;
+mod codec;
+mod config;
+mod error;
+mod lease;
+mod maintenance;
+mod network;
+mod node;
+mod raft_types;
+mod recovery;
+mod replica;
+mod report;
+mod status;
+mod storage;
+mod store;
+mod supervisor;
+mod writer;
+
+pub use config::{StoreConfig, StoreOptions};
+pub use error::{Stale, StoreError, Unavailability};
+pub use lease::LEASE_DURATION;
+pub use node::UnixClock;
+pub use report::{
+    MAX_IDENTIFIERS_PER_REPORT, MAX_REPORT_ID_BYTES, ReportRecord, ReportState, RetractOutcome,
+    SaveOutcome, StoredReport,
+};
+pub use status::{Role, StoreStatus};
+pub use storage::initial::{Filler, build_initial_state};
+pub use store::{MAX_EXPORT_PAGE_SIZE, Store};

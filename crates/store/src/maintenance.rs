@@ -1,0 +1,135 @@
+//! The periodic work of a running replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+
+use crate::lease::renew_lease;
+use crate::node::Node;
+use crate::recovery::admission::finish_joint_change;
+use crate::replica::Replica;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle leader logs its store time this often, which bounds what a group restart rewinds.
+const CLOCK_ENTRY_INTERVAL_MS: u64 = 60_000;
+/// While a learner catches up, the log may grow to this multiple of `retained_log_bytes`, so that
+/// the entries after its snapshot are still there when it has installed it.
+const CATCH_UP_RETENTION_FACTOR: u64 = 16;
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
+    loop {
+        tokio::time::sleep(renew_lease(node, replica).await).await;
+    }
+}
+
+/// Every step is retried on the next pass, so errors and timeouts are ignored.
+pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
+    loop {
+        replica.snapshots.drop_abandoned_transfer();
+        publish_metrics(node);
+        let pass = async {
+            purge_log(node, replica).await;
+            if node.is_drained() {
+                hand_over_leadership(node, replica).await;
+            }
+            if replica.raft.is_leader() {
+                let _ = finish_joint_change(replica).await;
+                log_clocks(node, replica).await;
+            }
+        };
+        let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+    }
+}
+
+/// Commits empty commands while expiry is due or the logged store time is old.
+async fn log_clocks(node: &Node, replica: &Replica) {
+    loop {
+        let command = replica.create_command(node, Arc::default());
+        let is_needed = replica.storage.machine.inspect_progress(|progress| {
+            command.store_time_ms >= progress.store_time_ms + CLOCK_ENTRY_INTERVAL_MS
+                || command
+                    .unix_time_ms
+                    .is_some_and(|unix_time_ms| progress.is_expiry_due(unix_time_ms))
+        });
+        // Without the lease check, an isolated leader would add an entry on every pass.
+        if !is_needed
+            || node.lease.read_state(|_| ()).is_err()
+            || replica.raft.client_write(command).await.is_err()
+        {
+            return;
+        }
+    }
+}
+
+async fn purge_log(node: &Node, replica: &Replica) {
+    let kept_bytes = node.options.retained_log_bytes;
+    let has_learner = replica
+        .get_membership()
+        .non_write_voter_ids()
+        .next()
+        .is_some();
+    let max_bytes = if has_learner {
+        kept_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR)
+    } else {
+        kept_bytes.saturating_add(kept_bytes / 4)
+    };
+    let Some(purge_index) = replica.storage.log.find_purge_index(max_bytes, kept_bytes) else {
+        return;
+    };
+    let applied = replica.raft.metrics().borrow_watched().last_applied;
+    // Raft purges only up to its latest snapshot, and building one syncs the state.
+    if replica.raft.trigger().snapshot().await.is_ok()
+        && replica
+            .raft
+            .wait(None)
+            .metrics(|metrics| metrics.snapshot >= applied, "snapshot")
+            .await
+            .is_ok()
+    {
+        let _ = replica.raft.trigger().purge_log(purge_index).await;
+    }
+}
+
+/// If this node leads, passes leadership to the most up-to-date connected voter.
+pub(crate) async fn hand_over_leadership(node: &Node, replica: &Replica) {
+    let connected = node.links.list_connected_peers();
+    let successor = {
+        let metrics = replica.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let voters = metrics
+            .membership_config
+            .voter_ids()
+            .filter(|voter| connected.contains(&voter.get_node()));
+        metrics
+            .replication
+            .as_ref()
+            .and_then(|matched| voters.max_by_key(|voter| matched.get(voter)))
+    };
+    if let Some(successor) = successor
+        && replica
+            .raft
+            .trigger()
+            .transfer_leader(successor)
+            .await
+            .is_ok()
+    {
+        let _ = replica
+            .raft
+            .wait(Some(HANDOVER_TIMEOUT))
+            .current_leader(successor, "handover")
+            .await;
+    }
+}
+
+fn publish_metrics(node: &Node) {
+    let status = node.get_status();
+    metrics::gauge!("nilhaven_store_ready").set(u8::from(status.is_ready));
+    metrics::gauge!("nilhaven_store_leader").set(u8::from(status.leader == Some(node.number)));
+    metrics::gauge!("nilhaven_store_connected_peers").set(status.connected_peers.len() as f64);
+    metrics::gauge!("nilhaven_store_live_reports").set(status.live_report_count as f64);
+    metrics::gauge!("nilhaven_store_tokens").set(status.token_count as f64);
+    metrics::gauge!("nilhaven_store_index_bytes").set(status.index_memory_bytes as f64);
+}

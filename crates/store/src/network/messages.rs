@@ -1,0 +1,121 @@
+//! The wire format between store nodes. [`PROTOCOL`] carries its version.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    VoteRequest,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::error::Unavailability;
+use crate::raft_types::{LogId, Operation, RaftId, SnapshotMeta, Types, Vote};
+
+/// The ALPN name of the store's links.
+pub(crate) const PROTOCOL: &str = "nilhaven-store/1";
+
+/// The encoded response to a [`Request`], whose type depends on the request.
+pub(crate) type Reply = Result<Bytes, Unavailability>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Frame {
+    /// Keeps the link between two followers from timing out.
+    KeepAlive,
+    Request {
+        call_id: u64,
+        request: Request,
+    },
+    Response {
+        call_id: u64,
+        reply: Reply,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// A message for one run of Raft. Any other run on that node refuses it.
+    Raft {
+        target: RaftId,
+        message: Box<RaftMessage>,
+    },
+    /// Asks the leader to write. The response is a `Vec<Outcome>`.
+    Write(Arc<Vec<Operation>>),
+    /// Asks the leader for a [`ReadIndex`]. If not urgent, it waits for the next heartbeat round.
+    ReadIndex { is_urgent: bool },
+    /// Asks the leader to admit the sender. The response is a `JoinOutcome`.
+    Join {
+        raft_id: RaftId,
+        applied: Option<LogId>,
+    },
+    /// The response is a `NodeReport`.
+    Probe,
+    /// Stops Raft on the receiver. The response is a `FrozenReport`.
+    Freeze,
+    /// Makes a frozen node sync `generation`.
+    Prepare { raft_id: RaftId, generation: u32 },
+    /// Ends the freeze. `founder` starts the prepared generation, and the others join it.
+    Resume { raft_id: RaftId, founder: RaftId },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftMessage {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    SnapshotChunk {
+        transfer_id: u64,
+        sequence: u64,
+        chunk: Bytes,
+    },
+    InstallSnapshot {
+        transfer_id: u64,
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
+}
+
+/// Everything that was committed when the leader received the request is at or before `log_id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadIndex {
+    pub log_id: LogId,
+    pub store_time_ms: u64,
+}
+
+/// The wire form of [`AppendResult`], which has none of its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendResponse {
+    Accepted(Option<LogId>),
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for AppendResponse {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(log_id) => Self::Accepted(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                log_id,
+                hint: hint.map(|hint| hint.log_ids),
+            },
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<Types> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Accepted(log_id) => Ok(log_id),
+            AppendResponse::Conflict { log_id, hint } => Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            }),
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Communication between the store nodes of one member.
+
+pub(crate) mod links;
+pub(crate) mod messages;
+pub(crate) mod raft_client;
+pub(crate) mod service;
+pub(crate) mod transfer;

@@ -1,0 +1,130 @@
+//! The sending side of `openraft`'s RPCs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+
+use super::links::Links;
+use super::messages::{AppendResponse, RaftMessage, Request};
+use super::transfer::send_snapshot;
+use crate::error::Unavailability;
+use crate::raft_types::{RaftId, Types, Vote};
+use crate::storage::DiskExecutor;
+use crate::storage::snapshot::{Snapshot, SnapshotData};
+
+/// Heartbeats and votes are soon outdated, and the next one waits for this one.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Allows for a slow disk.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Sends RPCs to `target`. As a factory, it copies itself for each new target.
+#[derive(Clone)]
+pub(crate) struct RaftClient {
+    pub links: Arc<Links>,
+    pub disk: DiskExecutor,
+    pub target: RaftId,
+}
+
+impl RaftClient {
+    pub(super) async fn call<T: DeserializeOwned>(
+        &self,
+        message: RaftMessage,
+        timeout: Duration,
+    ) -> Result<T, Unavailability> {
+        let request = Request::Raft {
+            target: self.target,
+            message: Box::new(message),
+        };
+        self.links
+            .call(self.target.get_node(), request, timeout)
+            .await
+    }
+}
+
+impl From<Unavailability> for RPCError<Types> {
+    fn from(cause: Unavailability) -> Self {
+        Self::Unreachable(Unreachable::new(&cause))
+    }
+}
+
+impl RaftNetworkFactory<Types> for RaftClient {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: RaftId, _: &EmptyNode) -> Self {
+        Self {
+            target,
+            ..self.clone()
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for RaftClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let timeout = if request.entries.is_empty() {
+            CONTROL_TIMEOUT
+        } else {
+            REPLICATION_TIMEOUT
+        };
+        Ok(self
+            .call::<AppendResponse>(RaftMessage::Append(request), timeout)
+            .await?
+            .into())
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self
+            .call(RaftMessage::Vote(request), REPLICATION_TIMEOUT)
+            .await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self
+            .call(RaftMessage::PreVote(request), CONTROL_TIMEOUT)
+            .await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self
+            .call(RaftMessage::TransferLeader(request), CONTROL_TIMEOUT)
+            .await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = send_snapshot(self, vote, snapshot) => result.map_err(|cause| Unreachable::new(&cause).into()),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Answers the requests of peers, and those that this node sends to itself.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tokio::sync::{Semaphore, mpsc};
+
+use super::links::IncomingRequest;
+use super::messages::{AppendResponse, RaftMessage, Reply, Request};
+use crate::codec::encode;
+use crate::error::Unavailability;
+use crate::node::Node;
+use crate::recovery::{admission, coordinator};
+use crate::replica::Replica;
+use crate::storage::snapshot::Snapshot;
+use crate::supervisor::Control;
+
+const MAX_CONCURRENT_REQUESTS: usize = 1024;
+
+pub(crate) async fn serve_requests(node: Arc<Node>, mut requests: mpsc::Receiver<IncomingRequest>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+    while let Some(IncomingRequest {
+        sender,
+        call_id,
+        request,
+    }) = requests.recv().await
+    {
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            node.links
+                .send_reply(sender, call_id, Err(Unavailability::Overloaded));
+            continue;
+        };
+        let node = node.clone();
+        tokio::spawn(async move {
+            let reply = handle_request(&node, sender, request).await;
+            node.links.send_reply(sender, call_id, reply);
+            drop(permit);
+        });
+    }
+}
+
+async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
+    match request {
+        Request::Raft { target, message } => {
+            let replica = node.get_replica()?;
+            if replica.raft_id != target {
+                return Err(Unavailability::Recovering);
+            }
+            handle_raft_message(node, &replica, *message).await
+        }
+        Request::Write(operations) => {
+            encode_reply(node.get_replica()?.write_as_leader(node, operations).await)
+        }
+        Request::ReadIndex { is_urgent } => encode_reply(
+            node.get_replica()?
+                .get_read_index_as_leader(node, is_urgent)
+                .await,
+        ),
+        Request::Join { raft_id, .. } if raft_id.get_node() != sender => {
+            Err(Unavailability::InvalidMessage)
+        }
+        Request::Join { raft_id, applied } => {
+            encode_reply(admission::admit_node(node, &*node.get_replica()?, raft_id, applied).await)
+        }
+        Request::Probe => encode_reply(Ok(coordinator::create_node_report(
+            node,
+            &*node.get_replica()?,
+        ))),
+        Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
+        Request::Prepare {
+            raft_id,
+            generation,
+        } => encode_reply(
+            node.send_control(|done| Control::Prepare {
+                raft_id,
+                generation,
+                done,
+            })
+            .await,
+        ),
+        Request::Resume { raft_id, founder } => encode_reply(
+            node.send_control(|done| Control::Resume {
+                raft_id,
+                founder,
+                done,
+            })
+            .await,
+        ),
+    }
+}
+
+async fn handle_raft_message(node: &Node, replica: &Replica, message: RaftMessage) -> Reply {
+    let raft = &replica.raft;
+    match message {
+        RaftMessage::Append(request) => {
+            encode_raft_reply(raft.append_entries(request).await.map(AppendResponse::from))
+        }
+        RaftMessage::Vote(request) => encode_raft_reply(raft.vote(request).await),
+        RaftMessage::PreVote(request) => encode_raft_reply(raft.pre_vote(request).await),
+        RaftMessage::TransferLeader(request) => {
+            encode_raft_reply(raft.handle_transfer_leader(request).await)
+        }
+        RaftMessage::SnapshotChunk {
+            transfer_id,
+            sequence,
+            chunk,
+        } => encode_reply(
+            replica
+                .snapshots
+                .receive_chunk(node.directory.clone(), transfer_id, sequence, chunk)
+                .await,
+        ),
+        RaftMessage::InstallSnapshot {
+            transfer_id,
+            vote,
+            meta,
+        } => {
+            let snapshot = replica.snapshots.finish_transfer(transfer_id).await?;
+            encode_raft_reply(
+                raft.install_full_snapshot(vote, Snapshot { meta, snapshot })
+                    .await,
+            )
+        }
+    }
+}
+
+fn encode_reply(response: Result<impl Serialize, Unavailability>) -> Reply {
+    response.map(|response| encode(&response).into())
+}
+
+/// Raft's handlers fail only once it has stopped.
+fn encode_raft_reply<E>(response: Result<impl Serialize, E>) -> Reply {
+    encode_reply(response.map_err(|_| Unavailability::Recovering))
+}

@@ -1,0 +1,150 @@
+//! The state that a store node keeps for its whole life, across runs of Raft.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use itertools::Itertools;
+use parking_lot::RwLock;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::clock::StoreClock;
+use crate::config::StoreOptions;
+use crate::error::Unavailability;
+use crate::lease::Lease;
+use crate::network::links::Links;
+use crate::raft_types::RaftId;
+use crate::recovery::rules;
+use crate::replica::Replica;
+use crate::status::{Role, StoreStatus};
+use crate::storage::directory::DataDirectory;
+use crate::supervisor::Control;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Returns the Unix time in milliseconds, or `None` if it is not known.
+pub type UnixClock = Arc<dyn Fn() -> Option<u64> + Send + Sync>;
+
+pub(crate) struct Node {
+    pub number: u8,
+    /// The configured nodes of the member, this one included.
+    pub group: BTreeSet<u8>,
+    pub options: StoreOptions,
+    pub directory: Arc<DataDirectory>,
+    pub links: Arc<Links>,
+    pub lease: Lease,
+    pub clock: StoreClock,
+    pub unix_clock: RwLock<UnixClock>,
+    /// `None` while storage is closed or frozen.
+    pub replica: RwLock<Option<Arc<Replica>>>,
+    pub drained: AtomicBool,
+    pub controls: mpsc::Sender<Control>,
+}
+
+pub(crate) fn read_system_clock() -> Option<u64> {
+    Some(SystemTime::UNIX_EPOCH.elapsed().ok()?.as_millis() as u64)
+}
+
+impl Node {
+    pub(crate) fn get_replica(&self) -> Result<Arc<Replica>, Unavailability> {
+        self.replica
+            .read()
+            .clone()
+            .ok_or(Unavailability::Recovering)
+    }
+
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        Duration::from_millis(self.options.request_timeout_ms)
+    }
+
+    pub(crate) fn get_unix_time_ms(&self) -> Option<i64> {
+        self.unix_clock.read()()?.try_into().ok()
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.drained.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        !self.is_drained()
+            && self.lease.read_state(|_| ()).is_ok()
+            && self.get_replica().is_ok_and(|replica| replica.is_voter())
+    }
+
+    /// Sends a step of group recovery to the supervisor, which refuses it by dropping the sender.
+    pub(crate) async fn send_control<T>(
+        &self,
+        create_control: impl FnOnce(oneshot::Sender<T>) -> Control,
+    ) -> Result<T, Unavailability> {
+        let (sender, receiver) = oneshot::channel();
+        self.controls
+            .try_send(create_control(sender))
+            .map_err(|_| Unavailability::Overloaded)?;
+        receiver.await.map_err(|_| Unavailability::Recovering)
+    }
+
+    /// Repeats `attempt` with the current replica until it succeeds or `deadline` passes, and then
+    /// returns the last cause of failure.
+    pub(crate) async fn retry_until<T, F>(
+        &self,
+        deadline: Instant,
+        attempt: impl Fn(Arc<Replica>) -> F,
+    ) -> Result<T, Unavailability>
+    where
+        F: Future<Output = Result<T, Unavailability>>,
+    {
+        let mut last_cause = Unavailability::Timeout;
+        let retry = async {
+            loop {
+                match async { attempt(self.get_replica()?).await }.await {
+                    Ok(value) => return value,
+                    Err(cause) => last_cause = cause,
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout_at(deadline, retry).await;
+        result.map_err(|_| last_cause)
+    }
+
+    pub(crate) fn get_status(&self) -> StoreStatus {
+        let status = StoreStatus {
+            is_ready: self.is_ready(),
+            is_drained: self.is_drained(),
+            connected_peers: self.links.list_connected_peers().into_iter().collect(),
+            lease_age_ms: self.lease.get_age_ms(),
+            ..StoreStatus::default()
+        };
+        let Ok(replica) = self.get_replica() else {
+            return status;
+        };
+        let current = replica.storage.machine.get_current();
+        StoreStatus {
+            role: match (replica.raft.is_leader(), replica.is_voter()) {
+                (true, _) => Role::Leader,
+                (false, true) => Role::Follower,
+                (false, false) => Role::Joining,
+            },
+            leader: replica.get_leader(),
+            voters: replica
+                .get_membership()
+                .voter_ids()
+                .map(RaftId::get_node)
+                .sorted()
+                .dedup()
+                .collect(),
+            generation: replica
+                .storage
+                .log
+                .get_vote()
+                .map_or(0, |vote| rules::get_generation(vote.leader_id.term)),
+            applied_index: current.progress.applied.map(|log_id| log_id.index),
+            live_report_count: current.progress.live_report_count,
+            token_count: current.state.index.len() as u64,
+            index_memory_bytes: current.state.index.memory_bytes() as u64,
+            ..status
+        }
+    }
+}

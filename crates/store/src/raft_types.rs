@@ -1,0 +1,114 @@
+//! The types that the store plugs into `openraft`.
+
+use std::fmt;
+use std::sync::Arc;
+
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
+use crate::storage::machine::StateMachine;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Command,
+        R = Vec<Outcome>,
+        NodeId = RaftId,
+        Node = openraft::EmptyNode,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Membership = alias::MembershipOf<Types>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// The identity of one run of Raft on one node: 56 random bits, then the node number.
+///
+/// An ID is never used again after its run stops, so to Raft a node never restarts and can never
+/// forget a vote or an entry.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct RaftId(u64);
+
+impl RaftId {
+    pub(crate) fn new(incarnation: u64, node: u8) -> Self {
+        Self(incarnation << 8 | u64::from(node))
+    }
+
+    pub(crate) fn generate(node: u8) -> Self {
+        Self::new(rand::random(), node)
+    }
+
+    pub(crate) fn get_node(self) -> u8 {
+        self.0 as u8
+    }
+}
+
+impl From<u64> for RaftId {
+    fn from(value: u64) -> Self {
+        Self(value)
+    }
+}
+
+impl fmt::Display for RaftId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{:x}", self.get_node(), self.0 >> 8)
+    }
+}
+
+pub(crate) fn create_log_id(term: u64, leader: RaftId, index: u64) -> LogId {
+    LogId::new(
+        alias::LeaderIdOf::<Types> {
+            term,
+            node_id: leader,
+        },
+        index,
+    )
+}
+
+/// The payload of one log entry: a batch of operations and the leader's clocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command {
+    pub store_time_ms: u64,
+    /// The expiry cursor moves towards this time after the operations. `None` if the leader does not know the time.
+    pub unix_time_ms: Option<i64>,
+    pub operations: Arc<Vec<Operation>>,
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} operations", self.operations.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Save(StoredReport),
+    Retract { report_id: String },
+}
+
+impl Operation {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Save(report) => report.estimate_bytes(),
+            Self::Retract { report_id } => report_id.len() + 4,
+        }
+    }
+}
+
+/// The result of one [`Operation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Save(SaveOutcome),
+    Retract(RetractOutcome),
+}

@@ -1,0 +1,217 @@
+//! Makes a new run a voter in place of the previous run on its machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use openraft::{ChangeMembers, EmptyNode};
+use serde::{Deserialize, Serialize};
+
+use super::coordinator::PROBE_TIMEOUT;
+use super::rules::{self, NodeReport};
+use crate::codec::create_corruption_error;
+use crate::error::Unavailability;
+use crate::network::messages::Request;
+use crate::node::Node;
+use crate::raft_types::{LogId, Membership, RaftId};
+use crate::replica::Replica;
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const LEADERLESS_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JoinOutcome {
+    /// The node is a learner, and should ask again.
+    CatchingUp,
+    Voter,
+    /// The node has applied an entry that is not in the group's history.
+    Diverged,
+}
+
+/// Asks the leader for admission until this run is a voter.
+pub(crate) async fn join_group(node: &Node, replica: &Replica) {
+    while !replica.is_voter() {
+        let delay = match request_admission(node, replica).await {
+            Ok(JoinOutcome::Diverged) => {
+                let error =
+                    create_corruption_error("the applied state is not part of the group's history");
+                return replica.storage.disk.record_failure(&error);
+            }
+            Ok(JoinOutcome::CatchingUp | JoinOutcome::Voter) => RETRY_INTERVAL,
+            Err(_) => LEADERLESS_RETRY_INTERVAL,
+        };
+        tokio::time::sleep(delay).await;
+    }
+    tracing::info!(raft_id = %replica.raft_id, "the store is a voter");
+    let directory = node.directory.clone();
+    // A failure is recorded, and ends this run.
+    let _ = replica
+        .storage
+        .disk
+        .run(move || directory.clear_damage())
+        .await;
+}
+
+async fn request_admission(node: &Node, replica: &Replica) -> Result<JoinOutcome, Unavailability> {
+    let probes = node.group.iter().map(|&peer| {
+        let probe = node
+            .links
+            .call::<NodeReport>(peer, Request::Probe, PROBE_TIMEOUT);
+        Box::pin(probe.map(move |report| {
+            report?
+                .is_leader
+                .then_some(peer)
+                .ok_or(Unavailability::NoLeader)
+        }))
+    });
+    let (leader, _) = select_ok(probes).await?;
+    let applied = replica
+        .storage
+        .machine
+        .inspect_progress(|progress| progress.applied);
+    node.links
+        .call(
+            leader,
+            Request::Join {
+                raft_id: replica.raft_id,
+                applied,
+            },
+            JOIN_TIMEOUT,
+        )
+        .await
+}
+
+/// The leader's side. It keeps no state between requests, so a new leader continues where the
+/// previous one stopped.
+pub(crate) async fn admit_node(
+    node: &Node,
+    replica: &Replica,
+    raft_id: RaftId,
+    applied: Option<LogId>,
+) -> Result<JoinOutcome, Unavailability> {
+    let admit = async {
+        if replica.get_membership().get_node(&raft_id).is_none() {
+            // The read index proves that this leader's history is the group's current one.
+            replica.get_read_index_as_leader(node, true).await?;
+            if !is_compatible(replica, applied).await? {
+                return Ok(JoinOutcome::Diverged);
+            }
+            change_membership(replica, |membership| {
+                let predecessors = membership
+                    .non_write_voter_ids()
+                    .filter(|learner| learner.get_node() == raft_id.get_node())
+                    .collect();
+                let learner = BTreeMap::from([(raft_id, EmptyNode {})]);
+                ChangeMembers::Batch(vec![
+                    ChangeMembers::RemoveNodes(predecessors),
+                    ChangeMembers::AddNodes(learner),
+                ])
+            })
+            .await?;
+        }
+        if !wait_for_catch_up(replica, raft_id).await {
+            return Ok(JoinOutcome::CatchingUp);
+        }
+        if !replica
+            .get_membership()
+            .get_joint_config()
+            .iter()
+            .all(|voters| voters.contains(&raft_id))
+        {
+            change_membership(replica, |membership| {
+                ChangeMembers::ReplaceAllVoters(rules::replace_voter(
+                    &get_target_voters(membership),
+                    raft_id,
+                ))
+            })
+            .await?;
+        }
+        Ok(JoinOutcome::Voter)
+    };
+    tokio::time::timeout(JOIN_TIMEOUT, admit)
+        .await
+        .map_err(|_| Unavailability::Timeout)?
+}
+
+async fn is_compatible(replica: &Replica, applied: Option<LogId>) -> Result<bool, Unavailability> {
+    let Some(applied) = applied else {
+        return Ok(true);
+    };
+    let current = replica.storage.machine.get_current();
+    let leader_start = replica
+        .storage
+        .disk
+        .run(move || current.state.find_leader_start(applied.index))
+        .await?;
+    Ok(rules::is_in_history(
+        applied,
+        current.progress.applied,
+        leader_start,
+    ))
+}
+
+async fn wait_for_catch_up(replica: &Replica, raft_id: RaftId) -> bool {
+    let target = replica
+        .storage
+        .machine
+        .inspect_progress(|progress| progress.applied);
+    let has_caught_up = |metrics: &openraft::RaftMetrics<_>| {
+        metrics
+            .replication
+            .as_ref()
+            .and_then(|replication| replication.get(&raft_id))
+            .is_some_and(|matched| *matched >= target)
+    };
+    replica
+        .raft
+        .wait(Some(CATCH_UP_TIMEOUT))
+        .metrics(has_caught_up, "catch-up")
+        .await
+        .is_ok()
+}
+
+/// Completes a joint change that a previous leader left unfinished.
+pub(crate) async fn finish_joint_change(replica: &Replica) -> Result<(), Unavailability> {
+    if replica.membership_lock.try_lock().is_err()
+        || replica.get_membership().get_joint_config().len() < 2
+    {
+        return Ok(());
+    }
+    change_membership(replica, |membership| {
+        ChangeMembers::ReplaceAllVoters(get_target_voters(membership))
+    })
+    .await
+}
+
+fn get_target_voters(membership: &Membership) -> BTreeSet<RaftId> {
+    membership
+        .get_joint_config()
+        .last()
+        .cloned()
+        .unwrap_or_default()
+}
+
+async fn change_membership(
+    replica: &Replica,
+    create_change: impl FnOnce(&Membership) -> ChangeMembers<RaftId, EmptyNode>,
+) -> Result<(), Unavailability> {
+    let _exclusive = replica.membership_lock.lock().await;
+    let read_membership = replica
+        .raft
+        .with_raft_state(|state| state.membership_state.effective().membership().clone());
+    let membership = read_membership
+        .await
+        .map_err(|_| Unavailability::Recovering)?;
+    replica
+        .raft
+        .change_membership(create_change(&membership), false)
+        .await
+        .map(drop)
+        .map_err(|error| {
+            tracing::debug!(%error, "membership change failed");
+            Unavailability::NoLeader
+        })
+}

@@ -1,0 +1,230 @@
+//! One run of Raft under one ID, and what it does as leader.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LinearizerOption, RaftMetrics, SnapshotPolicy};
+
+use crate::clock::get_boot_time_ms;
+use crate::error::Unavailability;
+use crate::lease::{LEASE_DURATION, RENEWAL_INTERVAL};
+use crate::network::messages::ReadIndex;
+use crate::network::raft_client::RaftClient;
+use crate::network::transfer::SnapshotReceiver;
+use crate::node::Node;
+use crate::raft_types::{Command, Membership, Operation, Outcome, Raft, RaftId, Types};
+use crate::recovery::rules;
+use crate::storage::Storage;
+
+const HEARTBEAT_INTERVAL_MS: u64 = 200;
+/// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
+const ELECTION_TIMEOUT_MIN_MS: u64 = 300;
+const ELECTION_TIMEOUT_MAX_MS: u64 = 650;
+
+// A lease can be one renewal and one heartbeat old when the leader fails. It must outlast the
+// election and one split vote.
+const _: () = assert!(
+    RENEWAL_INTERVAL.as_millis() as u64 + HEARTBEAT_INTERVAL_MS + 3 * ELECTION_TIMEOUT_MAX_MS
+        < LEASE_DURATION.as_millis() as u64
+);
+
+pub(crate) struct Replica {
+    pub raft_id: RaftId,
+    pub raft: Raft,
+    pub storage: Storage,
+    pub snapshots: SnapshotReceiver,
+    /// Held for the duration of a membership change.
+    pub membership_lock: tokio::sync::Mutex<()>,
+    last_leader_contact_ms: AtomicU64,
+}
+
+impl Replica {
+    pub(crate) async fn start(node: &Node, raft_id: RaftId, storage: Storage) -> io::Result<Self> {
+        let config = openraft::Config {
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: ELECTION_TIMEOUT_MIN_MS,
+            election_timeout_max: ELECTION_TIMEOUT_MAX_MS,
+            enable_pre_vote: Some(true),
+            backoff: Some("20ms 40ms ...300ms".to_owned()),
+            // `maintenance` purges the log by size.
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            ..Default::default()
+        };
+        let config = Arc::new(config.validate().map_err(io::Error::other)?);
+        let network = RaftClient {
+            links: node.links.clone(),
+            disk: storage.disk.clone(),
+            target: raft_id,
+        };
+        let raft = Raft::new(
+            raft_id,
+            config,
+            network,
+            storage.log.clone(),
+            storage.machine.clone(),
+        )
+        .await;
+        Ok(Self {
+            raft_id,
+            raft: raft.map_err(io::Error::other)?,
+            storage,
+            snapshots: SnapshotReceiver::default(),
+            membership_lock: tokio::sync::Mutex::default(),
+            last_leader_contact_ms: AtomicU64::new(get_boot_time_ms()),
+        })
+    }
+
+    pub(crate) fn get_membership(&self) -> Membership {
+        self.raft
+            .metrics()
+            .borrow_watched()
+            .membership_config
+            .membership()
+            .clone()
+    }
+
+    pub(crate) fn get_leader(&self) -> Option<u8> {
+        self.raft
+            .server_metrics()
+            .borrow_watched()
+            .current_leader
+            .map(RaftId::get_node)
+    }
+
+    /// Returns whether this run has applied the change that made it a voter in every voter set.
+    pub(crate) fn is_voter(&self) -> bool {
+        self.storage.machine.inspect_progress(|progress| {
+            let voter_sets = progress.membership.get_joint_config();
+            !voter_sets.is_empty()
+                && voter_sets
+                    .iter()
+                    .all(|voters| voters.contains(&self.raft_id))
+        })
+    }
+
+    pub(crate) fn record_leader_contact(&self) {
+        self.last_leader_contact_ms
+            .store(get_boot_time_ms(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_leaderless_ms(&self) -> u64 {
+        get_boot_time_ms().saturating_sub(self.last_leader_contact_ms.load(Ordering::Relaxed))
+    }
+
+    /// Runs `call` against the current leader. It is cancelled if the leader changes meanwhile, so
+    /// that a paused leader does not hold the caller for a whole timeout.
+    pub(crate) async fn call_leader<T, F>(
+        &self,
+        call: impl FnOnce(u8) -> F,
+    ) -> Result<T, Unavailability>
+    where
+        F: Future<Output = Result<T, Unavailability>>,
+    {
+        let leader = self.get_leader().ok_or(Unavailability::NoLeader)?;
+        let mut metrics = self.raft.server_metrics();
+        let leader_change = async {
+            while metrics.changed().await.is_ok()
+                && self.get_leader().is_none_or(|current| current == leader)
+            {}
+        };
+        tokio::select! {
+            result = call(leader) => result,
+            () = leader_change => Err(Unavailability::NoLeader),
+        }
+    }
+
+    /// Confirms leadership with a quorum, in a heartbeat round that starts after this call.
+    pub(crate) async fn get_read_index_as_leader(
+        &self,
+        node: &Node,
+        is_urgent: bool,
+    ) -> Result<ReadIndex, Unavailability> {
+        let option = LinearizerOption::new(Some(Duration::ZERO), is_urgent);
+        let linearizer = self
+            .raft
+            .get_read_linearizer(option)
+            .await
+            .map_err(|_| Unavailability::NoLeader)?;
+        let log_id = *linearizer.read_log_id().log_id();
+        let applied = self.storage.machine.wait_until_applied(log_id);
+        tokio::time::timeout(LEASE_DURATION, applied)
+            .await
+            .map_err(|_| Unavailability::Timeout)?;
+        Ok(ReadIndex {
+            log_id,
+            store_time_ms: self.get_store_time_as_leader(node),
+        })
+    }
+
+    /// Commits `operations` and waits until enough machines hold them durably.
+    pub(crate) async fn write_as_leader(
+        &self,
+        node: &Node,
+        operations: Arc<Vec<Operation>>,
+    ) -> Result<Vec<Outcome>, Unavailability> {
+        let required = rules::get_required_copy_count(node.group.len());
+        let too_few_copies = Unavailability::TooFewCopies {
+            required: required as u8,
+        };
+        if !self.raft.is_leader() {
+            return Err(Unavailability::NoLeader);
+        }
+        if node.links.list_connected_peers().len() + 1 < required {
+            return Err(too_few_copies);
+        }
+        let write = async {
+            let response = self
+                .raft
+                .client_write(self.create_command(node, operations))
+                .await
+                .map_err(|_| Unavailability::NoLeader)?;
+            // With three nodes, a commit needs only two. The leader's own position in
+            // `replication` is its last synced entry, like a follower's.
+            let count_copies = |metrics: &RaftMetrics<Types>| {
+                let durable_logs = metrics
+                    .replication
+                    .iter()
+                    .flatten()
+                    .map(|(raft_id, matched)| (*raft_id, *matched));
+                rules::count_copies(durable_logs, response.log_id)
+            };
+            let mut metrics = self.raft.metrics();
+            loop {
+                match &*metrics.borrow_watched() {
+                    current if count_copies(current) >= required => return Ok(response.data),
+                    current if current.replication.is_none() => {
+                        return Err(Unavailability::NoLeader);
+                    }
+                    _ => {}
+                }
+                metrics
+                    .changed()
+                    .await
+                    .map_err(|_| Unavailability::Recovering)?;
+            }
+        };
+        tokio::time::timeout(node.get_request_timeout(), write)
+            .await
+            .map_err(|_| too_few_copies)?
+    }
+
+    pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {
+        Command {
+            store_time_ms: self.get_store_time_as_leader(node),
+            unix_time_ms: node.get_unix_time_ms(),
+            operations,
+        }
+    }
+
+    fn get_store_time_as_leader(&self, node: &Node) -> u64 {
+        node.clock.advance_to_ms(
+            self.storage
+                .machine
+                .inspect_progress(|progress| progress.store_time_ms),
+        )
+    }
+}

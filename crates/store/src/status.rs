@@ -1,0 +1,47 @@
+//! The state of a store node, as shown to operators.
+
+use serde::{Deserialize, Serialize};
+
+/// A node's part in its group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Opening its storage, frozen for a group recovery, or stopped.
+    #[default]
+    Recovering,
+    /// Catching up, and not yet a voter.
+    Joining,
+    /// A voter that does not lead.
+    Follower,
+    /// The leader.
+    Leader,
+}
+
+/// The state of a store node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// This node's part in the group.
+    pub role: Role,
+    /// Whether the node is a voter, holds a lease and is not drained.
+    pub is_ready: bool,
+    /// Whether the node has been drained for maintenance.
+    pub is_drained: bool,
+    /// Number of the leader, if one is known.
+    pub leader: Option<u8>,
+    /// Numbers of the nodes that vote.
+    pub voters: Vec<u8>,
+    /// Numbers of the peers that are connected.
+    pub connected_peers: Vec<u8>,
+    /// Number of whole-group recoveries so far.
+    pub generation: u32,
+    /// Index of the last applied log entry.
+    pub applied_index: Option<u64>,
+    /// Time since the node last confirmed that it was up to date.
+    pub lease_age_ms: Option<u64>,
+    /// Reports that count.
+    pub live_report_count: u64,
+    /// Tokens in the index.
+    pub token_count: u64,
+    /// Memory of the index.
+    pub index_memory_bytes: u64,
+}

@@ -1,0 +1,169 @@
+//! The layout of a node's data directory.
+//!
+//! | entry | contents |
+//! |---|---|
+//! | `FORMAT`, `LOCK` | the format version; an advisory lock against a second process |
+//! | `log/` | the Raft log and vote |
+//! | `state-N/` | report records and the index; the highest `N` is current |
+//! | `incoming-*/` | a directory under construction, renamed once it is complete and durable |
+//! | `quarantine/` | the last contents that were found corrupt |
+//! | `DAMAGED` | present from a quarantine until the node has caught up again |
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+const FORMAT: &str = "nilhaven-store 1\n";
+const STATE_PREFIX: &str = "state-";
+const INCOMING_PREFIX: &str = "incoming-";
+
+/// A data directory that this process has locked.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates the directory if needed, locks it, and checks its format version.
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let path = path.canonicalize()?;
+        let lock = File::create(path.join("LOCK"))?;
+        lock.try_lock().map_err(|error| {
+            io::Error::other(format!("it is in use by another process: {error}"))
+        })?;
+        let directory = Self { path, _lock: lock };
+        match fs::read(directory.path.join("FORMAT")) {
+            Ok(format) if format == FORMAT.as_bytes() => {}
+            Ok(format) => {
+                let format = String::from_utf8_lossy(&format);
+                return Err(io::Error::other(format!(
+                    "its FORMAT file holds {format:?}; expected {FORMAT:?}"
+                )));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                directory.write_file("FORMAT", FORMAT)?;
+                directory
+                    .path
+                    .ancestors()
+                    .skip(1)
+                    .take(2)
+                    .try_for_each(sync_path)?;
+            }
+            Err(error) => return Err(error),
+        }
+        for (_, incoming) in directory.list_entries(INCOMING_PREFIX)? {
+            fs::remove_dir_all(incoming)?;
+        }
+        Ok(directory)
+    }
+
+    pub(crate) fn get_log_path(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    /// Returns the path of the current state, and deletes superseded ones.
+    pub(crate) fn find_state(&self) -> io::Result<Option<PathBuf>> {
+        let mut states = self.list_states()?;
+        let current = states.pop();
+        for (_, superseded) in states {
+            fs::remove_dir_all(superseded)?;
+        }
+        Ok(current.map(|(_, path)| path))
+    }
+
+    /// Creates a staging directory, which is deleted unless it is published.
+    pub(crate) fn create_incoming(&self) -> io::Result<TempDir> {
+        tempfile::Builder::new()
+            .prefix(INCOMING_PREFIX)
+            .tempdir_in(&self.path)
+    }
+
+    /// Atomically makes `incoming`, whose contents are durable, the current state.
+    pub(crate) fn publish_state(&self, incoming: TempDir) -> io::Result<PathBuf> {
+        let number = self
+            .list_states()?
+            .last()
+            .map_or(0, |(number, _)| number + 1);
+        let path = self.path.join(format!("{STATE_PREFIX}{number}"));
+        self.publish(incoming, &path)?;
+        Ok(path)
+    }
+
+    pub(crate) fn publish(&self, mut incoming: TempDir, destination: &Path) -> io::Result<()> {
+        sync_path(incoming.path())?;
+        fs::rename(incoming.path(), destination)?;
+        incoming.disable_cleanup(true);
+        sync_path(&self.path)
+    }
+
+    /// Moves the log and the state to `quarantine/`, so that the node starts as if its disk were
+    /// empty. An earlier quarantine is kept until the node has caught up once.
+    pub(crate) fn quarantine(&self) -> io::Result<()> {
+        let quarantine = self.path.join("quarantine");
+        if quarantine.exists() && !self.is_damaged() {
+            fs::remove_dir_all(&quarantine)?;
+        }
+        fs::create_dir_all(&quarantine)?;
+        self.write_file("DAMAGED", "")?;
+        for (_, path) in self
+            .list_entries("log")?
+            .into_iter()
+            .chain(self.list_entries(STATE_PREFIX)?)
+        {
+            let destination = quarantine.join(path.file_name().unwrap_or_default());
+            if destination.exists() {
+                fs::remove_dir_all(path)?
+            } else {
+                fs::rename(path, destination)?
+            }
+        }
+        sync_path(&self.path)
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.path.join("DAMAGED").exists()
+    }
+
+    pub(crate) fn clear_damage(&self) -> io::Result<()> {
+        if self.is_damaged() {
+            fs::remove_file(self.path.join("DAMAGED"))?;
+        }
+        Ok(())
+    }
+
+    fn write_file(&self, name: &str, contents: &str) -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        file.write_all(contents.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(self.path.join(name))?;
+        sync_path(&self.path)
+    }
+
+    fn list_states(&self) -> io::Result<Vec<(u64, PathBuf)>> {
+        let entries = self.list_entries(STATE_PREFIX)?.into_iter();
+        let mut states: Vec<_> = entries
+            .filter_map(|(suffix, path)| Some((suffix.parse().ok()?, path)))
+            .collect();
+        states.sort();
+        Ok(states)
+    }
+
+    /// Returns the rest of the name and the path of each entry whose name starts with `prefix`.
+    fn list_entries(&self, prefix: &str) -> io::Result<Vec<(String, PathBuf)>> {
+        let mut entries = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(suffix) = entry.file_name().to_string_lossy().strip_prefix(prefix) {
+                entries.push((suffix.to_owned(), entry.path()));
+            }
+        }
+        Ok(entries)
+    }
+}
+
+pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,54 @@
+//! How the store opens `fjall`, and what its errors mean.
+
+use std::io;
+use std::path::Path;
+
+use fjall::config::{PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
+
+use crate::codec::create_corruption_error;
+
+/// The smallest limit that `fjall` accepts. It bounds what a restart replays.
+const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+const MAX_CACHED_FILES: usize = 256;
+
+pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
+    Database::builder(path)
+        .cache_size(cache_bytes)
+        .worker_threads(1)
+        .max_journaling_size(MAX_JOURNAL_BYTES)
+        .max_cached_files(Some(MAX_CACHED_FILES))
+        .open()
+        .map_err(convert_error)
+}
+
+/// Opens a keyspace whose filters and block indexes are paged through the cache, so that its
+/// memory does not grow with its size.
+pub(super) fn open_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
+    let create_options = || {
+        KeyspaceCreateOptions::default()
+            .max_memtable_size(MAX_MEMTABLE_BYTES)
+            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .index_block_pinning_policy(PinningPolicy::all(false))
+    };
+    database
+        .keyspace(name, create_options)
+        .map_err(convert_error)
+}
+
+pub(super) fn sync_database(database: &Database) -> io::Result<()> {
+    database
+        .persist(PersistMode::SyncData)
+        .map_err(convert_error)
+}
+
+pub(super) fn convert_error(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => error,
+        fjall::Error::Poisoned | fjall::Error::Locked => io::Error::other(error),
+        _ => create_corruption_error(error.to_string()),
+    }
+}

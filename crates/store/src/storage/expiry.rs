@@ -1,0 +1,151 @@
+//! Expiry as a cursor over the reports in order of `expires_at_ms`.
+//!
+//! The cursor follows the leader's wall clock in both directions. A clock that jumps ahead hides
+//! reports only until it is corrected, and deletes nothing.
+
+use std::io;
+use std::ops::Bound;
+
+use itertools::Itertools;
+
+use super::engine::convert_error;
+use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
+use super::transaction::Transaction;
+use crate::codec::create_corruption_error;
+use crate::report::{ReportState, StoredReport};
+
+/// Bounds the work of one log entry.
+const MAX_REPORTS_PER_UPDATE: usize = 1024;
+/// The cursor moves back only if the clock is behind it by more than this, so that a small skew
+/// between two leaders revives nothing.
+const CLOCK_TOLERANCE_MS: i64 = 60_000;
+
+impl Progress {
+    /// Returns whether a command at `unix_time_ms` would move the cursor.
+    pub(crate) fn is_expiry_due(&self, unix_time_ms: i64) -> bool {
+        self.next_expiry_ms
+            .is_some_and(|time_ms| time_ms <= unix_time_ms)
+            || self.is_cursor_ahead_of(unix_time_ms)
+    }
+
+    fn is_cursor_ahead_of(&self, unix_time_ms: i64) -> bool {
+        let limit_ms = unix_time_ms.saturating_add(CLOCK_TOLERANCE_MS);
+        self.expiry_cursor
+            .as_ref()
+            .is_some_and(|cursor| cursor.expires_at_ms > limit_ms)
+    }
+}
+
+impl Transaction<'_> {
+    /// Adds a new report to the expiry order, and returns the state in which it starts.
+    pub(super) fn schedule_expiry(&mut self, report: &StoredReport) -> ReportState {
+        let Some(entry) = ExpiryEntry::from_report(report) else {
+            return ReportState::Live;
+        };
+        self.pending_rows.insert(entry.to_key(), Vec::new());
+        if self
+            .progress
+            .expiry_cursor
+            .as_ref()
+            .is_some_and(|cursor| entry <= *cursor)
+        {
+            return ReportState::Expired;
+        }
+        let next_expiry_ms = self
+            .progress
+            .next_expiry_ms
+            .get_or_insert(entry.expires_at_ms);
+        *next_expiry_ms = entry.expires_at_ms.min(*next_expiry_ms);
+        ReportState::Live
+    }
+
+    /// Moves the cursor towards `unix_time_ms`, by a bounded number of reports.
+    pub(super) fn update_expiry(&mut self, unix_time_ms: i64) -> io::Result<()> {
+        if self.progress.is_cursor_ahead_of(unix_time_ms) {
+            let entries = self.list_expiry_entries(Direction::Backward)?;
+            for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
+                if entry.expires_at_ms <= unix_time_ms {
+                    break;
+                }
+                self.change_state(&entry.report_id, ReportState::Live)?;
+                self.progress.next_expiry_ms = Some(entry.expires_at_ms);
+                self.progress.expiry_cursor = entries.get(position + 1).cloned();
+            }
+        } else if self.progress.is_expiry_due(unix_time_ms) {
+            let entries = self.list_expiry_entries(Direction::Forward)?;
+            for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
+                if entry.expires_at_ms > unix_time_ms {
+                    break;
+                }
+                self.change_state(&entry.report_id, ReportState::Expired)?;
+                self.progress.next_expiry_ms =
+                    entries.get(position + 1).map(|next| next.expires_at_ms);
+                self.progress.expiry_cursor = Some(entry.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn change_state(&mut self, report_id: &str, new_state: ReportState) -> io::Result<()> {
+        let record = self
+            .read_record(report_id)?
+            .ok_or_else(|| create_corruption_error("an expiry entry has no report"))?;
+        if record.state == ReportState::Retracted {
+            Ok(())
+        } else {
+            self.write_record(report_id, record, new_state)
+        }
+    }
+
+    /// Lists the stored and pending entries nearest to the cursor, one more than an update handles.
+    fn list_expiry_entries(&self, direction: Direction) -> io::Result<Vec<ExpiryEntry>> {
+        const LIMIT: usize = MAX_REPORTS_PER_UPDATE + 1;
+        let cursor_key = self
+            .progress
+            .expiry_cursor
+            .as_ref()
+            .map_or(vec![EXPIRY_PREFIX], ExpiryEntry::to_key);
+        let range = match direction {
+            Direction::Forward => (
+                Bound::Excluded(cursor_key),
+                Bound::Excluded(vec![EXPIRY_PREFIX + 1]),
+            ),
+            Direction::Backward => (
+                Bound::Included(vec![EXPIRY_PREFIX]),
+                Bound::Included(cursor_key),
+            ),
+        };
+        let stored = self
+            .state
+            .records
+            .range(range.clone())
+            .map(|row| ExpiryEntry::from_key(&row.key().map_err(convert_error)?));
+        let pending = self
+            .pending_rows
+            .range(range)
+            .map(|(key, _)| ExpiryEntry::from_key(key));
+        let mut entries: Vec<_> = match direction {
+            Direction::Forward => stored
+                .take(LIMIT)
+                .chain(pending.take(LIMIT))
+                .try_collect()?,
+            Direction::Backward => stored
+                .rev()
+                .take(LIMIT)
+                .chain(pending.rev().take(LIMIT))
+                .try_collect()?,
+        };
+        entries.sort_unstable();
+        if direction == Direction::Backward {
+            entries.reverse();
+        }
+        entries.truncate(LIMIT);
+        Ok(entries)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Direction {
+    Forward,
+    Backward,
+}

@@ -1,0 +1,209 @@
+//! Writes synthetic history straight into the data directories of a group that has never run.
+
+use std::borrow::Cow;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use fjall::Slice;
+use itertools::Itertools;
+use nilhaven_api::Category;
+use nilhaven_crypto::Token;
+use nilhaven_index::{Features, Index};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::directory::{DataDirectory, sync_path};
+use super::engine::open_database;
+use super::schema::{
+    ExpiryEntry, PROGRESS_KEY, Progress, Record, create_leader_key, create_report_key,
+    create_tally_key,
+};
+use super::state::{INDEX_DIRECTORY, RECORDS_DIRECTORY, State, convert_index_error, encode_marker};
+use super::tally::Tally;
+use crate::codec::encode;
+use crate::error::StoreError;
+use crate::raft_types::{LogId, RaftId, create_log_id};
+use crate::report::{ReportState, StoredReport};
+
+/// Confirmation times of filler tokens: the years 2024 to 2026.
+const FILLER_CONFIRMED_UNIX_S: std::ops::Range<i64> = 1_704_067_200..1_798_761_600;
+
+/// Random tokens that have features but no report, and so cost only their index bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Filler {
+    /// Seed of the tokens and features.
+    pub seed: u64,
+    /// Number of tokens.
+    pub count: u64,
+}
+
+impl Filler {
+    fn generate_tokens(self) -> impl Iterator<Item = (Token, Features)> {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
+
+        (0..self.count).map(move |_| {
+            let category_index = rng.random_range(0..Category::ALL.len() as u8);
+            let features = Features::from_report(
+                category_index,
+                rng.random_range(FILLER_CONFIRMED_UNIX_S),
+                None,
+                0,
+            );
+            (Token(rng.random::<u128>().to_le_bytes()), features)
+        })
+    }
+}
+
+/// Writes `reports` and `filler` as the first state of each replica in `data_directories`.
+///
+/// The state is built once, and its immutable files are hard-linked into the other directories,
+/// which must be on the same file system. Equal arguments give equal states, so the replicas of
+/// a member may also be built on separate machines. The reports have `saved_at_s` 0.
+pub fn build_initial_state(
+    data_directories: &[PathBuf],
+    mut reports: Vec<StoredReport>,
+    filler: Option<Filler>,
+) -> Result<(), StoreError> {
+    reports
+        .iter()
+        .enumerate()
+        .try_for_each(|(position, report)| report.validate(position))?;
+    reports.sort_unstable_by(|left, right| left.report_id.cmp(&right.report_id));
+    if let Some(position) = reports
+        .windows(2)
+        .position(|pair| pair[0].report_id == pair[1].report_id)
+    {
+        return Err(StoreError::InvalidReport {
+            position,
+            cause: format!("report_id {:?} is repeated", reports[position].report_id),
+        });
+    }
+    let mut built_state: Option<PathBuf> = None;
+    for path in data_directories {
+        let create_replica = || {
+            let directory = DataDirectory::open(path)?;
+            if directory.find_state()?.is_some() || directory.get_log_path().exists() {
+                return Err(io::Error::new(
+                    io::ErrorKind::AlreadyExists,
+                    "it already holds a store",
+                ));
+            }
+            let incoming = directory.create_incoming()?;
+            match &built_state {
+                Some(source) => clone_directory(source, incoming.path())?,
+                None => write_state(
+                    incoming.path(),
+                    &reports,
+                    filler.unwrap_or(Filler { seed: 0, count: 0 }),
+                )?,
+            }
+            directory.publish_state(incoming)
+        };
+        let state = create_replica().map_err(|source| StoreError::DataDirectory {
+            path: path.clone(),
+            source,
+        })?;
+        built_state.get_or_insert(state);
+    }
+    Ok(())
+}
+
+fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Result<()> {
+    let mut postings = Vec::new();
+    for report in reports {
+        let features = report.to_features(0);
+        postings.extend(
+            report
+                .list_distinct_tokens()
+                .into_iter()
+                .map(|token| (token, features)),
+        );
+    }
+    postings.sort_unstable_by_key(|(token, _)| u128::from_be_bytes(token.0));
+
+    let expiries: Vec<_> = reports
+        .iter()
+        .filter_map(ExpiryEntry::from_report)
+        .sorted()
+        .collect();
+    let applied = derive_log_id(&postings, filler);
+    let progress = Progress {
+        applied: Some(applied),
+        live_report_count: reports.len() as u64,
+        next_expiry_ms: expiries.first().map(|entry| entry.expires_at_ms),
+        ..Progress::default()
+    };
+    let report_rows = reports.iter().map(|report| {
+        let record = Record {
+            state: ReportState::Live,
+            saved_at_s: 0,
+            report: Some(Cow::Borrowed(report)),
+        };
+        (create_report_key(&report.report_id), encode(&record))
+    });
+    let tally_rows = postings
+        .chunk_by(|left, right| left.0 == right.0)
+        .filter(|group| group.len() > 1)
+        .map(|group| {
+            let mut tally = Tally::default();
+            group
+                .iter()
+                .for_each(|(_, features)| tally.add_report(features));
+            (create_tally_key(&group[0].0), encode(&tally))
+        });
+    let rows = expiries
+        .iter()
+        .map(|entry| (entry.to_key(), Vec::new()))
+        .chain([
+            (create_leader_key(applied.index), encode(&applied)),
+            (PROGRESS_KEY.to_vec(), encode(&progress)),
+        ])
+        .chain(report_rows)
+        .chain(tally_rows)
+        .map(|(key, value)| (Slice::from(key), Slice::from(value)));
+    State::build_records(path, rows)?;
+    let tokens = postings.into_iter().chain(filler.generate_tokens());
+    Index::build(
+        path.join(INDEX_DIRECTORY),
+        tokens,
+        encode_marker(Some(applied)),
+    )
+    .map_err(convert_index_error)?;
+    // Reopening trims the journal's 64 MiB preallocation, which a copy would write out in full.
+    open_database(&path.join(RECORDS_DIRECTORY), 0).map(drop)
+}
+
+/// Names the state after its contents, so that a replica built from other data is seen to diverge.
+fn derive_log_id(postings: &[(Token, Features)], filler: Filler) -> LogId {
+    let token_sum = postings.iter().fold(0u128, |sum, (token, _)| {
+        sum.wrapping_add(u128::from_be_bytes(token.0))
+    });
+    let hash = blake3::hash(&encode(&(
+        token_sum,
+        postings.len(),
+        filler.seed,
+        filler.count,
+    )));
+    let leader = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+    create_log_id(0, RaftId::from(leader), 0)
+}
+
+/// Hard-links `fjall` tables and index files, which are never modified, and copies the rest.
+fn clone_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    let is_immutable = source.ends_with("tables") || source.ends_with(INDEX_DIRECTORY);
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let target = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            fs::create_dir(&target)?;
+            clone_directory(&entry.path(), &target)?;
+        } else if is_immutable {
+            fs::hard_link(entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), &target)?;
+            sync_path(&target)?;
+        }
+    }
+    sync_path(destination)
+}

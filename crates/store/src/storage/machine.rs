@@ -1,0 +1,235 @@
+//! The Raft state machine: serializes access to the [`State`] and publishes its progress.
+
+use std::io;
+
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::DiskExecutor;
+use super::directory::DataDirectory;
+use super::schema::Progress;
+use super::snapshot::{Snapshot, SnapshotData, SnapshotSource};
+use super::state::State;
+use super::transaction::Transaction;
+
+use crate::config::StoreOptions;
+use crate::raft_types::{Entry, LogId, SnapshotMeta, StoredMembership, Types};
+
+/// A transaction ends after the entry that reaches this many operations.
+const MAX_TRANSACTION_OPERATIONS: usize = 4096;
+
+/// A state together with how far it has been applied.
+#[derive(Clone)]
+pub(crate) struct AppliedState {
+    pub state: Arc<State>,
+    pub progress: Progress,
+}
+
+struct Shared {
+    current: watch::Sender<AppliedState>,
+    /// The only session that may write. It is locked for the duration of each write.
+    writer_session: Mutex<u64>,
+    directory: Arc<DataDirectory>,
+    options: StoreOptions,
+}
+
+#[derive(Clone)]
+pub(crate) struct StateMachine {
+    shared: Arc<Shared>,
+    session: u64,
+    disk: DiskExecutor,
+}
+
+impl StateMachine {
+    pub(crate) async fn open(
+        directory: Arc<DataDirectory>,
+        options: StoreOptions,
+        disk: DiskExecutor,
+    ) -> io::Result<Self> {
+        let open = move || {
+            let path = match directory.find_state()? {
+                Some(path) => path,
+                None => {
+                    let incoming = directory.create_incoming()?;
+                    State::build_empty(incoming.path())?;
+                    directory.publish_state(incoming)?
+                }
+            };
+            let (state, progress) = State::open(path, &options)?;
+            let current = watch::Sender::new(AppliedState {
+                state: Arc::new(state),
+                progress,
+            });
+            Ok(Shared {
+                current,
+                writer_session: Mutex::new(0),
+                directory,
+                options,
+            })
+        };
+        Ok(Self {
+            shared: Arc::new(disk.run(open).await?),
+            session: 0,
+            disk,
+        })
+    }
+
+    pub(crate) fn get_current(&self) -> AppliedState {
+        self.shared.current.borrow().clone()
+    }
+
+    pub(crate) fn inspect_progress<T>(&self, inspect: impl FnOnce(&Progress) -> T) -> T {
+        inspect(&self.shared.current.borrow().progress)
+    }
+
+    /// Waits until the state includes `log_id`, and returns that state.
+    pub(crate) async fn wait_until_applied(&self, log_id: LogId) -> Arc<State> {
+        let mut receiver = self.shared.current.subscribe();
+        let current = receiver
+            .wait_for(|current| current.progress.applied >= Some(log_id))
+            .await;
+        current.expect("`self` holds the sender").state.clone()
+    }
+
+    /// Syncs the state and returns a handle that alone may write from now on. `openraft` does not
+    /// wait for its state machine worker when it shuts down.
+    pub(super) async fn fence_and_sync(&self) -> io::Result<Self> {
+        let shared = self.shared.clone();
+        let fence = move || {
+            let mut session = shared.writer_session.lock();
+            *session += 1;
+            let state = shared.current.borrow().state.clone();
+            state.sync().map(|()| *session)
+        };
+        Ok(Self {
+            session: self.disk.run(fence).await?,
+            ..self.clone()
+        })
+    }
+
+    /// Runs `operation` off the store's thread, with no other writer active.
+    async fn run_exclusive<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Shared, AppliedState) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (shared, session) = (self.shared.clone(), self.session);
+        let run = move || {
+            let writer_session = shared.writer_session.lock();
+            let current = shared.current.borrow().clone();
+            (*writer_session == session)
+                .then(|| operation(&shared, current))
+                .transpose()
+        };
+        self.disk
+            .run(run)
+            .await?
+            .ok_or_else(|| io::Error::other("this run of Raft has been superseded"))
+    }
+
+    async fn apply_batch(&self, batch: Vec<EntryResponder<Types>>) -> io::Result<()> {
+        let (entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
+        let apply = move |shared: &Shared, current: AppliedState| {
+            let mut transaction = Transaction::new(&current.state, current.progress);
+            let outcomes = entries
+                .iter()
+                .map(|entry| transaction.apply_entry(entry))
+                .collect::<io::Result<Vec<_>>>()?;
+            let progress = transaction.commit()?;
+            shared
+                .current
+                .send_modify(|current| current.progress = progress);
+            Ok(outcomes)
+        };
+        for (responder, outcomes) in responders.into_iter().zip(self.run_exclusive(apply).await?) {
+            if let Some(responder) = responder {
+                responder.send(outcomes);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok(self.inspect_progress(|progress| (progress.applied, progress.membership.clone())))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (mut batch, mut operation_count) = (Vec::new(), 0);
+        while let Some((entry, responder)) = entries.try_next().await? {
+            operation_count += 1;
+            if let EntryPayload::Normal(command) = &entry.payload {
+                operation_count += command.operations.len();
+            }
+            batch.push((entry, responder));
+            if operation_count >= MAX_TRANSACTION_OPERATIONS {
+                self.apply_batch(std::mem::take(&mut batch)).await?;
+                operation_count = 0;
+            }
+        }
+        if batch.is_empty() {
+            Ok(())
+        } else {
+            self.apply_batch(batch).await
+        }
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let install = move |shared: &Shared, previous: AppliedState| {
+            let incoming = snapshot.into_directory(&shared.directory)?;
+            let (state, progress) =
+                State::open(shared.directory.publish_state(incoming)?, &shared.options)?;
+            shared.current.send_replace(AppliedState {
+                state: Arc::new(state),
+                progress,
+            });
+            previous.state.mark_superseded();
+            Ok(())
+        };
+        self.run_exclusive(install).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.build_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+
+    /// The state is its own snapshot, so this copies nothing. It syncs, so the log may be purged.
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let build = |_: &Shared, AppliedState { state, progress }| {
+            let source = SnapshotSource::new(state, progress.applied)?;
+            let meta = SnapshotMeta {
+                last_log_id: progress.applied,
+                last_membership: progress.membership,
+            };
+            Ok(Snapshot {
+                meta,
+                snapshot: SnapshotData::Local(source),
+            })
+        };
+        self.run_exclusive(build).await
+    }
+}

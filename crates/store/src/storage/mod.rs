@@ -1,0 +1,129 @@
+//! Everything on disk: the Raft log, the report records and the index.
+
+pub(crate) mod directory;
+mod engine;
+mod expiry;
+pub(crate) mod initial;
+pub(crate) mod log;
+mod log_database;
+pub(crate) mod machine;
+mod schema;
+pub(crate) mod snapshot;
+pub(crate) mod state;
+mod tally;
+mod transaction;
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::watch;
+
+use self::directory::DataDirectory;
+use self::log::LogStore;
+use self::machine::StateMachine;
+use crate::config::StoreOptions;
+use crate::error::Unavailability;
+
+/// The kind of the first disk error since storage was opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// The disk is full or failing. Its contents are still valid.
+    Unavailable,
+    /// The contents are invalid, or belong to a history that the group has abandoned.
+    Corrupt,
+}
+
+impl Failure {
+    pub(crate) fn from_error(error: &io::Error) -> Self {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) {
+            Self::Corrupt
+        } else {
+            Self::Unavailable
+        }
+    }
+}
+
+/// Runs disk operations off the store's thread, and records their first failure.
+#[derive(Clone, Default)]
+pub(crate) struct DiskExecutor {
+    failure: watch::Sender<Option<Failure>>,
+}
+
+impl DiskExecutor {
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let result = tokio::task::spawn_blocking(operation)
+            .await
+            .unwrap_or_else(|error| Err(io::Error::other(error)));
+        result.inspect_err(|error| self.record_failure(error))
+    }
+
+    pub(crate) fn record_failure(&self, error: &io::Error) {
+        self.failure.send_if_modified(|failure| {
+            let is_first = failure.is_none();
+            if is_first {
+                tracing::error!(%error, "report storage failed");
+                metrics::counter!("nilhaven_store_storage_failures_total").increment(1);
+                *failure = Some(Failure::from_error(error));
+            }
+            is_first
+        });
+    }
+
+    pub(crate) fn get_failure(&self) -> Option<Failure> {
+        *self.failure.borrow()
+    }
+
+    pub(crate) async fn wait_for_failure(&self) {
+        // `self` holds a sender, so the channel cannot close.
+        let _ = self.failure.subscribe().wait_for(Option::is_some).await;
+    }
+}
+
+/// [`DiskExecutor`] has logged the cause, which is not sent to peers or clients.
+impl From<io::Error> for Unavailability {
+    fn from(_: io::Error) -> Self {
+        Self::StorageFailure
+    }
+}
+
+/// A node's open log and state machine.
+#[derive(Clone)]
+pub(crate) struct Storage {
+    pub log: LogStore,
+    pub machine: StateMachine,
+    pub disk: DiskExecutor,
+}
+
+impl Storage {
+    pub(crate) async fn open(
+        directory: Arc<DataDirectory>,
+        options: &StoreOptions,
+        disk: DiskExecutor,
+    ) -> io::Result<Self> {
+        let (log, machine) = tokio::join!(
+            LogStore::open(directory.clone(), disk.clone()),
+            StateMachine::open(directory, options.clone(), disk.clone())
+        );
+        Ok(Self {
+            log: log?,
+            machine: machine?,
+            disk,
+        })
+    }
+
+    /// Prepares for a new run of Raft: fences the previous run, makes everything durable, and makes
+    /// the log continue from the applied state.
+    ///
+    /// The sync matters after a process crash too. Entries that are only in the page cache would
+    /// otherwise be reported to the leader as durable.
+    pub(crate) async fn settle(&mut self) -> io::Result<()> {
+        self.machine = self.machine.fence_and_sync().await?;
+        self.log
+            .align_with(self.machine.get_current().progress.applied)
+            .await
+    }
+}

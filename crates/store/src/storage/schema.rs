@@ -1,0 +1,105 @@
+//! Keys and values of the `records` keyspace, which is the replicated state besides the index.
+//!
+//! | key | value |
+//! |---|---|
+//! | `e`, expiry time, report ID | empty |
+//! | `l`, log index | the [`LogId`] of a leader's first applied entry |
+//! | `p` | [`Progress`] |
+//! | `r`, report ID | [`Record`] |
+//! | `t`, token | the tally of a token with several live reports |
+
+use std::borrow::Cow;
+use std::io;
+
+use nilhaven_crypto::Token;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::create_corruption_error;
+use crate::raft_types::{LogId, StoredMembership};
+use crate::report::{ReportRecord, ReportState, StoredReport};
+
+pub(super) const EXPIRY_PREFIX: u8 = b'e';
+pub(super) const PROGRESS_KEY: &[u8] = b"p";
+pub(super) const REPORT_PREFIX: u8 = b'r';
+
+/// How far the state has come. It is written atomically with every change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub applied: Option<LogId>,
+    pub membership: StoredMembership,
+    pub store_time_ms: u64,
+    pub live_report_count: u64,
+    /// The last expired entry. Reports at or before it are expired.
+    pub expiry_cursor: Option<ExpiryEntry>,
+    /// Expiry time of the first entry after the cursor.
+    pub next_expiry_ms: Option<i64>,
+}
+
+/// The value stored under a report ID.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record<'a> {
+    pub state: ReportState,
+    pub saved_at_s: u32,
+    pub report: Option<Cow<'a, StoredReport>>,
+}
+
+impl Record<'_> {
+    pub(super) fn into_report_record(self, report_id: String) -> ReportRecord {
+        ReportRecord {
+            report_id,
+            report: self.report.map(Cow::into_owned),
+            state: self.state,
+        }
+    }
+}
+
+/// A report's position in expiry order. The derived order equals the order of the keys.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ExpiryEntry {
+    pub expires_at_ms: i64,
+    pub report_id: String,
+}
+
+impl ExpiryEntry {
+    pub(super) fn from_report(report: &StoredReport) -> Option<Self> {
+        Some(Self {
+            expires_at_ms: report.expires_at_ms?,
+            report_id: report.report_id.clone(),
+        })
+    }
+
+    pub(super) fn to_key(&self) -> Vec<u8> {
+        // Flipping the sign bit makes negative times sort first.
+        let time = (self.expires_at_ms ^ i64::MIN).to_be_bytes();
+        [&[EXPIRY_PREFIX][..], &time, self.report_id.as_bytes()].concat()
+    }
+
+    pub(super) fn from_key(key: &[u8]) -> io::Result<Self> {
+        let fields = key
+            .strip_prefix(&[EXPIRY_PREFIX])
+            .and_then(<[u8]>::split_first_chunk);
+        let (time, report_id) =
+            fields.ok_or_else(|| create_corruption_error("malformed expiry key"))?;
+        Ok(Self {
+            expires_at_ms: i64::from_be_bytes(*time) ^ i64::MIN,
+            report_id: parse_report_id(report_id)?,
+        })
+    }
+}
+
+pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {
+    [&[REPORT_PREFIX], report_id.as_bytes()].concat()
+}
+
+pub(super) fn parse_report_id(bytes: &[u8]) -> io::Result<String> {
+    String::from_utf8(bytes.to_vec())
+        .map_err(|_| create_corruption_error("a stored report ID is not UTF-8"))
+}
+
+pub(super) fn create_tally_key(token: &Token) -> Vec<u8> {
+    [&b"t"[..], &token.0].concat()
+}
+
+pub(super) fn create_leader_key(log_index: u64) -> Vec<u8> {
+    [&b"l"[..], &log_index.to_be_bytes()].concat()
+}

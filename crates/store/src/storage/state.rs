@@ -1,0 +1,296 @@
+//! The applied state on disk and in memory: report records and the index. Every method blocks.
+//!
+//! Records are written without a sync, because the Raft log can replay them. Each write also
+//! stores its index changes in the `changes` keyspace, atomically. A restart loads the last index
+//! checkpoint and replays the changes after it, so the index always matches the records.
+
+use std::io;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use fjall::{Database, Keyspace, Slice};
+use futures::future::BoxFuture;
+use nilhaven_crypto::Token;
+use nilhaven_index::{Features, Index, IndexError};
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use super::engine::{convert_error, open_database, open_keyspace, sync_database};
+use super::schema::{
+    PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key, create_report_key,
+    parse_report_id,
+};
+use crate::codec::{create_corruption_error, decode, encode};
+use crate::config::StoreOptions;
+use crate::raft_types::LogId;
+use crate::report::ReportRecord;
+
+pub(super) const RECORDS_DIRECTORY: &str = "records";
+pub(super) const INDEX_DIRECTORY: &str = "index";
+/// The key of `pruned_before` in `changes`. It sorts before every log index.
+const PRUNED_KEY: &[u8] = &[0];
+/// Replaying a row of `changes` costs about as much as replaying this many tokens.
+const CHANGE_ROW_COST: u64 = 8;
+
+pub(super) type IndexChanges = Vec<(Token, Option<Features>)>;
+
+#[derive(Default)]
+struct CheckpointState {
+    /// Replay cost of the changes since the last checkpoint request, in tokens.
+    change_count: u64,
+    /// Rows of `changes` before this log index have been deleted.
+    pruned_before: u64,
+    /// A checkpoint that ends at or after this log index includes every change.
+    changes_end: u64,
+}
+
+impl CheckpointState {
+    fn record_changes(&mut self, changes: &IndexChanges, applied: Option<LogId>) {
+        self.change_count += changes.len() as u64 + CHANGE_ROW_COST;
+        self.changes_end = applied.next_index();
+    }
+}
+
+/// Deletes a directory when dropped, once a path has been set.
+#[derive(Default)]
+struct DeferredRemoval(OnceLock<PathBuf>);
+
+impl Drop for DeferredRemoval {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.0.get().map(std::fs::remove_dir_all) {
+            tracing::warn!(%error, "cannot delete a superseded state directory; the next start will");
+        }
+    }
+}
+
+pub(crate) struct State {
+    pub index: Index,
+    pub(super) records: Keyspace,
+    changes: Keyspace,
+    pub(super) database: Database,
+    checkpoints: Mutex<CheckpointState>,
+    checkpoint_interval_changes: u64,
+    path: PathBuf,
+    // Last, so that the files are closed before they are deleted.
+    removal: DeferredRemoval,
+}
+
+impl State {
+    /// Writes a state with nothing applied to `path`.
+    pub(super) fn build_empty(path: &Path) -> io::Result<()> {
+        Self::build_records(
+            path,
+            [(PROGRESS_KEY.into(), encode(&Progress::default()).into())].into_iter(),
+        )?;
+        let index = Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?;
+        index
+            .checkpoint(encode_marker(None))
+            .wait()
+            .map_err(convert_index_error)
+    }
+
+    /// Writes the records of a new state to `path`, durably. `records` must be in ascending order.
+    pub(super) fn build_records(
+        path: &Path,
+        records: impl Iterator<Item = (Slice, Slice)>,
+    ) -> io::Result<()> {
+        let database = open_database(&path.join(RECORDS_DIRECTORY), 1 << 20)?;
+        open_keyspace(&database, "changes")?;
+        let keyspace = open_keyspace(&database, "records")?;
+        let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
+        let mut previous_key = Slice::empty();
+        for (key, value) in records {
+            if key <= previous_key || key.len() > usize::from(u16::MAX) {
+                return Err(io::Error::other(
+                    "record keys are not ascending, or are too long",
+                ));
+            }
+            previous_key = key.clone();
+            ingestion.write(key, value).map_err(convert_error)?;
+        }
+        ingestion.finish().map_err(convert_error)?;
+        sync_database(&database)
+    }
+
+    pub(super) fn open(path: PathBuf, options: &StoreOptions) -> io::Result<(Self, Progress)> {
+        let database = open_database(&path.join(RECORDS_DIRECTORY), options.cache_bytes)?;
+        let state = Self {
+            index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
+            records: open_keyspace(&database, "records")?,
+            changes: open_keyspace(&database, "changes")?,
+            database,
+            checkpoints: Mutex::default(),
+            checkpoint_interval_changes: options.checkpoint_interval_changes,
+            path,
+            removal: DeferredRemoval::default(),
+        };
+        let progress: Progress = state
+            .read_value(PROGRESS_KEY)?
+            .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
+        state.replay_changes(&progress)?;
+        Ok((state, progress))
+    }
+
+    fn replay_changes(&self, progress: &Progress) -> io::Result<()> {
+        let marker = self.get_checkpoint_end()?;
+        let pruned_before = self
+            .changes
+            .get(PRUNED_KEY)
+            .map_err(convert_error)?
+            .map_or(Ok(0), |value| decode(&value))?;
+        if !(pruned_before..=progress.applied.next_index()).contains(&marker) {
+            return Err(create_corruption_error(format!(
+                "the index checkpoint is at log index {marker}; the records expect {pruned_before} to {}",
+                progress.applied.next_index()
+            )));
+        }
+        self.checkpoints.lock().pruned_before = pruned_before;
+        for row in self.changes.range(marker.to_be_bytes()..) {
+            let changes: IndexChanges = decode(&row.value().map_err(convert_error)?)?;
+            self.index.apply(&changes);
+            self.checkpoints
+                .lock()
+                .record_changes(&changes, progress.applied);
+        }
+        Ok(())
+    }
+
+    /// Atomically writes `rows` (`None` deletes) and `progress`, then updates the index.
+    pub(super) fn commit(
+        &self,
+        rows: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
+        changes: &IndexChanges,
+        progress: &Progress,
+    ) -> io::Result<()> {
+        let mut checkpoints = self.checkpoints.lock();
+        let mut batch = self.database.batch();
+        for (key, value) in rows {
+            match value {
+                Some(value) => batch.insert(&self.records, key, value),
+                None => batch.remove(&self.records, key),
+            }
+        }
+        if let Some(applied) = progress.applied.filter(|_| !changes.is_empty()) {
+            batch.insert(&self.changes, applied.index.to_be_bytes(), encode(changes));
+            checkpoints.record_changes(changes, progress.applied);
+        }
+        let marker = self.get_checkpoint_end()?;
+        if marker > checkpoints.pruned_before {
+            for row in self
+                .changes
+                .range(checkpoints.pruned_before.to_be_bytes()..marker.to_be_bytes())
+            {
+                batch.remove(&self.changes, row.key().map_err(convert_error)?);
+            }
+            batch.insert(&self.changes, PRUNED_KEY, encode(&marker));
+            checkpoints.pruned_before = marker;
+        }
+        batch.insert(&self.records, PROGRESS_KEY, encode(progress));
+        batch.commit().map_err(convert_error)?;
+        self.index.apply(changes);
+        if checkpoints.change_count >= self.checkpoint_interval_changes {
+            checkpoints.change_count = 0;
+            // The checkpoint must never be ahead of the durable records.
+            self.sync()?;
+            drop(self.index.checkpoint(encode_marker(progress.applied)));
+        }
+        Ok(())
+    }
+
+    /// Returns the first log index that the durable index checkpoint does not include.
+    fn get_checkpoint_end(&self) -> io::Result<u64> {
+        decode(
+            &self
+                .index
+                .get_durable_marker()
+                .ok_or_else(|| create_corruption_error("the index has no checkpoint"))?,
+        )
+    }
+
+    /// Syncs the records, which are at `applied`, and starts to open the matching index files.
+    /// The caller must exclude writers during the call, but not while it waits for the result.
+    pub(super) fn open_index_snapshot(
+        &self,
+        applied: Option<LogId>,
+    ) -> io::Result<BoxFuture<'static, io::Result<nilhaven_index::Snapshot>>> {
+        self.sync()?;
+        let is_outdated = self.get_checkpoint_end()? < self.checkpoints.lock().changes_end;
+        let checkpoint = is_outdated.then(|| self.index.checkpoint(encode_marker(applied)));
+        let snapshot = self.index.open_snapshot();
+        Ok(Box::pin(async {
+            if let Some(checkpoint) = checkpoint {
+                checkpoint.await.map_err(convert_index_error)?;
+            }
+            snapshot.await.map_err(convert_index_error)
+        }))
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        sync_database(&self.database)
+    }
+
+    /// Deletes the state's directory once its last reader is done.
+    pub(super) fn mark_superseded(&self) {
+        self.removal.0.get_or_init(|| self.path.clone());
+    }
+
+    pub(super) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        self.records
+            .get(key)
+            .map_err(convert_error)?
+            .map(|value| decode(&value))
+            .transpose()
+    }
+
+    pub(crate) fn read_report(&self, report_id: String) -> io::Result<Option<ReportRecord>> {
+        let record: Option<Record> = self.read_value(&create_report_key(&report_id))?;
+        Ok(record.map(|record| record.into_report_record(report_id)))
+    }
+
+    /// Reads up to `limit` records in ID order. A page also ends once it has `max_bytes`.
+    pub(crate) fn read_reports(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> io::Result<Vec<ReportRecord>> {
+        let range = (
+            Bound::Excluded(create_report_key(after.unwrap_or_default())),
+            Bound::Excluded(vec![REPORT_PREFIX + 1]),
+        );
+        let (mut page, mut page_bytes) = (Vec::new(), 0);
+        for row in self.records.range(range).take(limit) {
+            let (key, value) = row.into_inner().map_err(convert_error)?;
+            page.push(decode::<Record>(&value)?.into_report_record(parse_report_id(&key[1..])?));
+            page_bytes += value.len();
+            if page_bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the first applied entry of the leader whose entry was applied at `log_index`.
+    pub(crate) fn find_leader_start(&self, log_index: u64) -> io::Result<Option<LogId>> {
+        let row = self
+            .records
+            .range(create_leader_key(0)..=create_leader_key(log_index))
+            .next_back();
+        row.map(|row| decode(&row.value().map_err(convert_error)?))
+            .transpose()
+    }
+}
+
+/// The marker of an index checkpoint is the first log index that it does not include.
+pub(super) fn encode_marker(applied: Option<LogId>) -> Vec<u8> {
+    encode(&applied.next_index())
+}
+
+pub(super) fn convert_index_error(error: IndexError) -> io::Error {
+    match error {
+        IndexError::Corrupt { .. } => create_corruption_error(error.to_string()),
+        _ => io::Error::other(error),
+    }
+}

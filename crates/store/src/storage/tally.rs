@@ -1,0 +1,114 @@
+//! The histograms from which a token's features are derived.
+//!
+//! [`Features`] keeps maxima, which cannot be undone when a report is retracted or expires. A tally
+//! can. Its size depends on the number of distinct values, not on the number of reports, so the
+//! 10,000th report on a token costs the same as the second. A token with one report needs no stored
+//! tally, because its features say everything.
+
+use nilhaven_index::{CATEGORY_COUNT, Features, MAX_REPORT_COUNT};
+use serde::{Deserialize, Serialize};
+
+/// Save times are exact for this many most recent seconds with a report. Older ones are rounded up.
+const MAX_SAVE_TIME_COUNT: usize = 16;
+
+/// Pairs of a value and its number of reports, in ascending order of value.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Histogram(Vec<(u32, u32)>);
+
+impl Histogram {
+    fn add_value(&mut self, value: u32) {
+        match self.0.binary_search_by_key(&value, |&(value, _)| value) {
+            Ok(position) => self.0[position].1 += 1,
+            Err(position) => self.0.insert(position, (value, 1)),
+        }
+    }
+
+    /// Removes one report from the first bucket at or above `value`.
+    fn remove_value(&mut self, value: u32) -> Option<()> {
+        let position = self.0.partition_point(|&(bucket, _)| bucket < value);
+        let (_, count) = self.0.get_mut(position)?;
+        *count = count.checked_sub(1)?;
+        if *count == 0 {
+            self.0.remove(position);
+        }
+        Some(())
+    }
+
+    /// Merges the lowest bucket into the next if there are more than `max_bucket_count`.
+    fn limit_buckets(&mut self, max_bucket_count: usize) {
+        if self.0.len() > max_bucket_count {
+            let (_, count) = self.0.remove(0);
+            self.0[0].1 += count;
+        }
+    }
+
+    fn get_maximum(&self) -> Option<u32> {
+        self.0.last().map(|&(value, _)| value)
+    }
+}
+
+/// The live reports on one token.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    category_counts: [u32; CATEGORY_COUNT],
+    amount_digits: Histogram,
+    confirmed_days: Histogram,
+    save_times: Histogram,
+}
+
+impl Tally {
+    /// Creates the tally of a token that has one report.
+    pub(super) fn from_features(report: &Features) -> Self {
+        let mut tally = Self::default();
+        tally.add_report(report);
+        tally
+    }
+
+    pub(super) fn add_report(&mut self, report: &Features) {
+        self.category_counts[get_category_index(report)] += 1;
+        self.amount_digits.add_value(report.amount_digits().into());
+        self.confirmed_days
+            .add_value(report.confirmed_unix_day().into());
+        self.save_times.add_value(report.saved_at_s());
+        self.save_times.limit_buckets(MAX_SAVE_TIME_COUNT);
+    }
+
+    /// Returns `None` if the tally cannot have contained `report`.
+    pub(super) fn remove_report(&mut self, report: &Features) -> Option<()> {
+        let category_count = &mut self.category_counts[get_category_index(report)];
+        *category_count = category_count.checked_sub(1)?;
+        self.amount_digits
+            .remove_value(report.amount_digits().into())?;
+        self.confirmed_days
+            .remove_value(report.confirmed_unix_day().into())?;
+        self.save_times.remove_value(report.saved_at_s())
+    }
+
+    pub(super) fn needs_storage(&self) -> bool {
+        self.count_reports() > 1
+    }
+
+    /// Returns `None` if no report is left.
+    pub(super) fn to_features(&self) -> Option<Features> {
+        let category_mask = self
+            .category_counts
+            .iter()
+            .rev()
+            .fold(0, |mask, &count| mask << 1 | u8::from(count > 0));
+        Some(Features::from_parts(
+            self.count_reports().min(MAX_REPORT_COUNT.into()) as u8,
+            category_mask,
+            self.amount_digits.get_maximum()? as u8,
+            self.confirmed_days.get_maximum()? as u16,
+            self.save_times.get_maximum()?,
+        ))
+    }
+
+    fn count_reports(&self) -> u32 {
+        self.category_counts.iter().sum()
+    }
+}
+
+fn get_category_index(report: &Features) -> usize {
+    (report.category_mask().trailing_zeros() as usize).min(CATEGORY_COUNT - 1)
+}

@@ -1,0 +1,390 @@
+//! The public handle of a store node.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use itertools::Itertools;
+use nilhaven_crypto::Token;
+use nilhaven_index::Features;
+use nilhaven_manifest::NodeId;
+use nilhaven_transport::Trust;
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::{self, Handle};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::clock::{StoreClock, convert_to_seconds};
+use crate::config::StoreConfig;
+use crate::error::{Stale, StoreError, Unavailability};
+use crate::lease::{Lease, read_current_state};
+use crate::maintenance::hand_over_leadership;
+use crate::network::links::Links;
+use crate::network::service::serve_requests;
+use crate::node::{Node, UnixClock, read_system_clock};
+use crate::raft_types::{Operation, Outcome};
+use crate::recovery::coordinator::run_coordinator;
+use crate::replica::Replica;
+use crate::report::{
+    MAX_REPORT_ID_BYTES, ReportRecord, RetractOutcome, SaveOutcome, StoredReport,
+    validate_report_id,
+};
+use crate::status::StoreStatus;
+use crate::storage::directory::DataDirectory;
+use crate::storage::state::State;
+use crate::supervisor::supervise_node;
+use crate::writer::WriteQueue;
+
+/// Most records in one page of [`Store::export_reports`].
+pub const MAX_EXPORT_PAGE_SIZE: usize = 10_000;
+const MAX_EXPORT_PAGE_BYTES: usize = 8 << 20;
+/// Reads from disk that run at once. The other disk threads stay free for the log and for apply.
+const MAX_CONCURRENT_READS: usize = 4;
+const MAX_QUEUED_CONTROLS: usize = 8;
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One node of a member's replicated report store. Clones share the node.
+///
+/// It runs on its own thread, so its methods may be called from any thread or runtime. Dropping
+/// the last clone stops it as a crash would; [`Store::shutdown`] hands over leadership first.
+#[derive(Clone)]
+pub struct Store {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    node: Arc<Node>,
+    runtime: Handle,
+    live_writes: WriteQueue,
+    imports: WriteQueue,
+    read_permits: tokio::sync::Semaphore,
+    /// Dropping the sender stops the thread. Sending on it asks for a handover first.
+    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+impl Store {
+    /// Locks the data directory, starts listening, and recovers in the background.
+    pub fn start(config: StoreConfig) -> Result<Self, StoreError> {
+        let NodeId::Member {
+            member,
+            node: number,
+        } = config.local
+        else {
+            return Err(StoreError::InvalidConfig(format!(
+                "local is {}; expected a member node",
+                config.local
+            )));
+        };
+        if let Some(node) = config
+            .peers
+            .iter()
+            .map(|&(node, _)| node)
+            .duplicates()
+            .next()
+        {
+            return Err(StoreError::InvalidConfig(format!(
+                "peers lists node {node} more than once"
+            )));
+        }
+        let directory = DataDirectory::open(&config.data_directory).map_err(|source| {
+            StoreError::DataDirectory {
+                path: config.data_directory.clone(),
+                source,
+            }
+        })?;
+        let group = config
+            .peers
+            .iter()
+            .map(|&(node, _)| node)
+            .chain([number])
+            .collect();
+        let options = config.options.clone();
+
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("store-disk")
+            .build()
+            .map_err(StoreError::Thread)?;
+        let handle = runtime.handle().clone();
+        let _context = handle.enter();
+        let (links, requests) = match Links::start(config, member, number) {
+            Ok(started) => started,
+            Err(error) => {
+                // An ordinary drop would block, which panics inside the caller's runtime.
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+        let (controls, control_receiver) = mpsc::channel(MAX_QUEUED_CONTROLS);
+        let node = Arc::new(Node {
+            number,
+            group,
+            options,
+            directory: Arc::new(directory),
+            links: Arc::new(links),
+            lease: Lease::default(),
+            clock: StoreClock::new(),
+            unix_clock: RwLock::new(Arc::new(read_system_clock)),
+            replica: RwLock::default(),
+            drained: AtomicBool::new(false),
+            controls,
+        });
+        spawn_task(&node, |node| serve_requests(node, requests));
+        spawn_task(&node, |node| async move {
+            supervise_node(&node, control_receiver).await
+        });
+        spawn_task(
+            &node,
+            |node| async move { node.links.run_keep_alive().await },
+        );
+        if node.group.first() == Some(&number) {
+            spawn_task(&node, |node| async move { run_coordinator(&node).await });
+        }
+        let (live_writes, imports) = (
+            WriteQueue::start(node.clone()),
+            WriteQueue::start(node.clone()),
+        );
+
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread_node = node.clone();
+        let thread = std::thread::Builder::new()
+            .name("store".to_owned())
+            .spawn(move || run_thread(runtime, &thread_node, stop_receiver));
+        let thread = Mutex::new(Some((stop_sender, thread.map_err(StoreError::Thread)?)));
+        let read_permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_READS);
+        Ok(Self {
+            inner: Arc::new(Inner {
+                node,
+                runtime: handle.clone(),
+                live_writes,
+                imports,
+                read_permits,
+                thread,
+            }),
+        })
+    }
+
+    /// Saves `reports` and returns an outcome for each, once three nodes hold them durably.
+    ///
+    /// After an error some of them may have been saved. Repeating the call is safe.
+    pub async fn save_reports(
+        &self,
+        reports: Vec<StoredReport>,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        self.save_through(&self.inner.live_writes, reports).await
+    }
+
+    /// Like [`Store::save_reports`], through a separate queue that cannot delay live writes.
+    pub async fn import_reports(
+        &self,
+        reports: Vec<StoredReport>,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        self.save_through(&self.inner.imports, reports).await
+    }
+
+    async fn save_through(
+        &self,
+        queue: &WriteQueue,
+        reports: Vec<StoredReport>,
+    ) -> Result<Vec<SaveOutcome>, StoreError> {
+        reports
+            .iter()
+            .enumerate()
+            .try_for_each(|(position, report)| report.validate(position))?;
+        let repeats_report_id =
+            reports.len() > 1 && !reports.iter().map(|report| &report.report_id).all_unique();
+        let outcomes = queue
+            .write(
+                &self.inner.node,
+                reports.into_iter().map(Operation::Save),
+                repeats_report_id,
+            )
+            .await?;
+        let convert_outcome = |outcome| match outcome {
+            Outcome::Save(outcome) => Ok(outcome),
+            Outcome::Retract(_) => Err(Unavailability::InvalidMessage.into()),
+        };
+        outcomes.into_iter().map(convert_outcome).collect()
+    }
+
+    /// Retracts a report permanently, with the durability of a save.
+    pub async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, StoreError> {
+        validate_report_id(report_id, 0)?;
+        let operation = Operation::Retract {
+            report_id: report_id.to_owned(),
+        };
+        match self
+            .inner
+            .live_writes
+            .write(&self.inner.node, [operation].into_iter(), false)
+            .await?[..]
+        {
+            [Outcome::Retract(outcome)] => Ok(outcome),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
+    }
+
+    /// Reads one report. The result reflects every write acknowledged before the call.
+    pub async fn get_report(&self, report_id: &str) -> Result<Option<ReportRecord>, StoreError> {
+        validate_report_id(report_id, 0)?;
+        let report_id = report_id.to_owned();
+        self.read_records(move |state| state.read_report(report_id))
+            .await
+    }
+
+    /// Returns the records whose IDs follow `after` in byte order, retractions included.
+    ///
+    /// A page may be shorter than `limit`; only an empty page is the end. Paging through from
+    /// `None` returns every ID that was acknowledged before the first page, exactly once.
+    pub async fn export_reports(
+        &self,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<ReportRecord>, StoreError> {
+        if let Some(after) = after
+            .as_deref()
+            .filter(|after| after.len() > MAX_REPORT_ID_BYTES)
+        {
+            validate_report_id(after, 0)?;
+        }
+        let limit = limit.clamp(1, MAX_EXPORT_PAGE_SIZE);
+        self.read_records(move |state| {
+            state.read_reports(after.as_deref(), limit, MAX_EXPORT_PAGE_BYTES)
+        })
+        .await
+    }
+
+    async fn read_records<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&State) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let node = self.inner.node.clone();
+        let confirm = self.inner.runtime.spawn(async move {
+            let node = &*node;
+            let attempt = |replica: Arc<Replica>| async move {
+                Ok((
+                    read_current_state(node, &replica, true).await?,
+                    replica.storage.disk.clone(),
+                ))
+            };
+            node.retry_until(Instant::now() + node.get_request_timeout(), attempt)
+                .await
+        });
+        let (state, disk) = confirm.await.map_err(|_| Unavailability::Stopped)??;
+        let _permit = self.inner.read_permits.acquire().await;
+        let result = self
+            .inner
+            .runtime
+            .spawn(async move { disk.run(move || read(&state)).await })
+            .await;
+        Ok(result
+            .map_err(|_| Unavailability::Stopped)?
+            .map_err(Unavailability::from)?)
+    }
+
+    /// Looks up each token in memory, and returns the current store time in seconds.
+    ///
+    /// The features reflect every write acknowledged at least [`crate::LEASE_DURATION`] ago.
+    pub fn lookup_all(
+        &self,
+        tokens: &[Token],
+        features: &mut [Option<Features>],
+    ) -> Result<u32, Stale> {
+        let node = &self.inner.node;
+        if node.is_drained() {
+            return Err(Stale);
+        }
+        node.lease
+            .read_state(|state| state.index.lookup_all(tokens, features))?;
+        Ok(convert_to_seconds(node.clock.get_time_ms()))
+    }
+
+    /// Returns the current store time, the clock of `Features::saved_at_s`.
+    pub fn get_store_time_s(&self) -> Result<u32, Stale> {
+        self.lookup_all(&[], &mut [])
+    }
+
+    /// Returns whether the node holds a lease, is a voter and is not drained.
+    pub fn is_ready(&self) -> bool {
+        self.inner.node.is_ready()
+    }
+
+    /// Waits until [`Store::is_ready`]. The caller's runtime needs a timer.
+    pub async fn wait_until_ready(&self) {
+        while !self.is_ready() {
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the node's role, progress and sizes.
+    pub fn get_status(&self) -> StoreStatus {
+        self.inner.node.get_status()
+    }
+
+    /// Drains the node for maintenance, or ends the drain. A drained node refuses lookups and
+    /// gives up leadership within a second, but still votes and stores copies.
+    pub fn set_drained(&self, is_drained: bool) {
+        self.inner.node.drained.store(is_drained, Ordering::Relaxed);
+    }
+
+    /// Replaces the trusted certificate authorities.
+    pub fn set_trust(&self, trust: Trust) {
+        self.inner.node.links.set_trust(trust);
+    }
+
+    /// Replaces the clock that decides expiry, which by default is the system's.
+    pub fn set_unix_clock(&self, clock: UnixClock) {
+        *self.inner.node.unix_clock.write() = clock;
+    }
+
+    /// Hands over leadership and stops the node. It blocks until the node's thread has ended.
+    pub fn shutdown(&self) {
+        self.inner.stop_thread(true);
+    }
+}
+
+impl Inner {
+    fn stop_thread(&self, hand_over: bool) {
+        let Some((stop_sender, thread)) = self.thread.lock().take() else {
+            return;
+        };
+        if hand_over {
+            let _ = stop_sender.send(());
+        } else {
+            drop(stop_sender);
+        }
+        if thread.join().is_err() {
+            tracing::error!("the store thread panicked");
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.stop_thread(false);
+    }
+}
+
+fn spawn_task<F: Future<Output = ()> + Send + 'static>(
+    node: &Arc<Node>,
+    create_task: impl FnOnce(Arc<Node>) -> F,
+) {
+    tokio::spawn(create_task(node.clone()));
+}
+
+fn run_thread(runtime: runtime::Runtime, node: &Node, stop: oneshot::Receiver<()>) {
+    runtime.block_on(async {
+        if stop.await.is_ok()
+            && let Ok(replica) = node.get_replica()
+        {
+            hand_over_leadership(node, &replica).await;
+        }
+    });
+    // The replica goes first: it holds the channel that a snapshot writer blocks on, and dropping
+    // the runtime waits for blocking threads.
+    node.lease.revoke();
+    *node.replica.write() = None;
+    drop(runtime);
+}

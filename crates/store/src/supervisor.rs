@@ -1,0 +1,193 @@
+//! The life cycle of a node: open storage, run Raft, freeze for a group recovery, reopen on failure.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::storage::RaftLogStorage;
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::maintenance::{run_lease_renewal, run_maintenance};
+use crate::node::Node;
+use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
+use crate::recovery::admission::join_group;
+use crate::recovery::coordinator::STEP_TIMEOUT;
+use crate::recovery::rules::{self, FrozenReport};
+use crate::replica::Replica;
+use crate::storage::{DiskExecutor, Failure, Storage};
+
+const REOPEN_DELAY: Duration = Duration::from_millis(500);
+
+/// A step of group recovery, with the channel for its response.
+pub(crate) enum Control {
+    Freeze(oneshot::Sender<FrozenReport>),
+    Prepare {
+        raft_id: RaftId,
+        generation: u32,
+        done: oneshot::Sender<()>,
+    },
+    Resume {
+        raft_id: RaftId,
+        founder: RaftId,
+        done: oneshot::Sender<()>,
+    },
+}
+
+/// Keeps the node running. After a disk error it stops answering at once, and starts again as if
+/// the process had restarted.
+pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Control>) {
+    loop {
+        let disk = DiskExecutor::default();
+        let Err(error) = run_on_storage(node, disk.clone(), &mut controls).await;
+        node.lease.revoke();
+        metrics::gauge!("nilhaven_store_ready").set(0);
+        tracing::error!(%error, "the store has stopped, and will reopen its data directory");
+        tokio::time::sleep(REOPEN_DELAY).await;
+        if disk.get_failure() == Some(Failure::Corrupt) {
+            tracing::error!(
+                "moving the store's data to quarantine; it will be fetched from the other nodes"
+            );
+            let directory = node.directory.clone();
+            // After a failure, the next attempt finds the corruption again.
+            let _ = DiskExecutor::default()
+                .run(move || directory.quarantine())
+                .await;
+        }
+    }
+}
+
+async fn run_on_storage(
+    node: &Node,
+    disk: DiskExecutor,
+    controls: &mut mpsc::Receiver<Control>,
+) -> io::Result<Infallible> {
+    let mut storage = Storage::open(node.directory.clone(), &node.options, disk).await?;
+    storage.settle().await?;
+    let mut raft_id = RaftId::generate(node.number);
+    loop {
+        let replica = Arc::new(Replica::start(node, raft_id, storage.clone()).await?);
+        *node.replica.write() = Some(replica.clone());
+        let freeze = run_until_freeze(node, &replica, controls).await;
+        *node.replica.write() = None;
+        replica.raft.shutdown().await.map_err(io::Error::other)?;
+        let reporter = freeze?;
+        storage.settle().await?;
+        raft_id = stay_frozen(node, &mut storage, reporter, controls).await?;
+    }
+}
+
+async fn run_until_freeze(
+    node: &Node,
+    replica: &Replica,
+    controls: &mut mpsc::Receiver<Control>,
+) -> io::Result<oneshot::Sender<FrozenReport>> {
+    let receive_freeze = async {
+        loop {
+            match controls.recv().await {
+                Some(Control::Freeze(reporter)) => return reporter,
+                Some(_) => {}
+                None => std::future::pending().await,
+            }
+        }
+    };
+    let run_tasks = async {
+        tokio::join!(
+            join_group(node, replica),
+            run_lease_renewal(node, replica),
+            run_maintenance(node, replica)
+        )
+    };
+    // This channel closes when Raft stops, and is otherwise quiet.
+    let mut server_metrics = replica.raft.server_metrics();
+    let raft_failure = async {
+        while openraft::async_runtime::WatchReceiver::changed(&mut server_metrics)
+            .await
+            .is_ok()
+        {}
+    };
+    tokio::select! {
+        reporter = receive_freeze => Ok(reporter),
+        () = replica.storage.disk.wait_for_failure() => Err(io::Error::other("storage failed")),
+        () = raft_failure => Err(io::Error::other("Raft stopped")),
+        _ = run_tasks => Err(io::Error::other("the replica's tasks ended")),
+    }
+}
+
+/// Takes part in one group recovery while Raft is stopped, and returns the ID of the next run.
+async fn stay_frozen(
+    node: &Node,
+    storage: &mut Storage,
+    reporter: oneshot::Sender<FrozenReport>,
+    controls: &mut mpsc::Receiver<Control>,
+) -> io::Result<RaftId> {
+    let mut frozen_id = RaftId::default();
+    let mut control = Control::Freeze(reporter);
+    loop {
+        let term = storage.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        // A send fails only if the request's task has gone, and then the coordinator starts over.
+        match control {
+            Control::Freeze(reporter) => {
+                frozen_id = RaftId::generate(node.number);
+                let last_log_id = storage.log.get_last_log_id();
+                let generation = rules::get_generation(
+                    term.max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),
+                );
+                let _ = reporter.send(FrozenReport {
+                    raft_id: frozen_id,
+                    generation,
+                    last_log_id,
+                });
+            }
+            Control::Prepare {
+                raft_id,
+                generation,
+                done,
+            } if raft_id == frozen_id && generation > rules::get_generation(term) => {
+                storage
+                    .log
+                    .save_vote(&Vote::new(
+                        rules::get_first_term(generation),
+                        RaftId::default(),
+                    ))
+                    .await?;
+                let _ = done.send(());
+            }
+            Control::Resume {
+                raft_id,
+                founder,
+                done,
+            } if raft_id == frozen_id => {
+                if founder == frozen_id {
+                    found_generation(storage, frozen_id, term).await?;
+                }
+                let _ = done.send(());
+                return Ok(frozen_id);
+            }
+            Control::Prepare { .. } | Control::Resume { .. } => {}
+        }
+        match tokio::time::timeout(STEP_TIMEOUT, controls.recv()).await {
+            Ok(Some(next)) => control = next,
+            _ => return Ok(frozen_id),
+        }
+    }
+}
+
+/// Writes what a leader of `term` with `raft_id` as the only voter would have left on disk. Raft
+/// then starts as that former leader, and elects itself at once.
+async fn found_generation(storage: &mut Storage, raft_id: RaftId, term: u64) -> io::Result<()> {
+    storage
+        .log
+        .save_vote(&Vote::new_committed(term, raft_id))
+        .await?;
+    let log_id = create_log_id(term, raft_id, storage.log.get_last_log_id().next_index());
+    let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
+    storage
+        .log
+        .append_and_sync(Entry {
+            log_id,
+            payload: EntryPayload::Membership(membership),
+        })
+        .await
+}

@@ -1,0 +1,179 @@
+//! Batches this node's writes and sends them to the leader.
+//!
+//! Live writes and imports have separate queues, and each keeps few batches in flight. A live
+//! write therefore waits behind a bounded amount of import work, however large the import is.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::error::Unavailability;
+use crate::network::messages::Request;
+use crate::node::Node;
+use crate::raft_types::{Operation, Outcome};
+use crate::replica::Replica;
+
+/// A batch is closed once it reaches this size, about 700 single-identifier reports.
+const BATCH_BYTES: usize = 64 << 10;
+/// One batch is applied while the next is replicated.
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// Parts of one large call that are queued at a time.
+const MAX_QUEUED_PARTS_PER_CALL: usize = MAX_BATCHES_IN_FLIGHT + 1;
+
+type WriteResult = Result<Vec<Outcome>, Unavailability>;
+
+/// Part of one call, no larger than about one batch.
+pub(crate) struct QueuedWrite {
+    operations: Vec<Operation>,
+    deadline: Instant,
+    caller: oneshot::Sender<WriteResult>,
+    /// One permit per estimated byte.
+    reservation: OwnedSemaphorePermit,
+}
+
+pub(crate) struct WriteQueue {
+    /// Bounded by `free_bytes`.
+    sender: mpsc::UnboundedSender<QueuedWrite>,
+    free_bytes: Arc<Semaphore>,
+}
+
+impl WriteQueue {
+    /// Creates a queue and starts its task on the current runtime.
+    pub(crate) fn start(node: Arc<Node>) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_batcher(node, receiver));
+        Self {
+            sender,
+            free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+        }
+    }
+
+    /// Writes `operations` and returns their outcomes. Parts are pipelined, and may take effect in
+    /// any order, unless `is_order_significant`.
+    pub(crate) async fn write(
+        &self,
+        node: &Node,
+        operations: impl Iterator<Item = Operation>,
+        is_order_significant: bool,
+    ) -> WriteResult {
+        let max_queued_parts = if is_order_significant {
+            1
+        } else {
+            MAX_QUEUED_PARTS_PER_CALL
+        };
+        let mut operations = operations.peekable();
+        let (mut queued_parts, mut outcomes) = (FuturesOrdered::new(), Vec::new());
+        loop {
+            while queued_parts.len() < max_queued_parts && operations.peek().is_some() {
+                queued_parts.push_back(self.queue_part(node, &mut operations)?);
+            }
+            match queued_parts.next().await {
+                Some(result) => outcomes.extend(result.map_err(|_| Unavailability::Stopped)??),
+                None => return Ok(outcomes),
+            }
+        }
+    }
+
+    fn queue_part(
+        &self,
+        node: &Node,
+        remaining: &mut impl Iterator<Item = Operation>,
+    ) -> Result<oneshot::Receiver<WriteResult>, Unavailability> {
+        let (mut operations, mut byte_count) = (Vec::new(), 0);
+        while byte_count < BATCH_BYTES
+            && let Some(operation) = remaining.next()
+        {
+            byte_count += operation.estimate_bytes();
+            operations.push(operation);
+        }
+        let reservation = self
+            .free_bytes
+            .clone()
+            .try_acquire_many_owned(byte_count as u32)
+            .map_err(|_| Unavailability::Overloaded)?;
+        let (caller, result) = oneshot::channel();
+        let write = QueuedWrite {
+            operations,
+            deadline: Instant::now() + node.get_request_timeout(),
+            caller,
+            reservation,
+        };
+        self.sender
+            .send(write)
+            .map_err(|_| Unavailability::Stopped)?;
+        Ok(result)
+    }
+}
+
+async fn run_batcher(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<QueuedWrite>) {
+    let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+    while let Ok(permit) = in_flight.clone().acquire_owned().await
+        && let Some(first) = queue.recv().await
+    {
+        let mut byte_count = first.reservation.num_permits();
+        let mut writes = vec![first];
+        while byte_count < BATCH_BYTES
+            && let Ok(write) = queue.try_recv()
+        {
+            byte_count += write.reservation.num_permits();
+            writes.push(write);
+        }
+        let node = node.clone();
+        tokio::spawn(async move {
+            write_batch(&node, writes).await;
+            drop(permit);
+        });
+    }
+}
+
+/// Retries the batch across leader changes, until the earliest deadline of its writes.
+async fn write_batch(node: &Node, mut writes: Vec<QueuedWrite>) {
+    let started_at = Instant::now();
+    let operation_counts: Vec<_> = writes.iter().map(|write| write.operations.len()).collect();
+    let operations = Arc::new(
+        writes
+            .iter_mut()
+            .flat_map(|write| write.operations.drain(..))
+            .collect::<Vec<_>>(),
+    );
+    let deadline = writes
+        .iter()
+        .map(|write| write.deadline)
+        .min()
+        .unwrap_or(started_at);
+    let attempt = |replica: Arc<Replica>| {
+        let request = Request::Write(operations.clone());
+        async move {
+            replica
+                .call_leader(|leader| {
+                    node.links
+                        .call::<Vec<Outcome>>(leader, request, node.get_request_timeout())
+                })
+                .await
+        }
+    };
+    let mut result = match node.retry_until(deadline, attempt).await {
+        Ok(outcomes) if outcomes.len() != operations.len() => Err(Unavailability::InvalidMessage),
+        result => result.map(Vec::into_iter),
+    };
+    let outcome = if result.is_ok() {
+        "acknowledged"
+    } else {
+        "failed"
+    };
+    metrics::counter!("nilhaven_store_operations_total", "outcome" => outcome)
+        .increment(operations.len() as u64);
+    metrics::histogram!("nilhaven_store_write_seconds").record(started_at.elapsed());
+    for (write, operation_count) in writes.into_iter().zip(operation_counts) {
+        let outcomes = result
+            .as_mut()
+            .map(|outcomes| outcomes.take(operation_count).collect())
+            .map_err(|cause| *cause);
+        // The caller may have gone.
+        let _ = write.caller.send(outcomes);
+    }
+}

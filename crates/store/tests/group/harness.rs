@@ -1,0 +1,281 @@
+//! A group of real store nodes in one process, on loopback addresses and temporary directories.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use nilhaven_api::Category;
+use nilhaven_crypto::Token;
+use nilhaven_identifier::{IdentifierType, normalize};
+use nilhaven_index::Features;
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_store::{Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport};
+use nilhaven_transport::certificates::{self, CertifiedKey};
+use nilhaven_transport::{Faults, LinkDelays, Trust};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+/// Only a failing test waits this long.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_NODE_COUNT: usize = 5;
+
+pub fn create_token(number: u64) -> Token {
+    Token(std::array::from_fn({
+        let hash = blake3::hash(&number.to_le_bytes());
+        move |index| hash.as_bytes()[index]
+    }))
+}
+
+pub fn create_report(report_id: impl ToString, token_numbers: &[u64]) -> StoredReport {
+    let create_identifier =
+        |number| normalize(IdentifierType::Device, &format!("device-{number}"), None).unwrap();
+    StoredReport {
+        report_id: report_id.to_string(),
+        identifiers: token_numbers.iter().map(create_identifier).collect(),
+        tokens: token_numbers.iter().copied().map(create_token).collect(),
+        category: Category::MuleAccount,
+        confirmed_at_ms: 1_799_000_000_000,
+        amount_minor: None,
+        currency: None,
+        expires_at_ms: None,
+    }
+}
+
+/// One report per number, named after it and flagging its token.
+pub fn create_reports(numbers: std::ops::Range<u64>) -> Vec<StoredReport> {
+    numbers
+        .map(|number| create_report(format!("report-{number}"), &[number]))
+        .collect()
+}
+
+/// Returns `None` if the node holds no lease.
+pub fn look_up(store: &Store, token_number: u64) -> Option<Option<Features>> {
+    let mut features = [None];
+    store
+        .lookup_all(&[create_token(token_number)], &mut features)
+        .ok()
+        .map(|_| features[0])
+}
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Saves `reports`, retrying as a client would.
+pub async fn save_with_retries(store: &Store, reports: Vec<StoredReport>) -> Vec<SaveOutcome> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        match store.save_reports(reports.clone()).await {
+            Ok(outcomes) => return outcomes,
+            Err(error) => assert!(Instant::now() < deadline, "save failed: {error}"),
+        }
+    }
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
+
+pub struct Group {
+    /// The size in the configuration of nodes that start from now on.
+    pub size: usize,
+    pub options: StoreOptions,
+    nodes: Vec<Option<(Store, Faults)>>,
+    addresses: Vec<SocketAddr>,
+    ca: CertifiedKey,
+    directory: TempDir,
+}
+
+impl Group {
+    /// Prepares a group without starting it.
+    pub fn new(size: usize) -> Self {
+        let filter =
+            tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_test_writer()
+            .try_init();
+        // On a loopback address of its own, nothing else takes a port while its node restarts.
+        let host = Ipv4Addr::new(
+            127,
+            rand::random_range(1..255),
+            rand::random(),
+            rand::random_range(1..255),
+        );
+        let listeners: Vec<_> = (0..MAX_NODE_COUNT)
+            .map(|_| TcpListener::bind((host, 0)).unwrap())
+            .collect();
+        Self {
+            size,
+            options: StoreOptions::default(),
+            nodes: vec![None; MAX_NODE_COUNT],
+            addresses: listeners
+                .iter()
+                .map(|listener| listener.local_addr().unwrap())
+                .collect(),
+            ca: certificates::generate_ca("m00").unwrap(),
+            directory: TempDir::new().unwrap(),
+        }
+    }
+
+    pub async fn start(size: usize) -> Self {
+        let mut group = Self::new(size);
+        group.start_all().await;
+        group
+    }
+
+    /// Starts every stopped node, and waits until all are ready.
+    pub async fn start_all(&mut self) {
+        for node in 0..self.size {
+            if self.nodes[node].is_none() {
+                self.start_node(node);
+            }
+        }
+        self.wait_until_ready().await;
+    }
+
+    pub fn create_config(&self, node: usize) -> StoreConfig {
+        let local = NodeId::Member {
+            member: MemberId(0),
+            node: node as u8,
+        };
+        let certificate = certificates::issue_node_certificate(&self.ca, local).unwrap();
+        let mut trust = Trust::default();
+        trust
+            .add_ca(
+                local.into(),
+                &certificates::parse_certificate_chain(&self.ca.certificate_pem).unwrap()[0],
+            )
+            .unwrap();
+        StoreConfig {
+            local,
+            peers: (0..self.size)
+                .map(|peer| (peer as u8, self.addresses[peer].to_string()))
+                .collect(),
+            listen: self.addresses[node],
+            data_directory: self.get_data_directory(node),
+            certificate_chain: certificates::parse_certificate_chain(&certificate.certificate_pem)
+                .unwrap(),
+            private_key: certificates::parse_private_key(&certificate.private_key_pem).unwrap(),
+            trust,
+            faults: Some(Faults::new(local, LinkDelays::default())),
+            options: self.options.clone(),
+        }
+    }
+
+    pub fn start_node(&mut self, node: usize) {
+        let config = self.create_config(node);
+        let faults = config.faults.clone().unwrap();
+        self.nodes[node] = Some((Store::start(config).unwrap(), faults));
+    }
+
+    /// Stops a node without a handover. No clone of its store may remain.
+    pub fn kill_node(&mut self, node: usize) {
+        self.nodes[node] = None;
+    }
+
+    pub fn kill_all(&mut self) {
+        self.nodes.fill(None);
+    }
+
+    pub fn set_partition(&self, node: usize, inbound: bool, outbound: bool) {
+        self.nodes[node]
+            .as_ref()
+            .unwrap()
+            .1
+            .set_partition(inbound, outbound);
+    }
+
+    pub fn get_store(&self, node: usize) -> &Store {
+        &self.nodes[node].as_ref().unwrap().0
+    }
+
+    pub fn list_running(&self) -> impl Iterator<Item = (usize, &Store)> {
+        self.nodes
+            .iter()
+            .enumerate()
+            .filter_map(|(node, running)| Some((node, &running.as_ref()?.0)))
+    }
+
+    pub async fn wait_until_ready(&self) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while !self.list_running().all(|(_, store)| store.is_ready()) {
+            let statuses: Vec<_> = self
+                .list_running()
+                .map(|(node, store)| (node, store.get_status()))
+                .collect();
+            assert!(
+                Instant::now() < deadline,
+                "nodes did not become ready: {statuses:#?}"
+            );
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn find_leader(&self) -> usize {
+        let mut leader = None;
+        wait_until("a node leads", || {
+            leader = self
+                .list_running()
+                .find(|(_, store)| store.get_status().role == Role::Leader)
+                .map(|(node, _)| node);
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    /// Waits until every running node serves `expected` as the report count of a token.
+    pub async fn wait_for_report_count(&self, token_number: u64, expected: u8) {
+        let has_count = |store| {
+            look_up(store, token_number)
+                .is_some_and(|features| features.map_or(0, Features::report_count) == expected)
+        };
+        wait_until(
+            &format!("token {token_number} has {expected} reports"),
+            || self.list_running().all(|(_, store)| has_count(store)),
+        )
+        .await;
+    }
+
+    pub fn get_data_directory(&self, node: usize) -> PathBuf {
+        self.directory.path().join(format!("node-{node}"))
+    }
+
+    pub fn erase_disk(&self, node: usize) {
+        fs::remove_dir_all(self.get_data_directory(node)).unwrap();
+    }
+
+    /// Copies the disk of a stopped node, replacing its previous copy.
+    pub fn save_disk(&self, node: usize) {
+        let copy = self.get_data_directory(node).with_extension("old");
+        if copy.exists() {
+            fs::remove_dir_all(&copy).unwrap();
+        }
+        copy_directory(&self.get_data_directory(node), &copy);
+    }
+
+    pub fn restore_disk(&self, node: usize) {
+        self.erase_disk(node);
+        copy_directory(
+            &self.get_data_directory(node).with_extension("old"),
+            &self.get_data_directory(node),
+        );
+    }
+}

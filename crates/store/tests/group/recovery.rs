@@ -1,0 +1,330 @@
+//! Scripted failures: kills, partitions, and old, empty and corrupt disks.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use nilhaven_store::{LEASE_DURATION, Role, SaveOutcome, StoreError};
+use tokio::time::sleep;
+
+use crate::harness::{Group, create_reports, look_up, save_with_retries, wait_until};
+
+/// Asserts that each node serves `token_number` from its first answer on.
+async fn assert_never_missing(group: &Group, token_number: u64) {
+    wait_until("every node answers", || {
+        let answers: Vec<_> = group
+            .list_running()
+            .map(|(_, store)| look_up(store, token_number))
+            .collect();
+        assert!(
+            !answers.contains(&Some(None)),
+            "a node answered without token {token_number}"
+        );
+        !answers.contains(&None)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
+    let mut group = Group::new(3);
+    group.options.request_timeout_ms = 1_000;
+    group.start_all().await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    let leader = group.find_leader().await;
+    let (survivor, isolated) = ((leader + 1) % 3, (leader + 2) % 3);
+
+    // The link stays open, so the leader commits on two nodes and must still not acknowledge.
+    group.set_partition(isolated, true, true);
+    let store = group.get_store(survivor);
+    let (new, duplicate, retraction) = tokio::join!(
+        store.save_reports(create_reports(1..2)),
+        store.import_reports(create_reports(0..1)),
+        store.retract_report("other")
+    );
+    for error in [new.err(), duplicate.err(), retraction.err()] {
+        assert!(
+            matches!(error, Some(StoreError::Unavailable(_))),
+            "{error:?}"
+        );
+    }
+    group.set_partition(isolated, false, false);
+    save_with_retries(store, create_reports(1..2)).await;
+
+    group.kill_node(leader);
+    sleep(LEASE_DURATION).await;
+    assert_never_missing(&group, 1).await;
+    assert!(
+        group
+            .get_store(survivor)
+            .save_reports(create_reports(2..3))
+            .await
+            .is_err()
+    );
+    group.start_all().await;
+    assert_eq!(
+        save_with_retries(group.get_store(leader), create_reports(2..3)).await,
+        [SaveOutcome::Created]
+    );
+}
+
+#[tokio::test]
+async fn five_nodes_save_with_two_down_and_readmit_an_old_and_an_empty_disk() {
+    let mut group = Group::start(5).await;
+    let leader = group.find_leader().await;
+    let (other, survivor) = ((leader + 1) % 5, (leader + 2) % 5);
+    group.kill_node(other);
+    group.save_disk(other);
+    group.start_all().await;
+    save_with_retries(group.get_store(other), create_reports(0..10)).await;
+
+    group.kill_node(leader);
+    group.kill_node(other);
+    save_with_retries(group.get_store(survivor), create_reports(10..20)).await;
+    group.erase_disk(leader);
+    group.restore_disk(other);
+    sleep(LEASE_DURATION).await;
+    group.start_node(leader);
+    group.start_node(other);
+    assert_never_missing(&group, 19).await;
+    group.wait_until_ready().await;
+
+    // The readmitted nodes vote: the group survives the loss of two others.
+    group.kill_node((leader + 3) % 5);
+    group.kill_node((leader + 4) % 5);
+    save_with_retries(group.get_store(other), create_reports(20..21)).await;
+    assert_eq!(
+        group
+            .get_store(leader)
+            .export_reports(None, 100)
+            .await
+            .unwrap()
+            .len(),
+        21
+    );
+}
+
+#[tokio::test]
+async fn group_restart_waits_for_the_only_good_copy() {
+    let mut group = Group::start(3).await;
+    group.kill_all();
+    group.save_disk(0);
+    group.start_all().await;
+    save_with_retries(group.get_store(0), create_reports(0..10)).await;
+    group.kill_all();
+    group.restore_disk(0);
+    group.erase_disk(1);
+
+    group.start_node(0);
+    group.start_node(1);
+    sleep(Duration::from_secs(2)).await;
+    assert!(
+        group
+            .list_running()
+            .all(|(_, store)| look_up(store, 9).is_none())
+    );
+    group.start_node(2);
+    assert_never_missing(&group, 9).await;
+}
+
+#[tokio::test]
+async fn running_minority_is_frozen_when_the_majority_restarts() {
+    let mut group = Group::start(5).await;
+    save_with_retries(group.get_store(0), create_reports(0..10)).await;
+    let leader = group.find_leader().await;
+    let generation = group.get_store(leader).get_status().generation;
+    for offset in 1..=3 {
+        group.kill_node((leader + offset) % 5);
+    }
+    group.erase_disk((leader + 1) % 5);
+    group.erase_disk((leader + 2) % 5);
+    group.start_all().await;
+    save_with_retries(group.get_store(leader), create_reports(10..11)).await;
+    assert!(group.get_store(leader).get_status().generation > generation);
+    group.wait_for_report_count(9, 1).await;
+    group.wait_for_report_count(10, 1).await;
+}
+
+#[tokio::test]
+async fn old_disk_with_an_abandoned_entry_is_discarded() {
+    let mut group = Group::new(3);
+    group.options.request_timeout_ms = 1_000;
+    group.start_all().await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    let leader = group.find_leader().await;
+    let (follower, isolated) = ((leader + 1) % 3, (leader + 2) % 3);
+    group.set_partition(isolated, true, true);
+    assert!(
+        group
+            .get_store(leader)
+            .save_reports(create_reports(1..2))
+            .await
+            .is_err()
+    );
+    wait_until("the unacknowledged report is applied", || {
+        look_up(group.get_store(leader), 1).flatten().is_some()
+    })
+    .await;
+
+    group.kill_all();
+    group.save_disk(leader);
+    group.erase_disk(leader);
+    group.erase_disk(follower);
+    group.start_all().await;
+    save_with_retries(group.get_store(isolated), create_reports(2..3)).await;
+
+    group.kill_node(leader);
+    group.restore_disk(leader);
+    group.start_all().await;
+    assert!(group.get_data_directory(leader).join("quarantine").exists());
+    for (token_number, expected) in [(0, 1), (1, 0), (2, 1)] {
+        group.wait_for_report_count(token_number, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn isolated_leader_loses_its_lease() {
+    let group = Group::start(5).await;
+    let leader = group.find_leader().await;
+    group.set_partition(leader, true, true);
+    save_with_retries(group.get_store((leader + 1) % 5), create_reports(0..1)).await;
+    sleep(LEASE_DURATION).await;
+    assert_eq!(look_up(group.get_store(leader), 0), None);
+    group.set_partition(leader, false, false);
+    assert_never_missing(&group, 0).await;
+}
+
+#[tokio::test]
+async fn empty_node_receives_a_snapshot_after_the_log_is_purged() {
+    let mut group = Group::new(3);
+    group.options.retained_log_bytes = 10_000;
+    group.options.checkpoint_interval_changes = 3_000;
+    group.start_all().await;
+    save_with_retries(group.get_store(0), create_reports(0..20_000)).await;
+    group.get_store(0).retract_report("report-3").await.unwrap();
+    // Maintenance purges the log once a second.
+    sleep(Duration::from_millis(2_500)).await;
+
+    let follower = (group.find_leader().await + 1) % 3;
+    group.kill_node(follower);
+    group.erase_disk(follower);
+    group.start_all().await;
+    assert!(
+        group.get_data_directory(follower).join("state-1").exists(),
+        "no snapshot was installed"
+    );
+    assert_eq!(
+        save_with_retries(group.get_store(follower), create_reports(3..5)).await,
+        [SaveOutcome::Retracted, SaveOutcome::Duplicate]
+    );
+
+    // The copy alone restores the group.
+    group.kill_all();
+    group.erase_disk((follower + 1) % 3);
+    group.erase_disk((follower + 2) % 3);
+    group.start_all().await;
+    for (_, store) in group.list_running() {
+        let status = store.get_status();
+        assert_eq!(
+            (status.token_count, status.live_report_count),
+            (19_999, 19_999)
+        );
+    }
+}
+
+fn corrupt_files(directory: &Path) {
+    for path in fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+    {
+        if path.is_dir() {
+            corrupt_files(&path);
+        } else if let mut bytes = fs::read(&path).unwrap()
+            && let middle = bytes.len() / 2
+            && let Some(byte) = bytes.get_mut(middle)
+        {
+            *byte ^= 0xff;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn corrupt_node_refetches_its_data() {
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..100)).await;
+    for part in ["state-0/index", "state-0/records", "log"] {
+        group.kill_node(1);
+        corrupt_files(&group.get_data_directory(1).join(part));
+        group.start_all().await;
+        assert_eq!(group.get_store(1).get_status().token_count, 100, "{part}");
+        assert_eq!(
+            group
+                .get_store(1)
+                .export_reports(None, 1_000)
+                .await
+                .unwrap()
+                .len(),
+            100,
+            "{part}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn group_with_every_copy_corrupt_refuses_to_serve() {
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..100)).await;
+    group.kill_all();
+    for node in 0..3 {
+        corrupt_files(&group.get_data_directory(node).join("state-0/index"));
+        group.start_node(node);
+    }
+    wait_until("all nodes run on empty storage", || {
+        group
+            .list_running()
+            .all(|(_, store)| store.get_status().role == Role::Joining)
+    })
+    .await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(
+        group
+            .list_running()
+            .all(|(_, store)| look_up(store, 0).is_none())
+    );
+}
+
+#[tokio::test]
+async fn group_grows_from_three_to_five_nodes() {
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..10)).await;
+    group.size = 5;
+    for node in 0..3 {
+        group.get_store(node).shutdown();
+        group.kill_node(node);
+        group.start_node(node);
+        group.wait_until_ready().await;
+    }
+    group.start_all().await;
+    group.kill_node(0);
+    group.kill_node(1);
+    save_with_retries(group.get_store(4), create_reports(10..11)).await;
+    group.wait_for_report_count(9, 1).await;
+}
+
+#[tokio::test]
+async fn drained_node_stops_serving_and_leading_but_still_stores() {
+    let group = Group::start(3).await;
+    let leader = group.find_leader().await;
+    let drained = group.get_store(leader);
+    drained.set_drained(true);
+    assert!(!drained.is_ready());
+    assert_eq!(look_up(drained, 0), None);
+    wait_until("the drained node follows", || {
+        drained.get_status().role == Role::Follower
+    })
+    .await;
+    save_with_retries(group.get_store((leader + 1) % 3), create_reports(0..1)).await;
+    drained.set_drained(false);
+    group.wait_for_report_count(0, 1).await;
+}
