@@ -137,7 +137,7 @@ impl Table {
     }
 
     #[inline]
-    fn get_buckets(&self, key: Key) -> [&Bucket; 2] {
+    pub fn get_buckets(&self, key: Key) -> [&Bucket; 2] {
         let [first, second] = key.select_buckets(self.buckets.len());
         [&self.buckets[first], &self.buckets[second]]
     }

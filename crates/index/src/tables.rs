@@ -11,6 +11,9 @@ use crate::bucket::find_features;
 use crate::entry::{Entry, Key, SHARD_COUNT};
 use crate::table::{PREFETCH_DISTANCE, Table};
 
+/// Lookups whose buckets are loaded together.
+const LOOKUP_GROUP_SIZE: usize = 32;
+
 /// One thread at a time may modify a given shard; any number may read meanwhile.
 pub(crate) struct Tables(ArcSwap<[Arc<Table>; SHARD_COUNT]>);
 
@@ -61,20 +64,23 @@ impl Tables {
 
     pub fn lookup_all(&self, tokens: &[Token], output: &mut [Option<Features>]) {
         let shards = self.0.load();
-        let prefetch_token = |token| {
-            let key = Key::from_token(token);
-            (shards[key.get_shard()].prefetch_buckets(key), key)
-        };
-        // A ring of the lookups whose buckets are being loaded.
-        let mut pending = [None; PREFETCH_DISTANCE];
-        for (slot, token) in pending.iter_mut().zip(tokens) {
-            *slot = Some(prefetch_token(token));
-        }
-        for (index, output) in output.iter_mut().enumerate() {
-            let later = tokens.get(index + PREFETCH_DISTANCE).map(prefetch_token);
-            let current = std::mem::replace(&mut pending[index % PREFETCH_DISTANCE], later);
-            let (buckets, key) = current.expect("each token is prefetched before its lookup");
-            *output = find_features(buckets, key);
+        for (tokens, output) in tokens
+            .chunks(LOOKUP_GROUP_SIZE)
+            .zip(output.chunks_mut(LOOKUP_GROUP_SIZE))
+        {
+            let mut lookups = [None; LOOKUP_GROUP_SIZE];
+            let lookups = &mut lookups[..tokens.len()];
+            for (lookup, token) in lookups.iter_mut().zip(tokens) {
+                let key = Key::from_token(token);
+                *lookup = Some((shards[key.get_shard()].get_buckets(key), key));
+            }
+            // A loop of nothing but prefetches keeps the most page table walks in flight.
+            for (buckets, _) in lookups.iter().flatten() {
+                buckets.iter().for_each(|bucket| bucket.prefetch());
+            }
+            for (output, (buckets, key)) in output.iter_mut().zip(lookups.iter().flatten()) {
+                *output = find_features(*buckets, *key);
+            }
         }
     }
 
