@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
+use nilhaven_identifier::{IdentifierType, InvalidIdentifier, NormalizedIdentifier, normalize};
 use serde::{Deserialize, Serialize};
 
 use crate::{FieldError, ProblemCode};
@@ -60,7 +60,12 @@ pub fn normalize_identifiers(
         let result = normalize(identifier.identifier_type, &identifier.value, country);
         normalized.push(result.map_err(|error| FieldError {
             code: ProblemCode::InvalidIdentifier,
-            field: format!("identifiers[{index}].value"),
+            field: match error {
+                InvalidIdentifier::UnknownCountry | InvalidIdentifier::PhoneCountryMissing => {
+                    format!("identifiers[{index}].country")
+                }
+                _ => format!("identifiers[{index}].value"),
+            },
             cause: error.to_string(),
         })?);
     }

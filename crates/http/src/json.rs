@@ -21,21 +21,14 @@ pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejectio
         return Ok(value);
     }
     // Tracking the path allocates for every key, so only a failed body is parsed that way.
-    let reject_syntax = |error: &serde_json::Error| {
-        Rejection::new(ProblemCode::MalformedJson, format!("body: {error}"))
-    };
-    serde_json::from_slice::<IgnoredAny>(body).map_err(|error| reject_syntax(&error))?;
+    serde_json::from_slice::<IgnoredAny>(body)
+        .map_err(|error| Rejection::new(ProblemCode::MalformedJson, format!("body: {error}")))?;
     if !is_object {
         return Err(FieldError::new("body", "expected a JSON object").into());
     }
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
-        if error.inner().is_data() {
-            describe_field_error(&error.path().to_string(), error.inner()).into()
-        } else {
-            reject_syntax(error.inner())
-        }
-    })
+    serde_path_to_error::deserialize(&mut deserializer)
+        .map_err(|error| describe_field_error(&error.path().to_string(), error.inner()).into())
 }
 
 fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {
@@ -60,6 +53,9 @@ fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {
     let is_timestamp = field.ends_with("_at") && !message.contains(" field `");
     let cause = if is_timestamp {
         "expected an RFC 3339 timestamp with an offset, such as 2027-01-05T09:30:00Z".to_owned()
+    } else if message == "expected value" {
+        // serde_json's message for an enum that is given as another JSON type.
+        "expected a string".to_owned()
     } else {
         remove_quoted_value(message)
     };

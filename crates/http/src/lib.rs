@@ -9,6 +9,7 @@ mod body;
 mod connection;
 mod exposition;
 mod json;
+mod openapi;
 mod process;
 mod query_id;
 mod request_metrics;

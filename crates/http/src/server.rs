@@ -172,6 +172,7 @@ fn check_tls_requirement(address: SocketAddr, has_tls: bool) -> Result<(), Serve
 }
 
 fn create_tls_acceptor(identity: TlsIdentity) -> Result<TlsAcceptor, rustls::Error> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?

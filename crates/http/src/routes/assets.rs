@@ -1,10 +1,64 @@
-//! Files that are compiled into the binary.
+//! The web console and the OpenAPI document.
+//!
+//! They need no token, because they hold no data: the console reads all of it from the `/v1`
+//! routes, with the token that its user enters.
 
+use hyper::header::{self, HeaderValue};
 use nilhaven_api::NodeRole;
 
-use crate::response::Response;
+use crate::openapi::build_document;
+use crate::response::{Response, create_json_response, create_response};
+
+/// Allows only the node's own files and API, and makes every assignment of markup an error.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+
+const HTML: &str = "text/html; charset=utf-8";
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+
+macro_rules! embed_file {
+    ($name:literal, $media_type:expr) => {
+        (
+            concat!("/console/", $name),
+            $media_type,
+            include_str!(concat!("../../console/", $name)),
+        )
+    };
+}
+
+/// The path, media type and content of each file.
+const CONSOLE_FILES: &[(&str, &str, &str)] = &[
+    embed_file!("index.html", HTML),
+    embed_file!("style.css", "text/css; charset=utf-8"),
+    embed_file!("icon.svg", "image/svg+xml"),
+    embed_file!("aggregator.js", JAVASCRIPT),
+    embed_file!("api.js", JAVASCRIPT),
+    embed_file!("chart.js", JAVASCRIPT),
+    embed_file!("dom.js", JAVASCRIPT),
+    embed_file!("forms.js", JAVASCRIPT),
+    embed_file!("main.js", JAVASCRIPT),
+    embed_file!("member.js", JAVASCRIPT),
+];
 
 /// Returns the response for `path`, if it names a file.
-pub(super) fn create_asset_response(_path: &str, _role: NodeRole) -> Option<Response> {
-    None
+pub(super) fn create_asset_response(path: &str, role: NodeRole) -> Option<Response> {
+    let path = match path {
+        "/openapi.json" => return Some(create_json_response(&build_document(role))),
+        "/" | "/console" | "/console/" => "/console/index.html",
+        path => path,
+    };
+    let (_, media_type, content) = CONSOLE_FILES.iter().find(|file| file.0 == path)?;
+    let mut response = create_response(HeaderValue::from_static(media_type), *content);
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-cache"),
+    ] {
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+    }
+    Some(response)
 }

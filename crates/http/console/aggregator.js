@@ -1,0 +1,87 @@
+// The charts and the member grid of an aggregator. Rates are differences between status polls.
+
+import { SAMPLE_COUNT, createChart } from "./chart.js";
+import { createElement, formatDuration, formatNumber, setChildren, sumValues } from "./dom.js";
+
+const samples = [];
+let previous = null;
+
+/** Appends to `samples`, with empty entries for the seconds in which no poll succeeded. */
+function recordSample(status) {
+  const current = {
+    timeMs: performance.now(),
+    queryCount: sumValues(status.members.map((member) => member.query_count)),
+    cpuUs: status.cpu_us,
+  };
+  const elapsedS = previous ? (current.timeMs - previous.timeMs) / 1000 : 0;
+  // A counter decreases when the node has restarted.
+  const computeRate = (name, unit) =>
+    previous && current[name] >= previous[name]
+      ? (current[name] - previous[name]) / elapsedS / unit
+      : null;
+  for (let gap = Math.min(Math.round(elapsedS), SAMPLE_COUNT); gap > 1; gap--) samples.push({});
+  samples.push({
+    queryRate: computeRate("queryCount", 1),
+    cpuPercent: computeRate("cpuUs", 1e4),
+    answering: status.members.filter((member) => member.answering).length,
+  });
+  samples.splice(0, samples.length - SAMPLE_COUNT);
+  previous = current;
+}
+
+function createMemberTile(member, isCohortWhole) {
+  let [tone, state] = ["good", "answering"];
+  if (!member.answering) {
+    [tone, state] = ["bad", `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`];
+  } else if (!isCohortWhole) {
+    [tone, state] = ["warning", "not counted"];
+  }
+  return createElement(
+    "div",
+    `member ${tone}`,
+    createElement("strong", "", member.name),
+    createElement("p", "", state),
+    createElement("p", "note", `${member.connected_nodes} nodes`),
+    createElement("p", "note", `${formatNumber(member.query_count)} queries`),
+  );
+}
+
+export function renderAggregatorView(status) {
+  recordSample(status);
+  const cohorts = [...Map.groupBy(status.members, (member) => member.cohort).values()];
+  const isWhole = (cohort) => cohort.every((member) => member.answering);
+  const countedMembers = cohorts.filter(isWhole).flat().length;
+  const getValues = (name) => samples.map((sample) => sample[name] ?? null);
+  const latest = samples.at(-1);
+  const charts = [
+    {
+      id: "rate",
+      title: "Queries",
+      value: formatNumber(latest.queryRate),
+      unit: "per second",
+      note: "Counted at this aggregator",
+      series: [{ tone: "accent", values: getValues("queryRate") }],
+    },
+    {
+      id: "answering",
+      title: "Members answering",
+      value: formatNumber(latest.answering),
+      unit: `of ${status.member_count}`,
+      note: `${countedMembers} in whole cohorts; a verdict needs ${status.min_responders}`,
+      series: [{ tone: "good", values: getValues("answering") }],
+      threshold: status.min_responders,
+    },
+    {
+      id: "cpu",
+      title: "CPU",
+      value: formatNumber(latest.cpuPercent, 1),
+      unit: "% of one core",
+      note: "User and system time",
+      series: [{ tone: "blue", values: getValues("cpuPercent") }],
+    },
+  ];
+  setChildren("charts", ...charts.map(createChart));
+  const createCohort = (cohort) =>
+    createElement("div", "cohort", ...cohort.map((each) => createMemberTile(each, isWhole(cohort))));
+  setChildren("cohorts", ...cohorts.map(createCohort));
+}

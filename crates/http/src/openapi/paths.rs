@@ -1,0 +1,256 @@
+//! The operations of the OpenAPI document.
+
+use nilhaven_api::NodeRole;
+use nilhaven_api::ProblemCode::{self, *};
+use nilhaven_api::limits::{MAX_ID_CHARACTERS, MAX_PAGE_REPORTS};
+use serde_json::{Value, json};
+
+use super::{merge_objects, reference_schema};
+
+/// Builds one operation object.
+struct Operation {
+    value: Value,
+    problem_codes: Vec<ProblemCode>,
+}
+
+impl Operation {
+    /// Creates an operation that requires the bearer token.
+    fn new(operation_id: &str, summary: &str) -> Self {
+        let value = json!({"operationId": operation_id, "summary": summary, "responses": {}});
+        Self {
+            value,
+            problem_codes: vec![Unauthorized],
+        }
+    }
+
+    /// Creates an operation that requires no token.
+    fn new_public(operation_id: &str, summary: &str) -> Self {
+        let value = Self::new(operation_id, summary)
+            .with_field("security", json!([]))
+            .value;
+        Self {
+            value,
+            problem_codes: Vec::new(),
+        }
+    }
+
+    fn with_field(mut self, name: &str, value: Value) -> Self {
+        self.value[name] = value;
+        self
+    }
+
+    fn with_body(self, schema: &str) -> Self {
+        let content = json!({"application/json": {"schema": reference_schema(schema)}});
+        self.with_field("requestBody", json!({"required": true, "content": content}))
+            .with_problems(&[MalformedJson, RequestTimeout, BodyTooLarge, InvalidRequest])
+    }
+
+    fn with_json(self, status: u16, description: &str, schema: &str) -> Self {
+        self.with_response(
+            status,
+            description,
+            "application/json",
+            reference_schema(schema),
+        )
+    }
+
+    fn with_text(self, description: &str, media_type: &str) -> Self {
+        self.with_response(200, description, media_type, json!({"type": "string"}))
+    }
+
+    fn with_response(mut self, status: u16, text: &str, media_type: &str, schema: Value) -> Self {
+        self.value["responses"][status.to_string()] =
+            json!({"description": text, "content": {media_type: {"schema": schema}}});
+        self
+    }
+
+    fn with_problems(mut self, codes: &[ProblemCode]) -> Self {
+        self.problem_codes.extend(codes);
+        self
+    }
+
+    fn build(mut self) -> Value {
+        let mut codes = std::mem::take(&mut self.problem_codes);
+        codes.sort_by_key(|code| code.get_status());
+        for group in codes.chunk_by(|left, right| left.get_status() == right.get_status()) {
+            let status = group[0].get_status();
+            let lines = group
+                .iter()
+                .map(|code| format!("`{code}`: {}.", code.get_title()));
+            let description = lines.collect::<Vec<_>>().join(" ");
+            let schema = reference_schema("Problem");
+            self = self.with_response(status, &description, "application/problem+json", schema);
+            if matches!(status, 429 | 503) {
+                self.value["responses"][status.to_string()]["headers"] = json!({
+                    "Retry-After": {
+                        "description": "Seconds to wait before repeating the request.",
+                        "required": true,
+                        "schema": {"type": "integer", "minimum": 0},
+                    },
+                });
+            }
+        }
+        self.value
+    }
+}
+
+pub(super) fn build_paths(role: NodeRole) -> Value {
+    match role {
+        NodeRole::Member => merge_objects([
+            build_query_paths(),
+            build_report_paths(),
+            build_node_paths(),
+        ]),
+        NodeRole::Aggregator => merge_objects([build_aggregator_paths(), build_node_paths()]),
+    }
+}
+
+fn describe_parameter(name: &str, description: &str, schema: Value) -> Value {
+    json!({"name": name, "in": "query", "description": description, "schema": schema})
+}
+
+fn build_query_paths() -> Value {
+    let query = Operation::new(
+        "queryVerdict",
+        "Ask the consortium about 1 to 8 identifiers",
+    )
+    .with_body("QueryRequest")
+    .with_json(200, "A verdict or a refusal.", "QueryResponse")
+    .with_problems(&[
+        InvalidIdentifier,
+        QueryIdInFuture,
+        QueryIdConflict,
+        QueryExpired,
+    ])
+    .with_problems(&[QuotaExceeded]);
+    let traffic = Operation::new("getTraffic", "Read this node's query statistics").with_json(
+        200,
+        "Up to the last 120 seconds.",
+        "TrafficWindow",
+    );
+    json!({"/v1/verdicts": {"post": query.build()}, "/v1/traffic": {"get": traffic.build()}})
+}
+
+fn build_report_paths() -> Value {
+    let mut save = Operation::new("saveReport", "Report confirmed fraud")
+        .with_body("ReportRequest")
+        .with_json(201, "Saved on three nodes.", "ReportReceipt")
+        .with_json(
+            200,
+            "Saved before with the same content, or retracted.",
+            "ReportReceipt",
+        )
+        .with_problems(&[InvalidIdentifier, ReportIdConflict, QuotaExceeded, NotSaved])
+        .build();
+    for operation_id in ["getReport", "retractReport"] {
+        save["responses"]["201"]["links"][operation_id] = json!({
+            "operationId": operation_id,
+            "parameters": {"report_id": "$response.body#/report_id"},
+        });
+    }
+    let save_batch = Operation::new(
+        "saveReportBatch",
+        "Save many reports; none if one is invalid",
+    )
+    .with_body("ReportBatchRequest")
+    .with_json(
+        200,
+        "One receipt per report, in order.",
+        "ReportBatchResponse",
+    )
+    .with_problems(&[InvalidIdentifier, QuotaExceeded, NotSaved]);
+    let after = json!({"type": "string", "maxLength": MAX_ID_CHARACTERS});
+    let limit = json!({
+        "type": "integer", "minimum": 1, "maximum": MAX_PAGE_REPORTS, "default": MAX_PAGE_REPORTS,
+    });
+    let parameters = json!([
+        describe_parameter("after", "The `next_after` of the previous page.", after),
+        describe_parameter("limit", "Most report IDs in the page.", limit),
+    ]);
+    let export = Operation::new("exportReports", "List the member's reports in ID order")
+        .with_field("parameters", parameters)
+        .with_json(200, "One page.", "ReportPage")
+        .with_problems(&[InvalidRequest, NotReady]);
+    let get = Operation::new("getReport", "Read a report")
+        .with_json(200, "A live or expired report.", "ReportRecord")
+        .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);
+    let retract = Operation::new("retractReport", "Retract a report permanently")
+        .with_json(200, "Retracted, now or before.", "ReportReceipt")
+        .with_problems(&[ReportNotFound, InvalidRequest, NotSaved]);
+    json!({
+        "/v1/reports": {"post": save, "get": export.build()},
+        "/v1/reports/batch": {"post": save_batch.build()},
+        "/v1/reports/{report_id}": {
+            "parameters": [{
+                "name": "report_id", "in": "path", "required": true,
+                "schema": reference_schema("ReportId"),
+            }],
+            "get": get.build(),
+            "delete": retract.build(),
+        },
+    })
+}
+
+fn build_aggregator_paths() -> Value {
+    let unix_ms = json!({"type": "integer", "minimum": 0, "maximum": u64::MAX});
+    let parameters = json!([
+        describe_parameter(
+            "from_ms",
+            "Lowest query ID timestamp, inclusive.",
+            unix_ms.clone()
+        ),
+        describe_parameter("to_ms", "Highest query ID timestamp, exclusive.", unix_ms),
+    ]);
+    let decisions = Operation::new("exportDecisions", "List the accepted proposals")
+        .with_field("parameters", parameters)
+        .with_text("One `DecisionRecord` per line.", "application/x-ndjson")
+        .with_problems(&[InvalidRequest]);
+    json!({"/v1/decisions": {"get": decisions.build()}})
+}
+
+fn build_node_paths() -> Value {
+    let status =
+        Operation::new("getStatus", "Read the node's state").with_json(200, "The state.", "Status");
+    let get_manifest = Operation::new("getManifest", "Read the newest signed manifest").with_json(
+        200,
+        "The manifest file.",
+        "SignedManifest",
+    );
+    let submit_manifest = Operation::new("submitManifest", "Install the next signed manifest")
+        .with_body("SignedManifest")
+        .with_json(200, "Installed, now or before.", "ManifestReceipt")
+        .with_problems(&[InvalidManifest, NotSaved]);
+    let injection = Operation::new(
+        "setInjection",
+        "Replace a local cluster node's injected faults",
+    )
+    .with_body("Injection")
+    .with_json(200, "The faults now in effect.", "Injection")
+    .with_problems(&[NotFound]);
+    let health = Operation::new_public("getHealth", "Check that the process runs")
+        .with_text("It runs.", "text/plain");
+    let readiness = Operation::new_public("getReadiness", "Check that the node can serve")
+        .with_text("It has caught up and has its quorums.", "text/plain")
+        .with_problems(&[NotReady]);
+    let metrics = Operation::new("getMetrics", "Read the metrics")
+        .with_field("security", json!([{}, {"bearer": []}]))
+        .with_text(
+            "Prometheus text. Series with a `member` label need the token.",
+            "text/plain",
+        );
+    let document = Operation::new_public("getOpenApi", "Read this document").with_response(
+        200,
+        "This document.",
+        "application/json",
+        json!({"type": "object"}),
+    );
+    json!({
+        "/v1/status": {"get": status.build()},
+        "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
+        "/v1/injection": {"put": injection.build()},
+        "/healthz": {"get": health.build()},
+        "/readyz": {"get": readiness.build()},
+        "/metrics": {"get": metrics.build()},
+        "/openapi.json": {"get": document.build()},
+    })
+}

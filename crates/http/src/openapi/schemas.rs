@@ -1,0 +1,334 @@
+//! The JSON schemas of the OpenAPI document.
+
+use nilhaven_api::limits::{
+    MAX_BATCH_IDENTIFIERS, MAX_BATCH_REPORTS, MAX_DEADLINE_MS, MAX_ID_CHARACTERS,
+    MAX_QUERY_IDENTIFIERS, MAX_REPORT_IDENTIFIERS, MAX_VALUE_BYTES,
+};
+use nilhaven_api::{
+    Allowance, Category, IdentifierType, NodeRole, ProblemCode, RefusalCause, ReportOutcome,
+    ReportState, Verdict,
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{merge_objects, reference_schema};
+
+const UUID_V7_PATTERN: &str =
+    "^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[89abAB][0-9a-fA-F]{3}-[0-9a-fA-F]{12}$";
+
+pub(super) fn build_schemas() -> Value {
+    merge_objects([
+        build_shared_schemas(),
+        build_query_schemas(),
+        build_report_schemas(),
+        build_status_schemas(),
+        build_admin_schemas(),
+    ])
+}
+
+fn describe_type(json_type: &str, description: &str) -> Value {
+    json!({"type": json_type, "description": description})
+}
+
+fn describe_count(description: &str) -> Value {
+    json!({"type": "integer", "minimum": 0, "description": description})
+}
+
+fn describe_timestamp(description: &str) -> Value {
+    json!({"type": "string", "format": "date-time", "description": description})
+}
+
+fn describe_enum(values: &[impl Serialize]) -> Value {
+    json!({"type": "string", "enum": values})
+}
+
+fn describe_array(item_schema: &str) -> Value {
+    json!({"type": "array", "items": reference_schema(item_schema)})
+}
+
+fn describe_nonempty_array(item_schema: &str, max_items: usize) -> Value {
+    merge_objects([
+        describe_array(item_schema),
+        json!({"minItems": 1, "maxItems": max_items}),
+    ])
+}
+
+fn allow_null(mut schema: Value) -> Value {
+    schema["type"] = json!([schema["type"], "null"]);
+    schema
+}
+
+/// Describes an object in which all `properties` but those in `optional` are required.
+fn describe_object(properties: Value, optional: &[&str]) -> Value {
+    let names = properties
+        .as_object()
+        .into_iter()
+        .flat_map(|members| members.keys());
+    let required: Vec<_> = names
+        .filter(|name| !optional.contains(&name.as_str()))
+        .collect();
+    json!({"type": "object", "required": required, "properties": properties})
+}
+
+/// Like [`describe_object`], for a request, in which unknown fields are errors.
+fn describe_request(properties: Value, optional: &[&str]) -> Value {
+    merge_objects([
+        describe_object(properties, optional),
+        json!({"additionalProperties": false}),
+    ])
+}
+
+fn add_example(schema: Value, example: Value) -> Value {
+    merge_objects([schema, json!({"examples": [example]})])
+}
+
+fn build_shared_schemas() -> Value {
+    let identifier = json!({
+        "type": describe_enum(&IdentifierType::ALL),
+        "value": {
+            "type": "string", "minLength": 1, "maxLength": MAX_VALUE_BYTES,
+            "description": "Any ordinary spelling. An invalid or ambiguous value is a 422.",
+        },
+        "country": allow_null(describe_type("string", "ISO 3166-1 code of a national `phone`.")),
+    });
+    let problem = json!({
+        "type": describe_type("string", "`urn:nilhaven:problem:` followed by `code`."),
+        "title": describe_type("string", "Summary of `code`."),
+        "status": describe_count("The HTTP status."),
+        "code": describe_enum(ProblemCode::ALL),
+        "detail": describe_type("string", "The cause. It never repeats an identifier."),
+        "field": describe_type("string", "Path of the field, such as `identifiers[1].value`."),
+    });
+    json!({
+        "Identifier": add_example(
+            describe_request(identifier, &["country"]),
+            json!({"type": "iban", "value": "GB82 WEST 1234 5698 7654 32"}),
+        ),
+        "Problem": describe_object(problem, &["field"]),
+    })
+}
+
+fn build_query_schemas() -> Value {
+    let request = json!({
+        "query_id": {
+            "type": ["string", "null"], "pattern": UUID_V7_PATTERN,
+            "description": "A UUIDv7, scoped to the member. Excludes `payment_id`. \
+                The node creates one if both are absent.",
+        },
+        "payment_id": {
+            "type": ["string", "null"], "minLength": 1, "maxLength": MAX_ID_CHARACTERS,
+            "description": "With `created_at`, derives the same query ID on every node.",
+        },
+        "created_at": allow_null(describe_timestamp("Required with `payment_id`.")),
+        "identifiers": describe_nonempty_array("Identifier", MAX_QUERY_IDENTIFIERS),
+        "deadline_ms": {
+            "type": ["integer", "null"], "minimum": 1, "maximum": MAX_DEADLINE_MS,
+            "description": "Shortens this node's wait; it cannot extend it.",
+        },
+    });
+    let query_id = json!({"type": "string", "format": "uuid"});
+    let min_responders = describe_count("The consortium's threshold k.");
+    let verdict = json!({
+        "status": {"type": "string", "const": "verdict"},
+        "query_id": query_id,
+        "final": {"type": "boolean", "const": true},
+        "verdict": reference_schema("Verdict"),
+        "responders": describe_count("Members whose whole history is in the sums."),
+        "min_responders": min_responders,
+        "identifiers": describe_nonempty_array("IdentifierResult", MAX_QUERY_IDENTIFIERS),
+    });
+    let refusal = json!({
+        "status": {"type": "string", "const": "not_enough_members"},
+        "query_id": query_id,
+        "final": describe_type("boolean", "If false, a retry with this ID may get a verdict."),
+        "cause": describe_enum(&RefusalCause::ALL),
+        "min_responders": min_responders,
+    });
+    let result = json!({
+        "verdict": reference_schema("Verdict"),
+        "score_sum": describe_count("Sum of the responders' levels, each 0 to 4."),
+        "flagged_by": describe_count("Responders with a level above 0."),
+    });
+    json!({
+        "QueryRequest": add_example(
+            describe_request(request, &["query_id", "payment_id", "created_at", "deadline_ms"]),
+            json!({"identifiers": [{"type": "device", "value": "d-17"}]}),
+        ),
+        "QueryResponse": {
+            "oneOf": [reference_schema("VerdictResponse"), reference_schema("RefusalResponse")],
+            "discriminator": {
+                "propertyName": "status",
+                "mapping": {
+                    "verdict": reference_schema("VerdictResponse")["$ref"],
+                    "not_enough_members": reference_schema("RefusalResponse")["$ref"],
+                },
+            },
+        },
+        "VerdictResponse": describe_object(verdict, &[]),
+        "RefusalResponse": describe_object(refusal, &[]),
+        "IdentifierResult": describe_object(result, &[]),
+        "Verdict": describe_enum(&[Verdict::Clear, Verdict::Suspicious, Verdict::KnownFraud]),
+    })
+}
+
+fn build_report_schemas() -> Value {
+    let report = json!({
+        "report_id": reference_schema("ReportId"),
+        "identifiers": describe_nonempty_array("Identifier", MAX_REPORT_IDENTIFIERS),
+        "category": describe_enum(&Category::ALL),
+        "confirmed_at": describe_timestamp("When the fraud was confirmed; 1970 or later."),
+        "amount_minor": {
+            "type": ["integer", "null"], "minimum": 0, "maximum": u64::MAX,
+            "description": "The loss, in minor units. Requires `currency`.",
+        },
+        "currency": {
+            "type": ["string", "null"], "pattern": "^[A-Za-z]{3}$",
+            "description": "ISO 4217 code. Requires `amount_minor`.",
+        },
+        "expires_at": allow_null(describe_timestamp("When the report stops counting.")),
+    });
+    let optional = ["amount_minor", "currency", "expires_at"];
+    let states = [
+        ReportState::Live,
+        ReportState::Retracted,
+        ReportState::Expired,
+    ];
+    let record = merge_objects([report.clone(), json!({"state": describe_enum(&states)})]);
+    let batch = json!({
+        "reports": merge_objects([
+            describe_nonempty_array("ReportRequest", MAX_BATCH_REPORTS),
+            json!({"description": format!("At most {MAX_BATCH_IDENTIFIERS} identifiers in all.")}),
+        ]),
+        "allowance": describe_enum(&[Allowance::Live, Allowance::Import]),
+    });
+    let receipt = json!({
+        "report_id": reference_schema("ReportId"),
+        "outcome": describe_enum(&ReportOutcome::ALL),
+    });
+    let page = json!({
+        "reports": describe_array("ReportRecord"),
+        "retracted_ids": describe_array("ReportId"),
+        "next_after": allow_null(describe_type("string", "Null after the last page.")),
+    });
+    json!({
+        "ReportId": {
+            "type": "string", "minLength": 1, "maxLength": MAX_ID_CHARACTERS,
+            "description": "Unique within the member. No control characters; not `.` or `..`.",
+        },
+        "ReportRequest": add_example(describe_request(report, &optional), json!({
+            "report_id": "case-2291",
+            "identifiers": [{"type": "device", "value": "d-17"}],
+            "category": "mule_account",
+            "confirmed_at": "2027-01-05T09:30:00Z",
+        })),
+        "ReportRecord": describe_object(record, &optional),
+        "ReportReceipt": describe_object(receipt, &[]),
+        "ReportBatchRequest": describe_request(batch, &["allowance"]),
+        "ReportBatchResponse":
+            describe_object(json!({"results": describe_array("ReportReceipt")}), &[]),
+        "ReportPage": describe_object(page, &[]),
+    })
+}
+
+fn build_status_schemas() -> Value {
+    let status = json!({
+        "name": describe_type("string", "The node's name."),
+        "role": describe_enum(&[NodeRole::Member, NodeRole::Aggregator]),
+        "version": describe_type("string", "Software version."),
+        "ready": describe_type("boolean", "Whether `/readyz` returns 200."),
+        "not_ready_reasons": {"type": "array", "items": {"type": "string"}},
+        "manifest_version": describe_count("Version of the newest installed manifest."),
+        "manifest_hash": describe_type("string", "Its hash, in hexadecimal."),
+        "member_count": describe_count("Members in that manifest."),
+        "min_responders": describe_count("The threshold k in that manifest."),
+        "uptime_s": describe_count("Time since the server started."),
+        "cpu_us": describe_count("User and system CPU time of the process."),
+        "peak_rss_bytes": describe_count("Largest resident set size so far."),
+        "external_bytes_sent": describe_count("Bytes sent to other organizations."),
+        "aggregators": describe_array("AggregatorLink"),
+        "store": reference_schema("StoreState"),
+        "members": describe_array("MemberHealth"),
+    });
+    let link = json!({
+        "name": describe_type("string", "The aggregator organization."),
+        "committee": describe_count("Index of the committee."),
+        "connected": describe_type("boolean", "Whether the connection is established."),
+        "voting": describe_type("boolean", "Whether the aggregator has finished recovery."),
+        "round_trip_ms": allow_null(describe_type("number", "Null until measured.")),
+        "key_share_verified": allow_null(describe_type("boolean", "Null until checked.")),
+    });
+    let store = json!({
+        "ready": describe_type("boolean", "Whether the replica is fresh enough to answer."),
+        "role": describe_type("string", "Such as `leader`, `follower` or `recovering`."),
+        "leader": allow_null(describe_count("Node index of the leader.")),
+        "connected_nodes": describe_count("Reachable nodes of the member, this one included."),
+        "node_count": describe_count("Nodes of the member."),
+        "applied_index": describe_count("Index of the last applied log entry."),
+        "identifier_count": describe_count("Distinct identifiers in the index."),
+    });
+    let member = json!({
+        "id": describe_count("The member's ID in the manifest."),
+        "name": describe_type("string", "The member's name."),
+        "cohort": describe_count("Index of the member's cohort."),
+        "connected_nodes": describe_count("The member's nodes that are connected here."),
+        "answering": describe_type("boolean", "Whether the member is expected to answer."),
+        "absent_for_ms": allow_null(describe_count("Duration of the ongoing absence.")),
+        "query_count": describe_count("The member's queries that this node has counted."),
+    });
+    let sample = json!({
+        "verdicts": describe_count("Number of verdicts."),
+        "refusals": {"type": "object", "additionalProperties": describe_count("Per cause.")},
+        "p50_ms": allow_null(describe_count("Median latency, capped at 255.")),
+        "p99_ms": allow_null(describe_count("99th percentile of latency, capped at 255.")),
+        "mean_responders": allow_null(describe_type("number", "Mean over the verdicts.")),
+    });
+    let window = json!({
+        "seconds": describe_array("TrafficSample"),
+        "total": reference_schema("TrafficSample"),
+    });
+    json!({
+        "Status": describe_object(status, &["store", "members"]),
+        "AggregatorLink": describe_object(link, &[]),
+        "StoreState": describe_object(store, &[]),
+        "MemberHealth": describe_object(member, &[]),
+        "TrafficSample": describe_object(sample, &[]),
+        "TrafficWindow": describe_object(window, &[]),
+    })
+}
+
+fn build_admin_schemas() -> Value {
+    let receipt = json!({
+        "version": describe_count("Version of the submitted manifest."),
+        "installed": describe_type("boolean", "False if the node already had it."),
+    });
+    let delay = json!({"type": "integer", "minimum": 0, "maximum": u32::MAX, "default": 0});
+    let flag = json!({"type": "boolean", "default": false});
+    let decision = json!({
+        "ballot": {"type": "array", "items": {"type": "integer"}, "minItems": 3, "maxItems": 3},
+        "manifest_version": describe_count("Version under which the batch ran."),
+        "digest": allow_null(describe_type("string", "The batch digest; null for a refusal.")),
+        "answered": {"type": "array", "items": describe_count("A member ID.")},
+        "queries": {
+            "type": "array",
+            "items": {
+                "type": "array",
+                "prefixItems": [describe_count("A member ID."), {"type": "string", "format": "uuid"}],
+            },
+        },
+    });
+    json!({
+        "SignedManifest": describe_type("object", "A signed manifest file, unchanged."),
+        "ManifestReceipt": describe_object(receipt, &[]),
+        "Injection": {
+            "type": "object",
+            "additionalProperties": false,
+            "properties": {
+                "partition_inbound": flag,
+                "partition_outbound": flag,
+                "link_delay_ms": delay,
+                "scoring_delay_ms": delay,
+            },
+        },
+        "DecisionRecord": describe_object(decision, &[]),
+    })
+}

@@ -1,0 +1,171 @@
+//! A backend that records its calls and returns what the test sets.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use futures::Stream;
+use nilhaven_api::{
+    Allowance, DecisionRecord, IdentifierResult, Injection, ManifestReceipt, NodeStatus,
+    ReportOutcome, ReportState, ValidReport, Verdict,
+};
+use nilhaven_http::{
+    AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError,
+    QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
+};
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
+
+pub const COMMITTEE_UNIX_MS: u64 = 0x0194_3f2e_7c00;
+
+#[derive(Default)]
+pub struct MockBackend {
+    pub member_secret: [u8; 32],
+    pub status: Mutex<NodeStatus>,
+    pub queries: Mutex<Vec<ValidQuery>>,
+    /// Replaces the default answer, which is `clear` for every identifier.
+    pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
+    /// Queries do not complete while a test holds the write lock.
+    pub query_lock: RwLock<()>,
+    pub reports: Mutex<BTreeMap<String, SavedReport>>,
+    pub allowances: Mutex<Vec<Allowance>>,
+    pub report_error: Mutex<Option<ReportError>>,
+    /// `None` disables injection.
+    pub injection: Mutex<Option<Injection>>,
+    pub decisions: Mutex<Vec<Result<DecisionRecord, Unavailable>>>,
+    pub decision_ranges: Mutex<Vec<(u64, u64)>>,
+}
+
+impl NodeBackend for MockBackend {
+    fn is_ready(&self) -> bool {
+        self.status.lock().ready
+    }
+
+    async fn get_status(&self) -> NodeStatus {
+        self.status.lock().clone()
+    }
+
+    async fn get_manifest(&self) -> Bytes {
+        Bytes::from_static(b"{\"version\": 1}")
+    }
+
+    async fn submit_manifest(&self, manifest: Bytes) -> Result<ManifestReceipt, ManifestError> {
+        match &manifest[..] {
+            b"{\"version\": 2}" => Ok(ManifestReceipt {
+                version: 2,
+                installed: true,
+            }),
+            _ => Err(ManifestError::Rejected("expected version 2".into())),
+        }
+    }
+
+    fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
+        *self.injection.lock().as_mut().ok_or(InjectionDisabled)? = injection;
+        Ok(())
+    }
+}
+
+impl MemberBackend for MockBackend {
+    fn get_unix_ms(&self) -> u64 {
+        COMMITTEE_UNIX_MS
+    }
+
+    fn get_member_secret(&self) -> [u8; 32] {
+        self.member_secret
+    }
+
+    async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
+        let clear = IdentifierResult {
+            verdict: Verdict::Clear,
+            score_sum: 0,
+            flagged_by: 0,
+        };
+        let identifiers = vec![clear; query.identifiers.len()];
+        self.queries.lock().push(query);
+        drop(self.query_lock.read().await);
+        let verdict = QueryOutcome::Verdict {
+            responders: 4,
+            min_responders: 2,
+            identifiers,
+        };
+        self.query_result.lock().clone().unwrap_or(Ok(verdict))
+    }
+
+    async fn save_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        self.report_error.lock().clone().map_or(Ok(()), Err)?;
+        self.allowances.lock().push(allowance);
+        let mut saved = self.reports.lock();
+        let save_report = |report: ValidReport| match saved.get(&report.report_id) {
+            Some(old) if old.state == ReportState::Retracted => ReportOutcome::Retracted,
+            Some(old) if old.report.as_ref() == Some(&report) => ReportOutcome::Duplicate,
+            Some(_) => ReportOutcome::Conflict,
+            None => {
+                let (report_id, state) = (report.report_id.clone(), ReportState::Live);
+                saved.insert(
+                    report_id.clone(),
+                    SavedReport {
+                        report_id,
+                        report: Some(report),
+                        state,
+                    },
+                );
+                ReportOutcome::Created
+            }
+        };
+        Ok(reports.into_iter().map(save_report).collect())
+    }
+
+    async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
+        Ok(self.reports.lock().get(report_id).cloned())
+    }
+
+    async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+        self.report_error.lock().clone().map_or(Ok(()), Err)?;
+        let mut saved = self.reports.lock();
+        let state = ReportState::Retracted;
+        let tombstone = SavedReport {
+            report_id: report_id.into(),
+            report: None,
+            state,
+        };
+        let entry = saved.entry(report_id.into()).or_insert(tombstone);
+        entry.state = state;
+        Ok(entry
+            .report
+            .as_ref()
+            .map_or(RetractOutcome::NotFound, |_| RetractOutcome::Retracted))
+    }
+
+    async fn export_reports(
+        &self,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<SavedReport>, Unavailable> {
+        let range = (
+            after.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        );
+        Ok(self
+            .reports
+            .lock()
+            .range(range)
+            .take(limit)
+            .map(|entry| entry.1.clone())
+            .collect())
+    }
+}
+
+impl AggregatorBackend for MockBackend {
+    fn export_decisions(
+        &self,
+        from_ms: u64,
+        to_ms: u64,
+    ) -> impl Stream<Item = Result<DecisionRecord, Unavailable>> + Send + 'static {
+        self.decision_ranges.lock().push((from_ms, to_ms));
+        futures::stream::iter(self.decisions.lock().clone())
+    }
+}

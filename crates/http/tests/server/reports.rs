@@ -1,0 +1,184 @@
+//! The `/v1/reports` routes.
+
+use nilhaven_api::{Allowance, ReportPage};
+use nilhaven_http::ReportError;
+use serde_json::{Value, json};
+
+use crate::client::TestNode;
+
+const SAVE: &str = "POST /v1/reports";
+const SAVE_BATCH: &str = "POST /v1/reports/batch";
+
+fn create_report(report_id: &str, device: &str) -> Value {
+    json!({
+        "report_id": report_id,
+        "identifiers": [{"type": "device", "value": device}],
+        "category": "mule_account",
+        "confirmed_at": "2027-01-05T09:30:00Z",
+    })
+}
+
+#[tokio::test]
+async fn statuses_follow_the_lifecycle_of_a_report() {
+    let node = TestNode::start_member().await;
+    let (get, delete) = ("GET /v1/reports/case-1", "DELETE /v1/reports/case-1");
+    let mut report = create_report("case-1", "d-1");
+    node.send_request(get, "")
+        .await
+        .assert_problem(404, "report_not_found", Some("report_id"));
+    assert_eq!(node.send_request(SAVE, &report).await.status, 201);
+    assert_eq!(node.send_request(SAVE, &report).await.status, 200);
+    let conflict = node
+        .send_request(SAVE, create_report("case-1", "d-2"))
+        .await;
+    conflict.assert_problem(409, "report_id_conflict", Some("report_id"));
+
+    let record = node.send_request(get, "").await.parse_json();
+    assert_eq!(node.send_request(delete, "").await.status, 200);
+    node.send_request(get, "")
+        .await
+        .assert_problem(404, "report_retracted", Some("report_id"));
+    let late_retry = node.send_request(SAVE, &report).await;
+    assert_eq!(
+        (late_retry.status, &late_retry.parse_json()["outcome"]),
+        (200, &json!("retracted"))
+    );
+
+    report["state"] = json!("live");
+    assert_eq!(record, report);
+}
+
+#[tokio::test]
+async fn any_valid_report_id_is_addressable() {
+    let node = TestNode::start_member().await;
+    for (report_id, segment) in [("batch", "batch"), ("a/b ?é%+", "a%2Fb%20%3F%C3%A9%25+")] {
+        assert_eq!(
+            node.send_request(SAVE, create_report(report_id, "d-1"))
+                .await
+                .status,
+            201
+        );
+        for method in ["GET", "DELETE"] {
+            let reply = node
+                .send_request(&format!("{method} /v1/reports/{segment}"), "")
+                .await;
+            assert_eq!(
+                (reply.status, &reply.parse_json()["report_id"]),
+                (200, &json!(report_id))
+            );
+        }
+    }
+    for segment in ["%FF", "%0A", ""] {
+        let reply = node
+            .send_request(&format!("DELETE /v1/reports/{segment}"), "")
+            .await;
+        reply.assert_problem(422, "invalid_request", Some("report_id"));
+    }
+}
+
+#[tokio::test]
+async fn unacknowledged_writes_ask_for_a_retry() {
+    let node = TestNode::start_member().await;
+    let report = create_report("case-1", "d-1");
+    for (error, status, code) in [
+        (ReportError::NotSaved("no leader".into()), 503, "not_saved"),
+        (ReportError::QuotaExceeded, 429, "quota_exceeded"),
+    ] {
+        *node.backend.report_error.lock() = Some(error);
+        for reply in [
+            node.send_request(SAVE, &report).await,
+            node.send_request(SAVE_BATCH, json!({"reports": [report]}))
+                .await,
+            node.send_request("DELETE /v1/reports/case-1", "").await,
+        ] {
+            reply.assert_problem(status, code, None);
+            assert_eq!(reply.headers["retry-after"], "1");
+        }
+    }
+}
+
+#[tokio::test]
+async fn batch_returns_one_outcome_per_report() {
+    let node = TestNode::start_member().await;
+    let reports =
+        [("a", "d-1"), ("a", "d-1"), ("a", "d-2")].map(|(id, value)| create_report(id, value));
+    let reply = node
+        .send_request(
+            SAVE_BATCH,
+            json!({"reports": reports, "allowance": "import"}),
+        )
+        .await;
+    let expected = ["created", "duplicate", "conflict"]
+        .map(|outcome| json!({"report_id": "a", "outcome": outcome}));
+    assert_eq!(reply.parse_json(), json!({"results": expected}));
+    assert_eq!(*node.backend.allowances.lock(), [Allowance::Import]);
+}
+
+#[tokio::test]
+async fn invalid_or_oversized_batch_saves_nothing() {
+    let node = TestNode::start_member().await;
+    let valid = create_report("a", "d-1");
+    let mut wide = valid.clone();
+    wide["identifiers"] = json!(vec![&valid["identifiers"][0]; 9]);
+    for (reports, code, field) in [
+        (
+            json!([valid, create_report("b", "")]),
+            "invalid_identifier",
+            "reports[1].identifiers[0].value",
+        ),
+        (
+            json!([valid, {}]),
+            "invalid_request",
+            "reports[1].report_id",
+        ),
+        (json!([]), "invalid_request", "reports"),
+        (json!(vec![&valid; 1001]), "invalid_request", "reports"),
+        (json!(vec![&wide; 1000]), "invalid_request", "reports"),
+    ] {
+        let reply = node
+            .send_request(SAVE_BATCH, json!({"reports": reports}))
+            .await;
+        reply.assert_problem(422, code, Some(field));
+    }
+    assert!(node.backend.reports.lock().is_empty());
+}
+
+#[tokio::test]
+async fn export_pages_cover_every_id_once() {
+    let node = TestNode::start_member().await;
+    for report_id in ["a", "c", "d", "e"] {
+        node.send_request(SAVE, create_report(report_id, "d-1"))
+            .await;
+    }
+    let unknown = node.send_request("DELETE /v1/reports/b", "").await;
+    unknown.assert_problem(404, "report_not_found", Some("report_id"));
+
+    let (mut saved_ids, mut retracted_ids) = (Vec::new(), Vec::new());
+    let mut next_after = Some(String::new());
+    while let Some(after) = next_after {
+        let reply = node
+            .send_request(&format!("GET /v1/reports?limit=2&after={after}"), "")
+            .await;
+        let page: ReportPage = serde_json::from_str(&reply.text).unwrap();
+        saved_ids.extend(
+            page.reports
+                .into_iter()
+                .map(|record| record.report.report_id),
+        );
+        retracted_ids.extend(page.retracted_ids);
+        next_after = page.next_after;
+    }
+    assert_eq!(saved_ids, ["a", "c", "d", "e"]);
+    assert_eq!(retracted_ids, ["b"]);
+
+    for (parameters, field) in [
+        ("limit=0", "limit"),
+        ("limit=1&limit=2", "limit"),
+        ("page=2", "page"),
+    ] {
+        let reply = node
+            .send_request(&format!("GET /v1/reports?{parameters}"), "")
+            .await;
+        reply.assert_problem(422, "invalid_request", Some(field));
+    }
+}
