@@ -13,7 +13,7 @@ use nilhaven_transport::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConfigError,
+    ApiToken, ConfigError,
     files::{Access, Document, read_text},
 };
 
@@ -34,6 +34,11 @@ impl Document for FingerprintKey {
 
 impl Document for KeyShare {
     const KIND: &'static str = "key_share";
+    const ACCESS: Access = Access::Private;
+}
+
+impl Document for ApiToken {
+    const KIND: &'static str = "api_token";
     const ACCESS: Access = Access::Private;
 }
 

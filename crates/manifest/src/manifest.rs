@@ -231,11 +231,10 @@ impl Manifest {
             .chain(members.map(|entry| entry.to_enrolment(&self.consortium)))
     }
 
-    /// Starts a genesis manifest. It still lacks the members' seeds and the sealing key.
+    /// Starts a genesis manifest. It has no members yet.
     pub fn draft_genesis(
         consortium: &str,
-        aggregators: Vec<Signed<Enrolment>>,
-        members: Vec<Signed<Enrolment>>,
+        aggregators: Vec<AggregatorEntry>,
         public_keys: PublicKeys,
         terms: Terms,
     ) -> Self {
@@ -255,7 +254,7 @@ impl Manifest {
                 key_version: 1,
                 public_keys,
             },
-            aggregators: aggregators.into_iter().map(AggregatorEntry::new).collect(),
+            aggregators,
             members: Vec::new(),
             sealing_key: None,
         };
@@ -263,10 +262,6 @@ impl Manifest {
             from_ms: 0,
             committee_count: manifest.committee_count(),
         });
-        for enrolment in members {
-            manifest.add_member(enrolment, terms.quotas);
-        }
-        manifest.reassign_cohorts();
         manifest
     }
 

@@ -4,8 +4,8 @@ use nilhaven_crypto::{dkg::run_local_ceremony, oprf::KeyShare};
 use rand::CryptoRng;
 
 use crate::{
-    AggregatorSecrets, Blob, Enrolment, Manifest, MemberSecrets, Role, SecretKeys, Signed,
-    SignedManifest, Statement, Terms,
+    AggregatorEntry, AggregatorSecrets, Blob, Enrolment, Manifest, MemberSecrets, Role, SecretKeys,
+    Signed, SignedManifest, Statement, Terms,
 };
 
 const CONSORTIUM_NAME: &str = "test";
@@ -73,9 +73,12 @@ pub fn generate_consortium(
         cohort_size,
         ..Terms::for_member_count(member_count)
     };
-    let (aggregators, members) = (aggregators.collect(), members.collect());
-    let mut manifest =
-        Manifest::draft_genesis(CONSORTIUM_NAME, aggregators, members, public_keys, terms);
+    let aggregators = aggregators.map(AggregatorEntry::new).collect();
+    let mut manifest = Manifest::draft_genesis(CONSORTIUM_NAME, aggregators, public_keys, terms);
+    for enrolment in members {
+        manifest.add_member(enrolment, terms.quotas);
+    }
+    manifest.reassign_cohorts();
     manifest.validate_draft().expect("the parameters are valid");
     fill_missing_secrets(&mut manifest, &member_keys, rng);
 

@@ -1,0 +1,169 @@
+//! The edits that turn one manifest version into the draft of the next.
+
+use nilhaven_manifest::{
+    AggregatorEntry, Manifest, MemberEntry, Quotas, Role, RoutingEntry, Terms,
+};
+
+use crate::{Exchange, SetupError, exchange::check_enrolment};
+
+/// The differences of a draft from the previous version, or from the defaults for a genesis.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ManifestChanges {
+    /// Names of enrolled members to add, in the order of their new IDs. For a genesis, an empty
+    /// list means every enrolled member.
+    pub add_members: Vec<String>,
+    /// Names of members to remove.
+    pub remove_members: Vec<String>,
+    /// Names of organizations whose revised enrolment (CAs, addresses) is taken from the exchange.
+    pub update_enrolments: Vec<String>,
+    /// Names of members that must contribute new mask seeds.
+    pub rotate_seeds: Vec<String>,
+    /// Requires a new sealing key. Adding or removing a member implies it.
+    pub rotate_sealing_key: bool,
+    /// A new k.
+    pub min_responders: Option<u16>,
+    /// A new cohort size.
+    pub cohort_size: Option<u16>,
+    /// A new score threshold of the policy.
+    pub known_fraud_score_sum: Option<u32>,
+    /// A new flagger threshold of the policy.
+    pub known_fraud_flagged_by: Option<u32>,
+    /// A new retention period.
+    pub retention_s: Option<u32>,
+    /// New quotas.
+    pub quotas: QuotaChange,
+    /// A routing entry to append.
+    pub add_routing: Option<RoutingEntry>,
+}
+
+/// New values for some of the fields of [`Quotas`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct QuotaChange {
+    /// Names of the members to change; empty means all.
+    pub members: Vec<String>,
+    /// See [`Quotas::queries_per_s`].
+    pub queries_per_s: Option<u32>,
+    /// See [`Quotas::oprf_per_s`].
+    pub oprf_per_s: Option<u32>,
+    /// See [`Quotas::import_per_s`].
+    pub import_per_s: Option<u32>,
+}
+
+impl From<Terms> for ManifestChanges {
+    fn from(terms: Terms) -> Self {
+        Self {
+            min_responders: Some(terms.min_responders),
+            cohort_size: Some(terms.cohort_size),
+            known_fraud_score_sum: Some(terms.policy.known_fraud_score_sum),
+            known_fraud_flagged_by: Some(terms.policy.known_fraud_flagged_by),
+            retention_s: Some(terms.retention_s),
+            quotas: QuotaChange {
+                members: Vec::new(),
+                queries_per_s: Some(terms.quotas.queries_per_s),
+                oprf_per_s: Some(terms.quotas.oprf_per_s),
+                import_per_s: Some(terms.quotas.import_per_s),
+            },
+            ..Self::default()
+        }
+    }
+}
+
+fn assign_if_some<T>(field: &mut T, value: Option<T>) {
+    if let Some(value) = value {
+        *field = value;
+    }
+}
+
+fn find_member_index(draft: &Manifest, name: &str) -> Result<usize, SetupError> {
+    let index = draft.members.iter().position(|entry| entry.name == name);
+    index.ok_or_else(|| SetupError::NotListed {
+        name: name.to_owned(),
+        list: "the manifest's members",
+    })
+}
+
+impl ManifestChanges {
+    /// Edits `draft`, and clears each secret that members must contribute again.
+    pub(crate) fn apply_to(
+        &self,
+        draft: &mut Manifest,
+        exchange: &Exchange,
+    ) -> Result<(), SetupError> {
+        for name in &self.remove_members {
+            draft.members.remove(find_member_index(draft, name)?);
+        }
+        for name in &self.add_members {
+            let enrolment = exchange.read_enrolment(name)?;
+            check_enrolment(&enrolment.statement, &draft.consortium, Role::Member)?;
+            draft.add_member(enrolment, Quotas::default());
+        }
+        for name in &self.update_enrolments {
+            update_enrolment(draft, exchange, name)?;
+        }
+        for name in &self.rotate_seeds {
+            let index = find_member_index(draft, name)?;
+            draft.members[index].seeds = None;
+        }
+        if self.rotate_sealing_key
+            || !self.add_members.is_empty()
+            || !self.remove_members.is_empty()
+        {
+            draft.sealing_key = None;
+        }
+        assign_if_some(&mut draft.min_responders, self.min_responders);
+        assign_if_some(&mut draft.cohort_size, self.cohort_size);
+        assign_if_some(
+            &mut draft.policy.known_fraud_score_sum,
+            self.known_fraud_score_sum,
+        );
+        assign_if_some(
+            &mut draft.policy.known_fraud_flagged_by,
+            self.known_fraud_flagged_by,
+        );
+        assign_if_some(&mut draft.retention_s, self.retention_s);
+        draft.routing.extend(self.add_routing);
+        draft.reassign_cohorts();
+        self.quotas.apply_to(draft)
+    }
+}
+
+fn update_enrolment(
+    draft: &mut Manifest,
+    exchange: &Exchange,
+    name: &str,
+) -> Result<(), SetupError> {
+    let enrolment = exchange.read_enrolment(name)?;
+    if let Some(entry) = draft
+        .aggregators
+        .iter_mut()
+        .find(|entry| entry.name == name)
+    {
+        check_enrolment(&enrolment.statement, &draft.consortium, Role::Aggregator)?;
+        *entry = AggregatorEntry::new(enrolment);
+        return Ok(());
+    }
+    let index = find_member_index(draft, name)?;
+    check_enrolment(&enrolment.statement, &draft.consortium, Role::Member)?;
+    let entry = &mut draft.members[index];
+    *entry = MemberEntry {
+        seeds: entry.seeds.take(),
+        ..MemberEntry::new(entry.id, enrolment, entry.quotas)
+    };
+    Ok(())
+}
+
+impl QuotaChange {
+    fn apply_to(&self, draft: &mut Manifest) -> Result<(), SetupError> {
+        for name in &self.members {
+            find_member_index(draft, name)?;
+        }
+        for entry in &mut draft.members {
+            if self.members.is_empty() || self.members.contains(&entry.name) {
+                assign_if_some(&mut entry.quotas.queries_per_s, self.queries_per_s);
+                assign_if_some(&mut entry.quotas.oprf_per_s, self.oprf_per_s);
+                assign_if_some(&mut entry.quotas.import_per_s, self.import_per_s);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,20 @@
+//! Enrolment, key ceremony and manifest changes without a trusted dealer.
+//!
+//! Every step reads one private [`Organization`] directory at most, and communicates through an
+//! [`Exchange`], a directory of public, signed files that needs no trust.
+
+pub mod ceremony;
+mod changes;
+mod error;
+mod exchange;
+pub mod local;
+mod messages;
+mod organization;
+pub mod proposal;
+mod provision;
+pub mod repair;
+
+pub use changes::{ManifestChanges, QuotaChange};
+pub use error::{Prerequisite, SetupError};
+pub use exchange::Exchange;
+pub use organization::{Organization, Profile};

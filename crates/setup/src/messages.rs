@@ -1,0 +1,167 @@
+//! Signed messages between aggregators, for the key ceremony and for share repair.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use nilhaven_config::files::{Access, Document};
+use nilhaven_manifest::{AggregatorEntry, Blob, Signed, Statement, decrypt_secret, encrypt_secret};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Organization, SetupError};
+
+/// The content of one kind of message.
+pub(crate) trait Body: Serialize + DeserializeOwned {
+    /// The name of the kind, in file names, errors and signatures.
+    const KIND: &'static str;
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Message<B> {
+    /// A hash of everything that the sender took as input to this step.
+    #[serde(with = "hex")]
+    session: [u8; 32],
+    body: B,
+}
+
+impl<B: Body> Statement for Message<B> {
+    const CONTEXT: &'static str = "nilhaven v1 set-up message";
+
+    fn compute_hash(&self) -> [u8; 32] {
+        nilhaven_manifest::hash_value(Self::CONTEXT, &(B::KIND, self))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct MessageFile<B>(Signed<Message<B>>);
+
+impl<B: Body> Document for MessageFile<B> {
+    const KIND: &'static str = B::KIND;
+    const ACCESS: Access = Access::Public;
+}
+
+/// Returns the path of the file of `kind` that `sender` writes into `directory`.
+pub(crate) fn get_message_path(directory: &Path, kind: &str, sender: &str) -> PathBuf {
+    directory.join(format!("{kind}-{sender}.json"))
+}
+
+/// The messages of one step: a directory, its participants and the hash of their common inputs.
+pub(crate) struct Channel<'a> {
+    pub directory: &'a Path,
+    pub aggregators: &'a [AggregatorEntry],
+    pub session: [u8; 32],
+}
+
+impl Channel<'_> {
+    /// Signs `body` as `sender` and writes it.
+    pub fn write_message<B: Body>(&self, sender: &Organization, body: B) -> Result<(), SetupError> {
+        let message = Message {
+            session: self.session,
+            body,
+        };
+        let file = MessageFile(message.sign_with(&sender.keys.signing));
+        Ok(file.write_to(&get_message_path(
+            self.directory,
+            B::KIND,
+            sender.get_name(),
+        ))?)
+    }
+
+    /// Reads the message of each of `senders`, and checks its signature and its session.
+    pub fn read_messages<B: Body>(&self, senders: &[u8]) -> Result<BTreeMap<u8, B>, SetupError> {
+        let mut bodies = BTreeMap::new();
+        let mut missing_senders = Vec::new();
+        for &index in senders {
+            let entry = &self.aggregators[usize::from(index)];
+            let (kind, sender) = (B::KIND, entry.name.clone());
+            let path = get_message_path(self.directory, kind, &sender);
+            if !path.exists() {
+                missing_senders.push(sender);
+                continue;
+            }
+            let MessageFile::<B>(message) = MessageFile::read_from(&path)?;
+            if !message.is_signed_by(&entry.keys.signing) {
+                return Err(SetupError::InvalidMessage { kind, sender });
+            }
+            if message.statement.session != self.session {
+                return Err(SetupError::SessionMismatch { kind, sender });
+            }
+            bodies.insert(index, message.statement.body);
+        }
+        if !missing_senders.is_empty() {
+            return Err(SetupError::MissingMessages {
+                kind: B::KIND,
+                senders: missing_senders,
+            });
+        }
+        Ok(bodies)
+    }
+
+    /// Encrypts each of `secrets` to the aggregator that it is keyed by, and writes one message.
+    pub fn write_secrets<S: Body>(
+        &self,
+        sender: &Organization,
+        secrets: BTreeMap<u8, S>,
+    ) -> Result<(), SetupError> {
+        let context = self.format_context::<S>(sender.get_name());
+        let mut ciphertexts = BTreeMap::new();
+        for (recipient, secret) in secrets {
+            let key = &self.aggregators[usize::from(recipient)].keys.encryption;
+            ciphertexts.insert(
+                recipient,
+                encrypt_secret(key, &context, &secret, &mut rand::rng())?,
+            );
+        }
+        self.write_message(
+            sender,
+            Encrypted::<S>(ciphertexts, std::marker::PhantomData),
+        )
+    }
+
+    /// Decrypts the secret that each of `senders` addressed to `recipient`, keyed by sender.
+    pub fn read_secrets<S: Body>(
+        &self,
+        senders: &[u8],
+        recipient: &Organization,
+    ) -> Result<BTreeMap<u8, S>, SetupError> {
+        let own_index = recipient.find_own_index(self.aggregators)?;
+        let decrypt_message = |(index, message): (u8, Encrypted<S>)| {
+            let sender = self.aggregators[usize::from(index)].name.clone();
+            let context = self.format_context::<S>(&sender);
+            let secret = (message.0.get(&own_index))
+                .and_then(|blob| decrypt_secret(&recipient.keys.encryption, &context, blob))
+                .ok_or(SetupError::InvalidMessage {
+                    kind: S::KIND,
+                    sender,
+                })?;
+            Ok((index, secret))
+        };
+        self.read_messages(senders)?
+            .into_iter()
+            .map(decrypt_message)
+            .collect()
+    }
+
+    fn format_context<S: Body>(&self, sender: &str) -> String {
+        format!(
+            "nilhaven v1 {} from {sender} in {}",
+            S::KIND,
+            hex::encode(self.session)
+        )
+    }
+}
+
+/// One ciphertext of an `S` per recipient.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+struct Encrypted<S>(
+    BTreeMap<u8, Blob>,
+    #[serde(skip)] std::marker::PhantomData<S>,
+);
+
+impl<S: Body> Body for Encrypted<S> {
+    const KIND: &'static str = S::KIND;
+}
