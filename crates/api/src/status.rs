@@ -21,6 +21,8 @@ pub struct Status {
     pub uptime_s: u64,
     /// User and system CPU time of the process.
     pub cpu_us: u64,
+    /// Current resident set size of the process.
+    pub rss_bytes: u64,
     /// Largest resident set size of the process so far.
     pub peak_rss_bytes: u64,
 }

@@ -28,7 +28,7 @@ function listFacts(status) {
     ...(storeFacts ?? []),
     ["Uptime", formatDuration(status.uptime_s)],
     ["CPU time", `${formatNumber(status.cpu_us / 1e6, 1)} s`],
-    ["Peak memory", formatMebibytes(status.peak_rss_bytes)],
+    ["Memory", formatMebibytes(status.rss_bytes)],
     ["Sent to other organizations", formatMebibytes(status.external_bytes_sent)],
     ["Manifest version", status.manifest_version],
     ["Manifest hash", createElement("code", "", status.manifest_hash.slice(0, 16))],

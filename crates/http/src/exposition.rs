@@ -96,7 +96,7 @@ fn record_status(status: &Status) {
     gauge!("nilhaven_node_ready").set(u8::from(node.ready));
     gauge!("nilhaven_node_uptime_seconds").set(status.uptime_s as f64);
     counter!("nilhaven_node_cpu_microseconds_total").absolute(status.cpu_us);
-    gauge!("nilhaven_node_peak_rss_bytes").set(status.peak_rss_bytes as f64);
+    gauge!("nilhaven_node_rss_bytes").set(status.rss_bytes as f64);
     counter!("nilhaven_node_external_sent_bytes_total").absolute(node.external_bytes_sent);
     gauge!("nilhaven_manifest_version").set(node.manifest_version);
     gauge!("nilhaven_manifest_members").set(node.member_count);

@@ -8,14 +8,15 @@ pub(crate) fn get_cpu_us() -> u64 {
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
-/// Returns the largest resident set size so far.
+/// Returns the current resident set size and the largest so far, in bytes.
 ///
 /// `getrusage` is not used: its maximum survives `exec`, so a node would report the memory of the
 /// process that launched it.
-pub(crate) fn get_peak_rss_bytes() -> Option<u64> {
+pub(crate) fn get_rss_bytes() -> Option<(u64, u64)> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let line = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:"))?;
-    Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+    let parse_bytes = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+    };
+    parse_bytes("VmRSS:").zip(parse_bytes("VmHWM:"))
 }

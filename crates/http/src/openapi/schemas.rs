@@ -243,6 +243,7 @@ fn build_status_schemas() -> Value {
         "min_responders": describe_count("The threshold k in that manifest."),
         "uptime_s": describe_count("Time since the server started."),
         "cpu_us": describe_count("User and system CPU time of the process."),
+        "rss_bytes": describe_count("Current resident set size."),
         "peak_rss_bytes": describe_count("Largest resident set size so far."),
         "external_bytes_sent": describe_count("Bytes sent to other organizations."),
         "aggregators": describe_array("AggregatorLink"),

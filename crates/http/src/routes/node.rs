@@ -110,13 +110,15 @@ impl<B: NodeBackend> NodeRoutes<B> {
     }
 
     async fn get_status(&self) -> Status {
+        let (rss_bytes, peak_rss_bytes) = process::get_rss_bytes().unwrap_or_default();
         Status {
             node: self.backend.get_status().await,
             role: self.role,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: self.started_at.elapsed().as_secs(),
             cpu_us: process::get_cpu_us(),
-            peak_rss_bytes: process::get_peak_rss_bytes().unwrap_or(0),
+            rss_bytes,
+            peak_rss_bytes,
         }
     }
 

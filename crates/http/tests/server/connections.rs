@@ -70,7 +70,12 @@ async fn both_versions_work_with_and_without_tls() {
                 .is_err()
         );
 
-        let builder = rustls::ClientConfig::builder().with_root_certificates(roots.clone());
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots.clone());
         let mut config = builder.with_no_client_auth();
         config.alpn_protocols = vec![protocol.into()];
         let (connector, name) = (TlsConnector::from(Arc::new(config)), "localhost".try_into());

@@ -85,7 +85,7 @@ async fn readiness_and_status_come_from_the_backend() {
         (status.role, &status.node),
         (NodeRole::Aggregator, &*node.backend.status.lock())
     );
-    assert!(status.cpu_us > 0 && status.peak_rss_bytes > 1 << 20);
+    assert!(status.cpu_us > 0 && (1 << 20..=status.peak_rss_bytes).contains(&status.rss_bytes));
 }
 
 #[tokio::test]
