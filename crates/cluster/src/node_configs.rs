@@ -1,0 +1,120 @@
+//! The configuration files and HTTPS certificates of a cluster's nodes.
+//!
+//! Paths in a configuration are relative to its node directory, so the cluster directory can be
+//! copied to other machines.
+
+use std::path::{Path, PathBuf};
+
+use nilhaven_config::{
+    AggregatorConfig, ApiToken, CONFIG_FILE_NAME, HttpSection, InjectionSection, MemberConfig,
+    StoreSection, TlsFiles,
+};
+use nilhaven_manifest::NodeId;
+use nilhaven_scoring::ScoringInjection;
+use nilhaven_transport::Organization;
+use nilhaven_transport::certificates::{CertifiedKey, issue_server_certificate};
+
+use crate::files::write_file;
+use crate::placement::Placement;
+use crate::{ClusterError, ClusterSpec};
+
+pub(crate) const CAPTURE_FILE_NAME: &str = "frames.jsonl";
+const HTTP_IDENTITY_PATH: &str = "keys/http.pem";
+
+/// Returns the data directory, which is relative to the node directory unless `data_root` is set.
+pub(crate) fn get_data_directory(spec: &ClusterSpec, node: &Placement) -> PathBuf {
+    let data_root = spec
+        .hosts
+        .as_ref()
+        .and_then(|hosts| hosts.data_root.as_ref());
+    data_root.map_or("data".into(), |root| root.join(&node.name))
+}
+
+pub(crate) fn write_http_identity(
+    node_directory: &Path,
+    node: &Placement,
+    ca: &CertifiedKey,
+) -> Result<(), ClusterError> {
+    let identity = issue_server_certificate(
+        ca,
+        &[node.host.clone(), "localhost".into(), "127.0.0.1".into()],
+    )?;
+    write_file(
+        &node_directory.join(HTTP_IDENTITY_PATH),
+        &(identity.certificate_pem + &identity.private_key_pem),
+    )
+}
+
+pub(crate) fn write_node_config(
+    node_directory: &Path,
+    spec: &ClusterSpec,
+    placements: &[Placement],
+    node: &Placement,
+    api_token: ApiToken,
+) -> Result<(), ClusterError> {
+    let path = node_directory.join(CONFIG_FILE_NAME);
+    let local_cluster = spec.hosts.is_none();
+    let data_directory = get_data_directory(spec, node);
+    let http = HttpSection {
+        listen: node.http_listen,
+        api_token,
+        tls: (!local_cluster).then(|| TlsFiles {
+            certificate: HTTP_IDENTITY_PATH.into(),
+            private_key: HTTP_IDENTITY_PATH.into(),
+        }),
+    };
+    let build_injection = |scoring| {
+        local_cluster.then(|| InjectionSection {
+            capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
+            link_delays: spec.link_delays,
+            scoring,
+        })
+    };
+    match node.node_id {
+        NodeId::Member {
+            member,
+            node: node_number,
+        } => {
+            let replicas = placements
+                .iter()
+                .filter(|other| Organization::from(other.node_id) == node.node_id.into());
+            let store = StoreSection::new(
+                node.link_listen,
+                replicas.map(Placement::format_link_address),
+            );
+            let scoring = spec
+                .scoring_injection
+                .clone()
+                .map(|injection| ScoringInjection {
+                    member: member.0,
+                    node: node_number,
+                    ..injection
+                });
+            MemberConfig {
+                local_cluster,
+                scorer: spec.get_scorer(member.0.into()),
+                injection: build_injection(scoring),
+                tuning: spec.tuning.clone(),
+                ..MemberConfig::new(member, node_number, data_directory, http, store)
+            }
+            .save(&path)?;
+        }
+        NodeId::Aggregator {
+            aggregator,
+            committee,
+        } => AggregatorConfig {
+            local_cluster,
+            injection: build_injection(None),
+            tuning: spec.tuning.clone(),
+            ..AggregatorConfig::new(
+                aggregator,
+                committee,
+                data_directory,
+                http,
+                node.link_listen,
+            )
+        }
+        .save(&path)?,
+    }
+    Ok(())
+}
