@@ -1,0 +1,122 @@
+# Alert rules for the nodes of one organization. docs/operations.md says how to respond to each.
+groups:
+  - name: nilhaven-nodes
+    rules:
+      - alert: NilhavenNodeDown
+        expr: up{job="nilhaven"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+
+      - alert: NilhavenNodeNotReady
+        expr: nilhaven_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready for 5 minutes"
+
+      - alert: NilhavenNoNodeReady
+        expr: absent(nilhaven_node_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node of this organization is ready
+
+      - alert: NilhavenManifestVersionsDiffer
+        expr: max(nilhaven_manifest_version) != min(nilhaven_manifest_version)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some nodes have not installed manifest version {{ $value }}
+
+      - alert: NilhavenAggregatorNotVoting
+        expr: max by (aggregator, committee) (nilhaven_link_voting) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Aggregator {{ $labels.aggregator }} is unreachable or still recovering"
+
+      - alert: NilhavenConnectionsRefused
+        expr: increase(nilhaven_http_connections_refused_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has reached its HTTP connection limit"
+
+      - alert: NilhavenAuthenticationFailures
+        expr: rate(nilhaven_http_problems_total{code="unauthorized"}[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps receiving a missing or wrong token"
+
+  - name: nilhaven-member
+    rules:
+      - alert: NilhavenRefusalRateHigh
+        expr: >-
+          sum(rate(nilhaven_queries_total{outcome!="verdict"}[5m]))
+          / sum(rate(nilhaven_queries_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of queries are refused"
+
+      - alert: NilhavenAnswersLate
+        expr: >-
+          1 - sum(rate(nilhaven_query_duration_seconds_bucket{le="0.2"}[5m]))
+          / sum(rate(nilhaven_query_duration_seconds_count[5m])) > 0.001
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of answers take more than 200 ms"
+
+      # Fires when less than a quarter of the margin between k and the member count is left.
+      - alert: NilhavenRespondersNearThreshold
+        expr: >-
+          sum(rate(nilhaven_query_responders_sum[5m])) / sum(rate(nilhaven_query_responders_count[5m]))
+          < 0.75 * max(nilhaven_manifest_min_responders) + 0.25 * max(nilhaven_manifest_members)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Verdicts count only {{ $value | humanize }} members on average"
+
+      - alert: NilhavenQuotaExceeded
+        expr: sum(rate(nilhaven_http_problems_total{code="quota_exceeded"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests are rejected because a quota in the manifest is exhausted
+
+      - alert: NilhavenReportsNotSaved
+        expr: sum(rate(nilhaven_http_problems_total{code="not_saved"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Reports or retractions have been getting 503 for 5 minutes
+
+      - alert: NilhavenTooFewReplicas
+        expr: max(nilhaven_replica_connected_nodes) < 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} replicas are connected, and saving a report needs 3"
+
+      - alert: NilhavenWrongKeyShare
+        expr: max by (aggregator) (nilhaven_link_key_share_wrong) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Aggregator {{ $labels.aggregator }} evaluates the OPRF with a wrong key share"
+
+      - alert: NilhavenSumOutOfRange
+        expr: increase(nilhaven_sums_out_of_range_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} opened a sum that honest members cannot produce"
+
+  - name: nilhaven-aggregator
+    rules:
+      - alert: NilhavenMemberAbsent
+        expr: min by (member) (nilhaven_member_absent_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.member }} has been absent for {{ $value | humanizeDuration }}"

@@ -1,0 +1,76 @@
+# Unit tests of alerts.yml: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy node raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nilhaven"}', values: 1x20}
+      - {series: nilhaven_node_ready, values: 1x20}
+      - {series: nilhaven_manifest_version, values: 2x20}
+      - {series: nilhaven_manifest_members, values: 40x20}
+      - {series: nilhaven_manifest_min_responders, values: 20x20}
+      - {series: nilhaven_link_voting, values: 1x20}
+      - {series: nilhaven_link_key_share_wrong, values: 0x20}
+      - {series: nilhaven_http_connections_refused_total, values: 3x20}
+      - {series: 'nilhaven_http_problems_total{code="unauthorized"}', values: 0+1x20}
+      - {series: 'nilhaven_http_problems_total{code="quota_exceeded"}', values: 0x10 1x9}
+      - {series: 'nilhaven_http_problems_total{code="not_saved"}', values: 0x10 50x9}
+      - {series: 'nilhaven_queries_total{outcome="verdict"}', values: 0+10000x20}
+      - {series: 'nilhaven_queries_total{outcome="overloaded"}', values: 0+5x20}
+      - {series: 'nilhaven_query_duration_seconds_bucket{le="0.2"}', values: 0+10000x20}
+      - {series: nilhaven_query_duration_seconds_count, values: 0+10005x20}
+      - {series: nilhaven_query_responders_sum, values: 0+340000x20}
+      - {series: nilhaven_query_responders_count, values: 0+10000x20}
+      - {series: nilhaven_replica_connected_nodes, values: 3x20}
+      - {series: nilhaven_sums_out_of_range_total, values: 0x20}
+      - {series: nilhaven_member_absent_seconds, values: 0x10 60 120 0x7}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+        eval_time: 20m
+        exp_samples: []
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nilhaven"}', values: 0x20}
+      - {series: nilhaven_node_ready, values: 0x20}
+      - {series: 'nilhaven_manifest_version{instance="a"}', values: 1x20}
+      - {series: 'nilhaven_manifest_version{instance="b"}', values: 2x20}
+      - {series: nilhaven_manifest_members, values: 40x20}
+      - {series: nilhaven_manifest_min_responders, values: 20x20}
+      - {series: nilhaven_link_voting, values: 0x20}
+      - {series: nilhaven_link_key_share_wrong, values: 1x20}
+      - {series: nilhaven_http_connections_refused_total, values: 0+1x20}
+      - {series: 'nilhaven_http_problems_total{code="unauthorized"}', values: 0+60x20}
+      - {series: 'nilhaven_http_problems_total{code="quota_exceeded"}', values: 0+1x20}
+      - {series: 'nilhaven_http_problems_total{code="not_saved"}', values: 0+1x20}
+      - {series: 'nilhaven_queries_total{outcome="verdict"}', values: 0+10000x20}
+      - {series: 'nilhaven_queries_total{outcome="overloaded"}', values: 0+20x20}
+      - {series: 'nilhaven_query_duration_seconds_bucket{le="0.2"}', values: 0+10000x20}
+      - {series: nilhaven_query_duration_seconds_count, values: 0+10020x20}
+      - {series: nilhaven_query_responders_sum, values: 0+240000x20}
+      - {series: nilhaven_query_responders_count, values: 0+10000x20}
+      - {series: nilhaven_replica_connected_nodes, values: 2x20}
+      - {series: nilhaven_sums_out_of_range_total, values: 0x15 1x4}
+      - {series: nilhaven_member_absent_seconds, values: 0+60x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NilhavenNodeDown"}', value: 1}
+          - {labels: '{alertname="NilhavenNodeNotReady"}', value: 1}
+          - {labels: '{alertname="NilhavenNoNodeReady"}', value: 1}
+          - {labels: '{alertname="NilhavenManifestVersionsDiffer"}', value: 1}
+          - {labels: '{alertname="NilhavenAggregatorNotVoting"}', value: 1}
+          - {labels: '{alertname="NilhavenConnectionsRefused"}', value: 1}
+          - {labels: '{alertname="NilhavenAuthenticationFailures"}', value: 1}
+          - {labels: '{alertname="NilhavenRefusalRateHigh"}', value: 1}
+          - {labels: '{alertname="NilhavenAnswersLate"}', value: 1}
+          - {labels: '{alertname="NilhavenRespondersNearThreshold"}', value: 1}
+          - {labels: '{alertname="NilhavenQuotaExceeded"}', value: 1}
+          - {labels: '{alertname="NilhavenReportsNotSaved"}', value: 1}
+          - {labels: '{alertname="NilhavenTooFewReplicas"}', value: 1}
+          - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}
+          - {labels: '{alertname="NilhavenSumOutOfRange"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}
