@@ -1,6 +1,6 @@
 //! Bank accounts and payment cards.
 
-use iban::{Iban, ParseBaseIbanError, ParseIbanError};
+use iban_validation_rs::{ValidationError, validate_iban_str};
 
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
@@ -36,17 +36,16 @@ pub(crate) fn normalize_iban(value: &str) -> Result<NormalizedIdentifier, Invali
         });
     }
     compact.make_ascii_uppercase();
-    // 00, 01 and 99 are congruent to 97, 98 and 02, and would give one account a second token.
-    if matches!(compact.get(2..4), Some("00" | "01" | "99")) {
-        return Err(InvalidIdentifier::IbanCheckDigitRange);
-    }
-    compact.parse::<Iban>().map_err(|error| match error {
-        ParseIbanError::InvalidBaseIban { source } => match source {
-            ParseBaseIbanError::InvalidFormat => InvalidIdentifier::IbanFormat,
-            ParseBaseIbanError::InvalidChecksum => InvalidIdentifier::IbanChecksum,
-        },
-        ParseIbanError::InvalidBban(_) => InvalidIdentifier::IbanLayout,
-        ParseIbanError::UnknownCountry(_) => InvalidIdentifier::IbanCountry,
+    validate_iban_str(&compact).map_err(|error| match error {
+        ValidationError::MissingCountry | ValidationError::InvalidCountry => {
+            InvalidIdentifier::IbanCountry
+        }
+        ValidationError::TooShort(_)
+        | ValidationError::InvalidSizeForCountry
+        | ValidationError::StructureIncorrectForCountry => InvalidIdentifier::IbanLayout,
+        ValidationError::ModuloIncorrect => InvalidIdentifier::IbanChecksum,
+        // 00, 01 and 99 are congruent to 97, 98 and 02, and would give one account a second token.
+        ValidationError::InvalidChecksum => InvalidIdentifier::IbanCheckDigitRange,
     })?;
     if compact.starts_with("GB") {
         // The country code, check digits and bank code take 8 characters.

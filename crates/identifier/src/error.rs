@@ -21,9 +21,7 @@ pub enum InvalidIdentifier {
     #[error("the value is a placeholder that many unrelated parties share")]
     Placeholder,
 
-    #[error("an IBAN is a country code, two check digits and up to 30 letters or digits")]
-    IbanFormat,
-    #[error("the IBAN's country code is not in the IBAN registry")]
+    #[error("the IBAN does not start with a country code of the IBAN registry")]
     IbanCountry,
     #[error("the IBAN has the wrong length or layout for its country")]
     IbanLayout,

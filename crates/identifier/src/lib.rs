@@ -24,6 +24,7 @@ mod types;
 
 pub use error::InvalidIdentifier;
 pub use phone::warm_up;
+pub use text::is_floating_point_number;
 pub use types::{IdentifierType, NormalizedIdentifier, UnknownIdentifierType};
 
 /// Version of the rules in this crate, which the manifest records. It must increase whenever an

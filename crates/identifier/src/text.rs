@@ -77,7 +77,7 @@ pub(crate) fn is_digits(value: &str) -> bool {
 
 /// Returns whether `value` is an integer that was printed as a float: `4.11111E+15`, `4,1E15`,
 /// `4E+15` or `2079460123.0`. `4E15` is also hexadecimal, so it does not count.
-pub(crate) fn is_floating_point_number(value: &str) -> bool {
+pub fn is_floating_point_number(value: &str) -> bool {
     let value = value.trim_start_matches(['+', '-', '\'']);
     if !value.starts_with(|c: char| c.is_ascii_digit()) {
         return false;
