@@ -1,8 +1,20 @@
 //! The subcommands, one module each.
 
+mod cluster;
+mod demo;
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Start a small real cluster, show a verdict, a refusal and what each party saw, and clean up.
+    Demo,
+    /// Run a whole consortium for development and tests.
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Demo => demo::run_demo(),
+        Command::Cluster(command) => cluster::run_cluster(command),
+    }
 }

@@ -1,0 +1,6 @@
+//! Tests of the `nilhaven` executable on clusters of real processes. One binary keeps link time low.
+
+mod bad_input;
+mod harness;
+mod launcher;
+mod verdicts;
