@@ -66,11 +66,11 @@ async fn log_clocks(node: &Node, replica: &Replica) {
 
 async fn purge_log(node: &Node, replica: &Replica) {
     let kept_bytes = node.options.retained_log_bytes;
+    let connected = node.links.list_connected_peers();
     let has_learner = replica
         .get_membership()
         .non_write_voter_ids()
-        .next()
-        .is_some();
+        .any(|learner| connected.contains(&learner.get_node()));
     let max_bytes = if has_learner {
         kept_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR)
     } else {

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -18,7 +18,11 @@ use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
 use crate::storage::{DiskExecutor, Failure, Storage};
 
-const REOPEN_DELAY: Duration = Duration::from_millis(500);
+/// The delay doubles while failures keep recurring, because each attempt loads the whole index.
+const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
+const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
+/// Storage that worked for this long starts again from the shortest delay.
+const HEALTHY_RUN_DURATION: Duration = Duration::from_secs(120);
 
 /// A step of group recovery, with the channel for its response.
 pub(crate) enum Control {
@@ -38,13 +42,18 @@ pub(crate) enum Control {
 /// Keeps the node running. After a disk error it stops answering at once, and starts again as if
 /// the process had restarted.
 pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Control>) {
+    let mut reopen_delay = MIN_REOPEN_DELAY;
     loop {
-        let disk = DiskExecutor::default();
+        let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
         let Err(error) = run_on_storage(node, disk.clone(), &mut controls).await;
         node.lease.revoke();
         metrics::gauge!("nilhaven_store_ready").set(0);
         tracing::error!(%error, "the store has stopped, and will reopen its data directory");
-        tokio::time::sleep(REOPEN_DELAY).await;
+        if opened_at.elapsed() > HEALTHY_RUN_DURATION {
+            reopen_delay = MIN_REOPEN_DELAY;
+        }
+        tokio::time::sleep(reopen_delay).await;
+        reopen_delay = MAX_REOPEN_DELAY.min(reopen_delay * 2);
         if disk.get_failure() == Some(Failure::Corrupt) {
             tracing::error!(
                 "moving the store's data to quarantine; it will be fetched from the other nodes"

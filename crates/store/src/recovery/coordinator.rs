@@ -36,6 +36,10 @@ pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
         is_leader: replica.raft.is_leader() && leaderless_ms < SUSPECT_LEASE_AGE_MS,
         leaderless_ms,
         is_damaged: node.directory.is_damaged(),
+        is_empty: replica
+            .storage
+            .machine
+            .inspect_progress(|progress| progress.applied.is_none()),
     }
 }
 
@@ -81,7 +85,7 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
     }
     if rules::is_loss_possible(&reports) {
         tracing::error!(
-            "too many nodes have quarantined their data, so reports may be lost; \
+            "too many nodes are empty or have quarantined their data, so reports may be lost; \
              restore their data directories, or delete their DAMAGED files to accept the loss"
         );
         return Ok(LOSS_REMINDER_INTERVAL);

@@ -19,4 +19,6 @@
 
 pub(crate) mod admission;
 pub(crate) mod coordinator;
+#[cfg(test)]
+mod model;
 pub(crate) mod rules;

@@ -73,6 +73,8 @@ pub(crate) struct NodeReport {
     pub leaderless_ms: u64,
     /// Whether it quarantined its data and has not caught up since.
     pub is_damaged: bool,
+    /// Whether it has applied nothing.
+    pub is_empty: bool,
 }
 
 /// Returns whether Raft alone can no longer elect a leader. A wrong `true` costs only time.
@@ -94,10 +96,14 @@ pub(crate) fn needs_new_generation(reports: &[NodeReport]) -> bool {
             .all(|report| report.leaderless_ms > MAX_LEADERLESS_MS)
 }
 
-/// Returns whether so many nodes know that they lost data that every copy of a report may be gone.
+/// Returns whether every copy of a report may be gone. Empty disks alone look like a new group.
 pub(crate) fn is_loss_possible(reports: &[NodeReport]) -> bool {
-    reports.iter().filter(|report| report.is_damaged).count()
-        >= get_required_copy_count(reports.len())
+    let bad_disk_count = reports
+        .iter()
+        .filter(|report| report.is_damaged || report.is_empty)
+        .count();
+    reports.iter().any(|report| report.is_damaged)
+        && bad_disk_count >= get_required_copy_count(reports.len())
 }
 
 /// A frozen node's durable position.

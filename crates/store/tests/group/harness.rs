@@ -142,12 +142,16 @@ impl Group {
 
     /// Starts every stopped node, and waits until all are ready.
     pub async fn start_all(&mut self) {
+        self.start_stopped_nodes();
+        self.wait_until_ready().await;
+    }
+
+    pub fn start_stopped_nodes(&mut self) {
         for node in 0..self.size {
             if self.nodes[node].is_none() {
                 self.start_node(node);
             }
         }
-        self.wait_until_ready().await;
     }
 
     pub fn create_config(&self, node: usize) -> StoreConfig {

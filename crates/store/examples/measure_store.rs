@@ -1,0 +1,346 @@
+//! Measures the store. All nodes run in this process, over mutual TLS on loopback, with real syncs.
+//!
+//! `cargo run --release -p nilhaven-store --example measure_store -- SCENARIO [SIZE]`
+//!
+//! | scenario | size | measures |
+//! |---|---|---|
+//! | `idle` | groups of 5 | CPU, threads and memory with no traffic |
+//! | `writes` | reports/s | acknowledgement latency and CPU, on distinct tokens and on one token |
+//! | `import` | reports | import rate, and the latency of live reports and lookups meanwhile |
+//! | `failover` | repetitions | election time, the oldest lease on survivors, and a group restart |
+//! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
+//! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
+
+#[allow(dead_code)]
+#[path = "../tests/group/harness.rs"]
+mod harness;
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use harness::{Group, create_report, create_reports, look_up, save_with_retries, wait_until};
+use nilhaven_store::{SaveOutcome, Store, StoredReport, build_initial_state};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::sleep;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let get_size = |default| {
+        arguments
+            .get(1)
+            .map_or(default, |size| size.parse().expect("SIZE must be a number"))
+    };
+    match arguments.first().map(String::as_str) {
+        Some("idle") => measure_idle(get_size(40)).await,
+        Some("writes") => measure_writes(get_size(20_000)).await,
+        Some("import") => measure_import(get_size(2_000_000)).await,
+        Some("failover") => measure_failover(get_size(10)).await,
+        Some("recovery") => measure_recovery(get_size(50_000_000)).await,
+        Some("build") => measure_build(get_size(20_000_000)),
+        _ => eprintln!("usage: measure_store idle|writes|import|failover|recovery|build [SIZE]"),
+    }
+}
+
+fn get_cpu_time_s() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn describe_process() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let lines = status
+        .lines()
+        .filter(|line| line.starts_with("VmRSS") || line.starts_with("Threads"));
+    lines
+        .flat_map(str::split_whitespace)
+        .collect::<Vec<_>>()
+        .join(" ")
+}
+
+fn describe_latencies(mut latencies: Vec<Duration>) -> String {
+    latencies.sort_unstable();
+    let get_quantile =
+        |quantile: f64| latencies[((latencies.len() - 1) as f64 * quantile) as usize];
+    format!(
+        "p50 {:.1?}, p99 {:.1?}, max {:.1?} over {}",
+        get_quantile(0.5),
+        get_quantile(0.99),
+        get_quantile(1.0),
+        latencies.len()
+    )
+}
+
+/// IDs in random order, as real case numbers from many systems are.
+fn create_scattered_report(number: u64, token_numbers: &[u64]) -> StoredReport {
+    create_report(
+        format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+        token_numbers,
+    )
+}
+
+async fn measure_idle(group_count: u64) {
+    let started_at = Instant::now();
+    let groups = join_all((0..group_count).map(|_| Group::start(5))).await;
+    println!(
+        "{} nodes ready in {:.1?}",
+        groups.len() * 5,
+        started_at.elapsed()
+    );
+    sleep(Duration::from_secs(12)).await;
+    let cpu_time_s = get_cpu_time_s();
+    sleep(Duration::from_secs(10)).await;
+    println!(
+        "{:.3} cores; {}",
+        (get_cpu_time_s() - cpu_time_s) / 10.0,
+        describe_process()
+    );
+}
+
+/// Saves one report per call at `rate`, open loop, and returns the latencies.
+async fn send_reports(
+    stores: Vec<Store>,
+    numbers: Range<u64>,
+    rate: u64,
+    hot_token: Option<u64>,
+) -> Vec<Duration> {
+    let started_at = Instant::now();
+    let mut calls = Vec::new();
+    for (position, number) in numbers.enumerate() {
+        let scheduled_at = started_at + Duration::from_secs_f64(position as f64 / rate as f64);
+        if scheduled_at > Instant::now() {
+            tokio::time::sleep_until(scheduled_at.into()).await;
+        }
+        let store = stores[position % stores.len()].clone();
+        calls.push(tokio::spawn(async move {
+            let report = create_scattered_report(number, &[hot_token.unwrap_or(number)]);
+            assert_eq!(
+                store.save_reports(vec![report]).await.unwrap(),
+                [SaveOutcome::Created]
+            );
+            scheduled_at.elapsed()
+        }));
+    }
+    join_all(calls)
+        .await
+        .into_iter()
+        .map(Result::unwrap)
+        .collect()
+}
+
+fn clone_stores(group: &Group) -> Vec<Store> {
+    group
+        .list_running()
+        .map(|(_, store)| store.clone())
+        .collect()
+}
+
+async fn measure_writes(rate: u64) {
+    let group = Group::start(5).await;
+    let count = rate * 10;
+    for (round, hot_token) in [(0, None), (1, Some(u64::MAX))] {
+        let cpu_time_s = get_cpu_time_s();
+        let latencies = send_reports(
+            clone_stores(&group),
+            round * count..(round + 1) * count,
+            rate,
+            hot_token,
+        )
+        .await;
+        let cpu_us = (get_cpu_time_s() - cpu_time_s) * 1e6 / count as f64;
+        println!(
+            "one token: {}; {}; {cpu_us:.0} us of CPU per report",
+            hot_token.is_some(),
+            describe_latencies(latencies)
+        );
+    }
+    let mut latencies = Vec::new();
+    for number in count..count + count.min(200) {
+        let started_at = Instant::now();
+        group
+            .get_store(0)
+            .retract_report(&create_scattered_report(number, &[0]).report_id)
+            .await
+            .unwrap();
+        latencies.push(started_at.elapsed());
+    }
+    println!(
+        "retractions on a token with {count} reports: {}",
+        describe_latencies(latencies)
+    );
+}
+
+async fn measure_import(report_count: u64) {
+    const REPORTS_PER_CALL: u64 = 4_000;
+    let group = Group::start(5).await;
+    let store = group.get_store((group.find_leader().await + 1) % 5).clone();
+    let importer = std::thread::spawn(move || {
+        let started_at = Instant::now();
+        for start in (0..report_count).step_by(REPORTS_PER_CALL as usize) {
+            let reports = (start..start + REPORTS_PER_CALL)
+                .map(|number| create_scattered_report(number, &[number]))
+                .collect();
+            futures::executor::block_on(store.import_reports(reports)).unwrap();
+        }
+        report_count as f64 / started_at.elapsed().as_secs_f64()
+    });
+    let (mut write_latencies, mut lookup_latencies, mut stale_count) = (Vec::new(), Vec::new(), 0);
+    let mut number = 2 * report_count + REPORTS_PER_CALL;
+    while !importer.is_finished() {
+        write_latencies
+            .extend(send_reports(clone_stores(&group), number..number + 20, 200, None).await);
+        number += 20;
+        for (_, store) in group.list_running() {
+            let started_at = Instant::now();
+            stale_count += u32::from(look_up(store, number).is_none());
+            lookup_latencies.push(started_at.elapsed());
+        }
+    }
+    println!(
+        "{:.0} identifiers/s; {}",
+        importer.join().unwrap(),
+        describe_process()
+    );
+    println!("live reports: {}", describe_latencies(write_latencies));
+    println!(
+        "lookups: {}; {stale_count} stale",
+        describe_latencies(lookup_latencies)
+    );
+}
+
+async fn measure_failover(repetition_count: u64) {
+    let mut group = Group::start(5).await;
+    let (mut outages, mut lease_ages, mut rejoins, mut restarts) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for number in 0..repetition_count {
+        sleep(Duration::from_millis(rand::random_range(1_000..1_500))).await;
+        let leader = group.find_leader().await;
+        // Silence is the slow case: no connection closes.
+        group.set_partition(leader, true, true);
+        let started_at = Instant::now();
+        let write = async {
+            save_with_retries(
+                group.get_store((leader + 1) % 5),
+                create_reports(number..number + 1),
+            )
+            .await;
+            started_at.elapsed()
+        };
+        let mut oldest_lease_ms = 0;
+        let watch_leases = wait_until("the leases have been watched", || {
+            let survivors = group.list_running().filter(|&(node, _)| node != leader);
+            oldest_lease_ms = survivors
+                .filter_map(|(_, store)| store.get_status().lease_age_ms)
+                .fold(oldest_lease_ms, u64::max);
+            started_at.elapsed() > Duration::from_secs(3)
+        });
+        outages.push(tokio::join!(write, watch_leases).0);
+        lease_ages.push(Duration::from_millis(oldest_lease_ms));
+        group.kill_node(leader);
+        rejoins.push(time_start(&mut group).await);
+        group.kill_all();
+        restarts.push(time_start(&mut group).await);
+    }
+    for (name, durations) in [
+        ("write outage", outages),
+        ("oldest lease", lease_ages),
+        ("node restart", rejoins),
+        ("group restart", restarts),
+    ] {
+        println!("{name}: {}", describe_latencies(durations));
+    }
+}
+
+/// Starts the stopped nodes and returns the time until all are ready.
+async fn time_start(group: &mut Group) -> Duration {
+    let started_at = Instant::now();
+    group.start_stopped_nodes();
+    while !group.list_running().all(|(_, store)| store.is_ready()) {
+        sleep(Duration::from_millis(5)).await;
+    }
+    started_at.elapsed()
+}
+
+/// Reports of two identifiers each.
+fn create_history(identifier_count: u64) -> Vec<StoredReport> {
+    (0..identifier_count / 2)
+        .map(|number| create_scattered_report(number, &[2 * number, 2 * number + 1]))
+        .collect()
+}
+
+async fn measure_recovery(identifier_count: u64) {
+    let mut group = Group::new(3);
+    let reports = create_history(identifier_count);
+    let started_at = Instant::now();
+    build_initial_state(
+        &[0, 1, 2].map(|node| group.get_data_directory(node)),
+        reports,
+        None,
+    )
+    .unwrap();
+    println!(
+        "built in {:.1?}; before the start: {}",
+        started_at.elapsed(),
+        describe_process()
+    );
+    let duration = time_start(&mut group).await;
+    let index_bytes = group.get_store(0).get_status().index_memory_bytes;
+    println!(
+        "group started in {duration:.1?}; index of {} MB per node; {}",
+        index_bytes / 1_000_000,
+        describe_process()
+    );
+    save_with_retries(group.get_store(0), create_reports(0..100_000)).await;
+    for is_empty in [false, true] {
+        let follower = (group.find_leader().await + 1) % 3;
+        group.kill_node(follower);
+        if is_empty {
+            group.erase_disk(follower);
+        }
+        let stores = clone_stores(&group);
+        let mut stale_count = 0;
+        let count_stale_lookups = async {
+            loop {
+                stale_count += stores
+                    .iter()
+                    .filter(|store| look_up(store, 0).is_none())
+                    .count();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let duration = tokio::select! { duration = time_start(&mut group) => duration, () = count_stale_lookups => unreachable!() };
+        assert!(
+            look_up(group.get_store(follower), identifier_count - 1)
+                .unwrap()
+                .is_some()
+        );
+        println!(
+            "empty disk: {is_empty}; serving after {duration:.1?}; {stale_count} stale lookups on the others"
+        );
+    }
+}
+
+fn measure_build(identifier_count: u64) {
+    const MEMBER_COUNT: u64 = 40;
+    let started_at = Instant::now();
+    std::thread::scope(|scope| {
+        for _ in 0..MEMBER_COUNT {
+            scope.spawn(|| {
+                let group = Group::new(3);
+                let directories = [0, 1, 2].map(|node| group.get_data_directory(node));
+                build_initial_state(
+                    &directories,
+                    create_history(identifier_count / MEMBER_COUNT),
+                    None,
+                )
+                .unwrap();
+            });
+        }
+    });
+    println!(
+        "generated and built in {:.1?}, with {:.0} s of CPU",
+        started_at.elapsed(),
+        get_cpu_time_s()
+    );
+}

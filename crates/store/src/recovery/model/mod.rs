@@ -1,0 +1,130 @@
+//! A seeded random model of Raft under the recovery rule, which runs the decisions in `rules`.
+//!
+//! Each Raft RPC is one atomic step; recovery messages can be delayed without bound. Nodes crash
+//! and restart from an intact, empty or arbitrarily old disk, with at most two bad disks at once. A
+//! disk is bad until its node is a voter again. The property checked is the one that clients see:
+//! a node that obtains a lease has exactly the leader's history, with every acknowledged entry.
+
+mod raft;
+mod schedule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use crate::raft_types::{LogId, RaftId};
+
+/// One safety rule removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mutation {
+    /// A restart keeps its Raft ID, as in stock Raft.
+    ReuseRaftId,
+    /// A write is acknowledged when it commits.
+    AcknowledgeAtCommit,
+    /// A majority of the nodes is enough for a new generation.
+    RecoverFromMajority,
+    /// Nodes report their logs without stopping Raft.
+    SkipFreeze,
+    /// Only the founder syncs the generation.
+    SkipPrepare,
+    /// The founder is the node with the most entries.
+    ChooseLongestLog,
+    /// A joining node keeps its applied state unchecked.
+    SkipHistoryCheck,
+}
+
+#[derive(Clone, Debug)]
+struct Config {
+    voter_sets: Vec<BTreeSet<RaftId>>,
+    learners: BTreeSet<RaftId>,
+}
+
+#[derive(Clone)]
+struct Entry {
+    log_id: LogId,
+    /// The membership in force from this entry on.
+    config: Rc<Config>,
+}
+
+#[derive(Clone, Default)]
+struct Disk {
+    /// Term and candidate, ordered as `openraft` orders them.
+    vote: (u64, RaftId),
+    log: Vec<Entry>,
+    applied: Vec<LogId>,
+}
+
+#[derive(Clone, Default)]
+enum Role {
+    #[default]
+    Down,
+    Frozen,
+    Follower,
+    Candidate {
+        votes: BTreeSet<RaftId>,
+    },
+    Leader {
+        matched: BTreeMap<RaftId, Option<LogId>>,
+        committed_count: usize,
+    },
+}
+
+#[derive(Clone, Default)]
+struct Machine {
+    raft_id: RaftId,
+    role: Role,
+    disk: Disk,
+    old_disks: Vec<Disk>,
+    has_bad_disk: bool,
+    /// Machines on different sides cannot communicate.
+    partition_side: bool,
+}
+
+fn count_schedules() -> u64 {
+    std::env::var("NILHAVEN_MODEL_SCHEDULES")
+        .map_or(2_000, |count| count.parse().expect("a number of schedules"))
+}
+
+#[test]
+fn no_schedule_loses_an_acknowledged_entry() {
+    let mut totals = schedule::Coverage::default();
+    for seed in 0..count_schedules() {
+        let coverage = schedule::run_schedule(seed, None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        totals.acknowledgements += coverage.acknowledgements;
+        totals.generations += coverage.generations;
+        totals.bad_disks += coverage.bad_disks;
+        totals.leases += coverage.leases;
+    }
+    println!("{totals:?}");
+    let least_count = totals
+        .acknowledgements
+        .min(totals.generations)
+        .min(totals.bad_disks)
+        .min(totals.leases);
+    assert!(
+        least_count > 2 * count_schedules(),
+        "the schedules exercise too little: {totals:?}"
+    );
+}
+
+#[test]
+fn removing_any_rule_breaks_the_property() {
+    use Mutation::*;
+    for mutation in [
+        ReuseRaftId,
+        AcknowledgeAtCommit,
+        RecoverFromMajority,
+        SkipFreeze,
+        SkipPrepare,
+        ChooseLongestLog,
+        SkipHistoryCheck,
+    ] {
+        let violation = (0..200_000)
+            .find_map(|seed| Some((seed, schedule::run_schedule(seed, Some(mutation)).err()?)));
+        println!("{mutation:?}: {violation:?}");
+        assert!(
+            violation.is_some(),
+            "no schedule needs the rule that {mutation:?} removes"
+        );
+    }
+}

@@ -1,0 +1,421 @@
+//! Random schedules of faults, Raft steps and recovery steps.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::{Config, Disk, Machine, Mutation, Role};
+use crate::raft_types::{LogId, RaftId};
+use crate::recovery::rules::{self, FrozenReport, GenerationPlan, NodeReport};
+
+const FAULTS_PER_SCHEDULE: usize = 40;
+const MAX_BAD_DISKS: usize = 2;
+
+#[derive(Debug, Default)]
+pub(super) struct Coverage {
+    pub acknowledgements: u64,
+    pub generations: u64,
+    pub bad_disks: u64,
+    pub leases: u64,
+}
+
+/// A recovery attempt. It may outlive its coordinator, which covers delayed messages.
+#[derive(Default)]
+struct Attempt {
+    frozen: Vec<FrozenReport>,
+    plan: Option<GenerationPlan>,
+    prepared: BTreeSet<usize>,
+    resumed: BTreeSet<usize>,
+}
+
+struct World {
+    rng: Xoshiro256PlusPlus,
+    mutation: Option<Mutation>,
+    machines: Vec<Machine>,
+    attempts: Vec<Attempt>,
+    acknowledged: BTreeSet<LogId>,
+    coverage: Coverage,
+}
+
+pub(super) fn run_schedule(seed: u64, mutation: Option<Mutation>) -> Result<Coverage, String> {
+    let size = [3, 3, 4, 5][seed as usize % 4];
+    let mut world = World {
+        rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+        mutation,
+        machines: vec![Machine::default(); size],
+        attempts: Vec::new(),
+        acknowledged: BTreeSet::new(),
+        coverage: Coverage::default(),
+    };
+    (0..size).for_each(|node| world.start_run(node, Role::Follower));
+    for _ in 0..FAULTS_PER_SCHEDULE {
+        // Short gaps interrupt recoveries, and long ones let them finish.
+        for _ in 0..*[1, 5, 20, 60, 200].choose(&mut world.rng).unwrap() * size {
+            world.take_step()?;
+        }
+        world.inject_fault();
+    }
+    Ok(world.coverage)
+}
+
+impl World {
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn draw_node(&mut self) -> usize {
+        self.rng.random_range(0..self.machines.len())
+    }
+
+    fn start_run(&mut self, node: usize, role: Role) {
+        let incarnation = if self.has_mutation(Mutation::ReuseRaftId) {
+            1
+        } else {
+            self.rng.random()
+        };
+        self.machines[node].raft_id = RaftId::new(incarnation, node as u8);
+        self.machines[node].role = role;
+    }
+
+    fn inject_fault(&mut self) {
+        let node = self.draw_node();
+        match self.rng.random_range(0..10) {
+            0..2 => self.crash_node(node),
+            2..5 => (0..self.machines.len()).for_each(|node| self.crash_node(node)),
+            5 => self.attempts.push(Attempt::default()),
+            6 => self.machines[node].partition_side ^= true,
+            _ => self
+                .machines
+                .iter_mut()
+                .for_each(|machine| machine.partition_side = false),
+        }
+    }
+
+    fn crash_node(&mut self, node: usize) {
+        let bad_disk_count = self
+            .machines
+            .iter()
+            .filter(|machine| machine.has_bad_disk)
+            .count();
+        let machine = &mut self.machines[node];
+        machine.role = Role::Down;
+        machine.old_disks.push(machine.disk.clone());
+        if (machine.has_bad_disk || bad_disk_count < MAX_BAD_DISKS) && self.rng.random_bool(0.5) {
+            let old_disk = machine
+                .old_disks
+                .choose(&mut self.rng)
+                .filter(|_| self.rng.random_bool(0.7));
+            machine.disk = old_disk.cloned().unwrap_or_default();
+            machine.has_bad_disk = true;
+            self.coverage.bad_disks += 1;
+        }
+    }
+
+    fn take_step(&mut self) -> Result<(), String> {
+        let (node, peer) = (self.draw_node(), self.draw_node());
+        let is_reachable = self.is_reachable(node, peer);
+        match self.rng.random_range(0..100) {
+            0..10 if matches!(self.machines[node].role, Role::Down) => {
+                self.start_run(node, Role::Follower)
+            }
+            0..10 => self.consider_election(node),
+            10..50 if is_reachable && node != peer => {
+                let entry_count = if self.rng.random_bool(0.8) {
+                    usize::MAX
+                } else {
+                    self.rng
+                        .random_range(0..=self.machines[node].disk.log.len())
+                };
+                let [sender, receiver] = self.machines.get_disjoint_mut([node, peer]).unwrap();
+                sender.send_rpc(receiver, entry_count);
+            }
+            50..65 if is_reachable => self.admit_node(node, peer),
+            65..70 if is_reachable => self.check_lease(node, peer)?,
+            70..73 => {
+                if let Some(config) = self.machines[node].get_committed_config() {
+                    self.machines[node].disk.append_entry(config);
+                }
+            }
+            73..99 => self.advance_recovery(node),
+            99 if matches!(self.machines[node].role, Role::Frozen) => {
+                self.machines[node].role = Role::Follower
+            }
+            _ => {}
+        }
+        self.machines[node].advance_role();
+        self.acknowledge_entries(node);
+        Ok(())
+    }
+
+    fn is_reachable(&self, node: usize, peer: usize) -> bool {
+        let (node, peer) = (&self.machines[node], &self.machines[peer]);
+        node.is_running() && peer.is_running() && node.partition_side == peer.partition_side
+    }
+
+    fn consider_election(&mut self, node: usize) {
+        let hears_leader = (0..self.machines.len()).any(|peer| {
+            self.is_reachable(node, peer) && matches!(self.machines[peer].role, Role::Leader { .. })
+        });
+        if self.rng.random_bool(if hears_leader { 0.01 } else { 0.4 }) {
+            self.machines[node].start_campaign();
+        }
+    }
+
+    fn acknowledge_entries(&mut self, node: usize) {
+        let machine = &self.machines[node];
+        let Role::Leader {
+            matched,
+            committed_count: committed_count @ 1..,
+        } = &machine.role
+        else {
+            return;
+        };
+        let log_id = machine.disk.log[committed_count - 1].log_id;
+        if self.acknowledged.contains(&log_id) {
+            return;
+        }
+        let copy_count = rules::count_copies(
+            matched.iter().map(|(raft_id, last)| (*raft_id, *last)),
+            log_id,
+        );
+        if copy_count >= rules::get_required_copy_count(self.machines.len())
+            || self.has_mutation(Mutation::AcknowledgeAtCommit)
+        {
+            self.acknowledged.insert(log_id);
+            self.coverage.acknowledgements += 1;
+        }
+    }
+
+    /// Returns whether `leader` can complete a ReadIndex round.
+    fn can_confirm_leadership(&self, leader: usize) -> bool {
+        let machine = &self.machines[leader];
+        let confirms = |voter: RaftId| {
+            let peer = usize::from(voter.get_node());
+            self.is_reachable(leader, peer)
+                && self.machines[peer].raft_id == voter
+                && self.machines[peer].disk.vote == machine.disk.vote
+        };
+        matches!(
+            machine.role,
+            Role::Leader {
+                committed_count: 1..,
+                ..
+            }
+        ) && machine
+            .disk
+            .get_config()
+            .is_some_and(|config| config.is_quorum(confirms))
+    }
+
+    fn check_lease(&mut self, leader: usize, node: usize) -> Result<(), String> {
+        let (history, applied) = (
+            &self.machines[leader].disk.applied,
+            &self.machines[node].disk.applied,
+        );
+        if !self.can_confirm_leadership(leader) || applied.last() < history.last() {
+            return Ok(());
+        }
+        self.coverage.leases += 1;
+        if let Some(lost) = self
+            .acknowledged
+            .iter()
+            .find(|log_id| applied.get(log_id.index as usize) != Some(log_id))
+        {
+            return Err(format!(
+                "node {node} serves without acknowledged entry {lost}"
+            ));
+        }
+        if applied.starts_with(history) {
+            Ok(())
+        } else {
+            Err(format!(
+                "node {node} serves a state that differs from the leader's"
+            ))
+        }
+    }
+
+    /// Takes the next step of `node`'s admission.
+    fn admit_node(&mut self, leader: usize, node: usize) {
+        let Some(config) = self.machines[leader].get_committed_config() else {
+            return;
+        };
+        let raft_id = self.machines[node].raft_id;
+        let mut next = Config::clone(&config);
+        if config.voter_sets.len() > 1 {
+            next.voter_sets.remove(0);
+        } else if !config.contains_node(raft_id) {
+            if !self.can_confirm_leadership(leader) {
+                return;
+            }
+            if !self.is_compatible(leader, node) {
+                self.machines[node].disk = Disk::default();
+                // Discarding a good disk would exceed the fault model.
+                assert!(
+                    self.machines[node].has_bad_disk || self.mutation.is_some(),
+                    "a good disk diverged"
+                );
+                return self.start_run(node, Role::Follower);
+            }
+            next.learners
+                .retain(|learner| learner.get_node() != raft_id.get_node());
+            next.learners.insert(raft_id);
+        } else if self.machines[node].disk.applied.last()
+            < self.machines[leader].disk.applied.last()
+        {
+            return;
+        } else if next.learners.remove(&raft_id) {
+            next.voter_sets
+                .push(rules::replace_voter(&config.voter_sets[0], raft_id));
+        } else {
+            self.machines[node].has_bad_disk = false;
+            return;
+        }
+        self.machines[leader].disk.append_entry(Rc::new(next));
+    }
+
+    fn is_compatible(&self, leader: usize, node: usize) -> bool {
+        let history = &self.machines[leader].disk.applied;
+        self.has_mutation(Mutation::SkipHistoryCheck)
+            || self.machines[node]
+                .disk
+                .applied
+                .last()
+                .is_none_or(|&applied| {
+                    let leader_start = history
+                        .iter()
+                        .take(applied.index as usize + 1)
+                        .next_back()
+                        .copied();
+                    rules::is_in_history(applied, history.last().copied(), leader_start)
+                })
+    }
+
+    /// Starts an attempt if one is due, or delivers to `node` the next message of some attempt.
+    fn advance_recovery(&mut self, node: usize) {
+        if node == 0 && self.machines.iter().all(Machine::is_running) && self.rng.random_bool(0.3) {
+            let reports: Vec<_> = self.machines.iter().map(create_node_report).collect();
+            let is_starting = self
+                .attempts
+                .last()
+                .is_some_and(|attempt| attempt.frozen.is_empty());
+            if !is_starting && (rules::needs_new_generation(&reports) || self.rng.random_bool(0.01))
+            {
+                self.attempts.push(Attempt::default());
+            }
+        }
+        if self.attempts.is_empty() || matches!(self.machines[node].role, Role::Down) {
+            return;
+        }
+        let position = if self.rng.random_bool(0.98) {
+            self.attempts.len() - 1
+        } else {
+            self.rng.random_range(0..self.attempts.len())
+        };
+        let mut attempt = std::mem::take(&mut self.attempts[position]);
+        match attempt.plan {
+            None => self.freeze_node(&mut attempt, node),
+            Some(plan) => self.prepare_or_resume_node(&mut attempt, plan, node),
+        }
+        self.attempts[position] = attempt;
+    }
+
+    fn freeze_node(&mut self, attempt: &mut Attempt, node: usize) {
+        if attempt
+            .frozen
+            .iter()
+            .any(|report| usize::from(report.raft_id.get_node()) == node)
+        {
+            return;
+        }
+        if !self.has_mutation(Mutation::SkipFreeze) {
+            self.start_run(node, Role::Frozen);
+        }
+        let Machine { raft_id, disk, .. } = &self.machines[node];
+        attempt.frozen.push(FrozenReport {
+            raft_id: *raft_id,
+            generation: rules::get_generation(disk.vote.0),
+            last_log_id: disk.get_last_log_id(),
+        });
+
+        let size = self.machines.len();
+        let group = if self.has_mutation(Mutation::RecoverFromMajority)
+            && attempt.frozen.len() * 2 > size
+        {
+            attempt
+                .frozen
+                .iter()
+                .map(|report| report.raft_id.get_node())
+                .collect()
+        } else {
+            (0..size as u8).collect()
+        };
+        attempt.plan = rules::plan_generation(&group, &attempt.frozen);
+        if let Some(plan) = attempt
+            .plan
+            .as_mut()
+            .filter(|_| self.has_mutation(Mutation::ChooseLongestLog))
+        {
+            plan.founder = attempt
+                .frozen
+                .iter()
+                .max_by_key(|report| report.last_log_id.map(|log_id| log_id.index))
+                .unwrap()
+                .raft_id;
+        }
+    }
+
+    fn prepare_or_resume_node(&mut self, attempt: &mut Attempt, plan: GenerationPlan, node: usize) {
+        let (skips_freeze, skips_prepare) = (
+            self.has_mutation(Mutation::SkipFreeze),
+            self.has_mutation(Mutation::SkipPrepare),
+        );
+        let machine = &mut self.machines[node];
+        let is_frozen = skips_freeze || matches!(machine.role, Role::Frozen);
+        if !is_frozen
+            || !attempt
+                .frozen
+                .iter()
+                .any(|report| report.raft_id == machine.raft_id)
+        {
+            return;
+        }
+        let first_term = rules::get_first_term(plan.generation);
+        if attempt.prepared.len() < attempt.frozen.len() {
+            if attempt.prepared.insert(node) && !skips_prepare {
+                machine.disk.vote = (first_term, RaftId::default());
+                if skips_freeze {
+                    machine.role = Role::Follower;
+                }
+            }
+        } else if attempt.resumed.insert(node) {
+            machine.role = Role::Follower;
+            if machine.raft_id == plan.founder {
+                machine.disk.vote = (first_term, plan.founder);
+                machine.disk.append_entry(Rc::new(Config {
+                    voter_sets: vec![[plan.founder].into()],
+                    learners: BTreeSet::new(),
+                }));
+                machine.start_campaign();
+                self.coverage.generations += 1;
+            }
+        }
+    }
+}
+
+fn create_node_report(machine: &Machine) -> NodeReport {
+    NodeReport {
+        raft_id: machine.raft_id,
+        group: BTreeSet::new(),
+        voter_sets: machine
+            .disk
+            .get_config()
+            .map_or(Vec::new(), |config| config.voter_sets.clone()),
+        is_leader: false,
+        leaderless_ms: 0,
+        is_damaged: false,
+        is_empty: false,
+    }
+}
