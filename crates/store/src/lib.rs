@@ -32,5 +32,5 @@ pub use report::{
     SaveOutcome, StoredReport,
 };
 pub use status::{Role, StoreStatus};
-pub use storage::initial::{Filler, build_initial_state};
+pub use storage::initial::{Filler, build_initial_state, copy_initial_state};
 pub use store::{MAX_EXPORT_PAGE_SIZE, Store};

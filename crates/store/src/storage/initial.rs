@@ -189,6 +189,13 @@ fn derive_log_id(postings: &[(Token, Features)], filler: Filler) -> LogId {
     create_log_id(0, RaftId::from(leader), 0)
 }
 
+/// Makes `destination` another replica of `source`, a data directory that [`build_initial_state`]
+/// wrote and no node has opened. Both must be on the same file system.
+pub fn copy_initial_state(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    clone_directory(source, destination)
+}
+
 /// Hard-links `fjall` tables and index files, which are never modified, and copies the rest.
 fn clone_directory(source: &Path, destination: &Path) -> io::Result<()> {
     let is_immutable = source.ends_with("tables") || source.ends_with(INDEX_DIRECTORY);

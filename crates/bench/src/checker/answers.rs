@@ -1,0 +1,373 @@
+//! Checks the responses to one query.
+
+use std::fmt::Write;
+
+use nilhaven_api::Verdict;
+use nilhaven_workload::{IdentifierKey, Interval, Namespace, Traffic};
+
+use super::cohorts::{Cohorts, Participation, ResponderSet};
+use super::levels::{LevelModel, LevelRange, MemberLevel, is_sum_possible};
+use super::presence::Presence;
+use super::registers::Registers;
+use super::{Findings, Rules, ViolationKind};
+use crate::record::{DEADLINE_US, Outcome, QueryRecord, Sums, get_probed_report, list_identifiers};
+use crate::{QueryIds, Value};
+
+/// The fresh lane covers reports saved from 5 s before an outage. The rest allows for whole-second store time and
+/// for the uncertainty of when an outage began.
+const FRESH_LANE_LOOKBACK_US: u64 = 5_000_000 + 3_000_000;
+/// How long after its end a member may still consider an outage to be ongoing.
+const OUTAGE_END_DELAY_US: u64 = 3_000_000;
+
+/// What one probe showed about its report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ProbeResult {
+    pub(super) report_index: usize,
+    pub(super) sent_us: u64,
+    /// Upper bound on when the members scored it.
+    pub(super) scored_us: u64,
+    /// The report's member answered the batch, and the identifier was not flagged.
+    pub(super) is_miss: bool,
+}
+
+/// Why an answer does not match a value.
+struct Mismatch(ViolationKind, String);
+
+pub(super) struct AnswerChecker<'a> {
+    pub(super) traffic: &'a Traffic,
+    pub(super) rules: &'a Rules,
+    pub(super) query_ids: QueryIds,
+    pub(super) clock_error_us: u64,
+    pub(super) cohorts: Cohorts<'a>,
+    pub(super) registers: Registers<'a>,
+    pub(super) presence: Presence,
+    pub(super) levels: LevelModel,
+}
+
+impl AnswerChecker<'_> {
+    /// `responses` are all those to one query ID, earliest first.
+    pub(super) fn check_query(&self, responses: &[QueryRecord], findings: &mut Findings) {
+        let mut add_violation = |kind, cause: &str| {
+            findings.add_violation(kind, || self.describe_query(cause, responses))
+        };
+        let candidates = self.registers.find_candidates(responses[0].arrival.into());
+        if candidates
+            .iter()
+            .filter(|candidate| candidate.is_chosen)
+            .count()
+            > 1
+        {
+            add_violation(
+                ViolationKind::TwoValuesChosen,
+                "a majority accepted each of two values",
+            );
+        }
+        if responses
+            .iter()
+            .any(|response| response.outcome == Outcome::Malformed)
+        {
+            add_violation(
+                ViolationKind::MalformedAnswer,
+                "a body is not an answer to this query",
+            );
+        }
+        if responses
+            .iter()
+            .any(|response| response.outcome == Outcome::HttpError(409))
+        {
+            add_violation(
+                ViolationKind::AnswersDiffer,
+                "an identical request got query_id_conflict",
+            );
+        }
+        let mut final_answers = responses
+            .iter()
+            .filter(|response| response.outcome.is_final());
+        let Some(answer) = final_answers.next() else {
+            return;
+        };
+        if final_answers.any(|other| {
+            (other.body_checksum, &other.outcome) != (answer.body_checksum, &answer.outcome)
+        }) {
+            add_violation(
+                ViolationKind::AnswersDiffer,
+                "two final answers have different bodies",
+            );
+        }
+
+        let mut identifiers = Vec::new();
+        list_identifiers(self.traffic, answer.arrival, &mut identifiers);
+        let mut result = Err(Mismatch(ViolationKind::UndecidedAnswer, String::new()));
+        for candidate in &candidates {
+            result = self
+                .match_value(answer, &identifiers, candidate.value)
+                .map(|()| candidate);
+            if result.is_ok() {
+                break;
+            }
+        }
+        match result {
+            Err(Mismatch(kind, cause)) if cause.is_empty() => {
+                add_violation(kind, "no aggregator lists the query")
+            }
+            Err(Mismatch(kind, cause)) => add_violation(kind, &cause),
+            Ok(candidate) => findings.unconfirmed_answers += u64::from(!candidate.is_chosen),
+        }
+        findings.checked_answers += 1;
+        self.measure_answer(
+            answer,
+            &identifiers,
+            candidates.first().map(|candidate| candidate.value),
+            findings,
+        );
+    }
+
+    fn match_value(
+        &self,
+        answer: &QueryRecord,
+        identifiers: &[IdentifierKey],
+        value: &Value,
+    ) -> Result<(), Mismatch> {
+        let reject = |kind, cause: String| Err(Mismatch(kind, cause));
+        let k = self.rules.min_responders;
+        let set = match value {
+            Value::Refusal => None,
+            Value::Batch { answered, .. } => {
+                Some(self.cohorts.derive_set(answered, answer.arrival.member))
+            }
+        };
+        let counted = set.as_ref().map_or(0, ResponderSet::count_responders);
+        let Outcome::Verdict {
+            verdict,
+            responders,
+            min_responders,
+            identifier_count,
+            sums,
+        } = &answer.outcome
+        else {
+            if counted >= k.into() {
+                return reject(
+                    ViolationKind::UndecidedAnswer,
+                    format!("a final refusal, but the set has {counted} members"),
+                );
+            }
+            return Ok(());
+        };
+        let Some(set) = set else {
+            return reject(
+                ViolationKind::UndecidedAnswer,
+                "a verdict, but the decision is a refusal".to_owned(),
+            );
+        };
+        if counted.min((*responders).into()) < k.into() {
+            return reject(
+                ViolationKind::TooFewResponders,
+                format!("the set has {counted} members, and k is {k}"),
+            );
+        }
+        if (usize::from(*responders), *min_responders) != (counted, k) {
+            return reject(
+                ViolationKind::WrongResponderCount,
+                format!("the set has {counted} members, and k is {k}"),
+            );
+        }
+        if usize::from(*identifier_count) != identifiers.len() {
+            return reject(
+                ViolationKind::MalformedAnswer,
+                format!("the query has {} identifiers", identifiers.len()),
+            );
+        }
+        if *verdict
+            != sums
+                .iter()
+                .map(|sums| sums.verdict)
+                .max()
+                .unwrap_or(Verdict::Clear)
+        {
+            return reject(
+                ViolationKind::WrongVerdict,
+                "the top-level verdict is not the worst one".to_owned(),
+            );
+        }
+        let window = Interval {
+            start_us: answer.arrival.time_us.saturating_sub(self.clock_error_us),
+            end_us: answer.get_response_time_us() + self.clock_error_us,
+        };
+        for (index, &key) in identifiers.iter().enumerate() {
+            self.match_sums(key, sums.get(index).unwrap_or(&Sums::CLEAR), &set, window)?;
+        }
+        Ok(())
+    }
+
+    fn match_sums(
+        &self,
+        key: IdentifierKey,
+        sums: &Sums,
+        set: &ResponderSet,
+        window: Interval,
+    ) -> Result<(), Mismatch> {
+        let apply_set = |level: MemberLevel| {
+            Some((level.member, self.derive_contribution(&level, set, window)?))
+        };
+        let (kind, ranges): (_, Vec<(u16, LevelRange)>) = match key.get_namespace() {
+            Namespace::Population => (ViolationKind::WrongVerdict, Vec::new()),
+            Namespace::History => {
+                let mut holdings = Vec::new();
+                self.traffic
+                    .history
+                    .list_holdings(key.get_index(), &mut holdings);
+                let levels = holdings
+                    .into_iter()
+                    .map(|holding| self.levels.score_holding(holding));
+                (
+                    ViolationKind::WrongVerdict,
+                    levels.filter_map(apply_set).collect(),
+                )
+            }
+            Namespace::Reported | Namespace::Hot => (
+                ViolationKind::ReportMiscounted,
+                self.levels
+                    .score_reports(key, window)
+                    .filter_map(apply_set)
+                    .collect(),
+            ),
+        };
+        let format_key = || format!("{:?} identifier {}", key.get_namespace(), key.get_index());
+        if !is_sum_possible(&ranges, sums.score_sum, sums.flagged_by) {
+            let cause = format!(
+                "{} got {sums:?}; the possible (member, level) terms are {ranges:?}",
+                format_key()
+            );
+            return Err(Mismatch(kind, cause));
+        }
+        if sums.verdict != self.rules.policy.classify(sums.score_sum, sums.flagged_by) {
+            return Err(Mismatch(
+                ViolationKind::WrongVerdict,
+                format!("{} got {sums:?}, against the policy", format_key()),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns what a member with `level` adds to the sums, or `None` if it must add nothing.
+    fn derive_contribution(
+        &self,
+        level: &MemberLevel,
+        set: &ResponderSet,
+        window: Interval,
+    ) -> Option<LevelRange> {
+        match set.get_participation(level.member) {
+            Participation::Absent => None,
+            Participation::Counted => Some(level.range),
+            Participation::LeftOut => {
+                let earlier_us = window.start_us.saturating_sub(OUTAGE_END_DELAY_US);
+                let neighbours = self.cohorts.iter_neighbours(level.member);
+                let outage_start_us = neighbours
+                    .map(|other| {
+                        self.presence
+                            .get_earliest_absence_start_us(other, earlier_us)
+                    })
+                    .min()?;
+                if level.last_write_us? + FRESH_LANE_LOOKBACK_US < outage_start_us {
+                    return None;
+                }
+                let is_filed_during_outage = |sent_us| {
+                    let mut mates = self.cohorts.iter_mates(level.member);
+                    mates.any(|mate| {
+                        self.presence
+                            .get_proven_absence_start_us(mate, window.end_us)
+                            <= sent_us
+                    })
+                };
+                Some(LevelRange {
+                    is_optional: !level
+                        .last_certain_report_us
+                        .is_some_and(is_filed_during_outage),
+                    ..level.range
+                })
+            }
+        }
+    }
+
+    /// Adds a verdict to the recall and visibility figures.
+    fn measure_answer(
+        &self,
+        answer: &QueryRecord,
+        identifiers: &[IdentifierKey],
+        value: Option<&Value>,
+        findings: &mut Findings,
+    ) {
+        let Outcome::Verdict { sums, .. } = &answer.outcome else {
+            return;
+        };
+        let sent_us = answer.arrival.time_us;
+        if let Some(report_index) = get_probed_report(answer.arrival) {
+            let member = self.traffic.reports[report_index].member;
+            let has_answered =
+                matches!(value, Some(Value::Batch { answered, .. }) if answered.contains(&member));
+            let scored_us = sent_us + u64::from(answer.latency_us.min(DEADLINE_US));
+            findings.probes.push(ProbeResult {
+                report_index,
+                sent_us,
+                scored_us,
+                is_miss: has_answered && sums.is_empty(),
+            });
+        } else if answer.is_first
+            && self
+                .traffic
+                .workload
+                .get_measured_interval()
+                .contains(sent_us)
+        {
+            for (index, &key) in identifiers.iter().enumerate() {
+                let is_flagged = match key.get_namespace() {
+                    Namespace::History => true,
+                    Namespace::Reported => self.levels.is_reported(key, sent_us),
+                    Namespace::Population | Namespace::Hot => false,
+                };
+                findings.flagged_identifiers += u64::from(is_flagged);
+                findings.recalled_identifiers += u64::from(
+                    is_flagged && sums.get(index).is_some_and(|sums| sums.flagged_by > 0),
+                );
+            }
+        }
+    }
+
+    fn describe_query(&self, cause: &str, responses: &[QueryRecord]) -> String {
+        let arrival = responses[0].arrival;
+        let (query_id, time_s) = (
+            self.query_ids.encode_id(arrival),
+            arrival.time_us as f64 / 1e6,
+        );
+        let mut text = format!(
+            "{cause}\n  query {query_id} of member {}, sent {time_s:.3} s after the start of warm-up",
+            arrival.member
+        );
+        // Writing to a String cannot fail.
+        if let Some(index) = get_probed_report(arrival) {
+            let _ = write!(
+                text,
+                "\n  probe of report {index}: {:?}",
+                self.traffic.reports[index]
+            );
+        }
+        for response in responses {
+            let _ = write!(
+                text,
+                "\n  response after {:.1} ms: {:?}",
+                f64::from(response.latency_us) / 1e3,
+                response.outcome
+            );
+        }
+        for (_, proposal) in self.registers.iter_proposals(arrival.into()) {
+            let (committee, ballot, acceptors) =
+                (proposal.committee, proposal.ballot, proposal.acceptors);
+            let _ = write!(
+                text,
+                "\n  committee {committee}, ballot {ballot:?}, acceptors {acceptors:#b}: {:?}",
+                proposal.value
+            );
+        }
+        text
+    }
+}

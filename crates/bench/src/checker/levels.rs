@@ -1,0 +1,309 @@
+//! The levels that a member can have given an identifier at some time.
+//!
+//! A recent write may or may not be visible yet, so the result is a range. Every built-in scorer is monotonic in
+//! the set of reports: the reports that must be visible give the lower bound, and those that may be, the upper.
+
+use std::collections::{BTreeMap, HashMap};
+
+use nilhaven_index::Features;
+use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
+use nilhaven_workload::{Holding, IdentifierKey, Interval, ReportProfile, Traffic};
+
+use super::Rules;
+use crate::record::{ReportRecord, VISIBILITY_LIMIT_US};
+use crate::{BenchError, QueryIds};
+
+/// How far the date of a batch may lie outside the run: retries, probes and the tolerated clock skew.
+const DATE_MARGIN_MS: u64 = 60_000;
+/// The time of an event that did not happen. Adding a delay to it does not overflow.
+const NEVER_US: u64 = u64::MAX / 2;
+
+/// A member's possible contribution: a level in `min..=max`, or also 0 if `is_optional`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LevelRange {
+    pub(super) min: u8,
+    pub(super) max: u8,
+    pub(super) is_optional: bool,
+}
+
+/// A member's level, and the times that decide whether it is in the fresh lane.
+pub(super) struct MemberLevel {
+    pub(super) member: u16,
+    pub(super) range: LevelRange,
+    /// Upper bound on the time of the last write that may be visible. `None` for the history.
+    pub(super) last_write_us: Option<u64>,
+    /// Send time of the last report that must be visible.
+    pub(super) last_certain_report_us: Option<u64>,
+}
+
+/// A non-empty set of one member's reports on one identifier.
+#[derive(Clone, Copy)]
+struct ReportSet {
+    features: Features,
+    min_single_level: u8,
+    last_sent_us: u64,
+    last_write_us: u64,
+}
+
+fn merge_sets(left: Option<ReportSet>, right: ReportSet) -> ReportSet {
+    left.map_or(right, |left| ReportSet {
+        features: left.features.merge(right.features),
+        min_single_level: left.min_single_level.min(right.min_single_level),
+        last_sent_us: left.last_sent_us.max(right.last_sent_us),
+        last_write_us: left.last_write_us.max(right.last_write_us),
+    })
+}
+
+/// Reports sorted by a time. After `accumulate`, each entry holds the union of the reports up to it.
+#[derive(Default)]
+struct CumulativeSets(Vec<(u64, ReportSet)>);
+
+impl CumulativeSets {
+    fn accumulate(&mut self) {
+        self.0.sort_by_key(|entry| entry.0);
+        for index in 1..self.0.len() {
+            self.0[index].1 = merge_sets(Some(self.0[index - 1].1), self.0[index].1);
+        }
+    }
+
+    fn get_union_until(&self, time_us: u64) -> Option<ReportSet> {
+        self.0[..self.0.partition_point(|entry| entry.0 <= time_us)]
+            .last()
+            .map(|entry| entry.1)
+    }
+}
+
+struct RetractedReport {
+    report: ReportSet,
+    /// From the send time until the retraction must be visible.
+    may_count: Interval,
+    /// From when the report must be visible until the retraction was sent.
+    must_count: Interval,
+}
+
+/// One member's reports on one identifier.
+#[derive(Default)]
+struct ReportTimeline {
+    by_send_time: CumulativeSets,
+    by_visibility_deadline: CumulativeSets,
+    retracted: Vec<RetractedReport>,
+    first_acknowledged_us: Option<u64>,
+}
+
+pub(super) struct LevelModel {
+    scorers: Vec<BuiltInScorer>,
+    reference_unix_day: u32,
+    /// The dates of the start and the end of the run. A level never rises with the date.
+    days: [u32; 2],
+    timelines: HashMap<IdentifierKey, BTreeMap<u16, ReportTimeline>>,
+}
+
+impl LevelModel {
+    pub(super) fn new(
+        traffic: &Traffic,
+        rules: &Rules,
+        query_ids: QueryIds,
+        records: &[ReportRecord],
+    ) -> Result<Self, BenchError> {
+        let end_unix_ms =
+            query_ids.convert_to_unix_ms(traffic.workload.get_measured_interval().end_us);
+        let mut model = Self {
+            scorers: rules
+                .scorers
+                .iter()
+                .map(BuiltInScorer::new)
+                .collect::<Result<_, _>>()?,
+            reference_unix_day: rules.reference_unix_day,
+            days: [
+                query_ids.start_unix_ms.saturating_sub(DATE_MARGIN_MS),
+                end_unix_ms + DATE_MARGIN_MS,
+            ]
+            .map(convert_to_unix_day),
+            timelines: HashMap::new(),
+        };
+        for record in records {
+            model.add_report(traffic, record);
+        }
+        for timeline in model.timelines.values_mut().flat_map(BTreeMap::values_mut) {
+            timeline.by_send_time.accumulate();
+            timeline.by_visibility_deadline.accumulate();
+        }
+        Ok(model)
+    }
+
+    fn add_report(&mut self, traffic: &Traffic, record: &ReportRecord) {
+        let planned = &traffic.reports[record.index as usize];
+        let features = self.derive_features(planned.profile);
+        let acknowledged_us = record.acknowledged_us.unwrap_or(NEVER_US);
+        let mut report = ReportSet {
+            features,
+            min_single_level: self.score_features(planned.member, features)[0],
+            last_sent_us: planned.time_us,
+            last_write_us: acknowledged_us,
+        };
+        let timeline = self
+            .timelines
+            .entry(planned.identifier)
+            .or_default()
+            .entry(planned.member)
+            .or_default();
+        let deadline_us = acknowledged_us + VISIBILITY_LIMIT_US;
+        if let Some(retraction_sent_us) = record.retraction_sent_us {
+            report.last_write_us = record.retraction_acknowledged_us.unwrap_or(NEVER_US);
+            timeline.retracted.push(RetractedReport {
+                report,
+                may_count: Interval {
+                    start_us: planned.time_us,
+                    end_us: report.last_write_us + VISIBILITY_LIMIT_US,
+                },
+                must_count: Interval {
+                    start_us: deadline_us,
+                    end_us: retraction_sent_us,
+                },
+            });
+        } else {
+            timeline.by_send_time.0.push((planned.time_us, report));
+            timeline
+                .by_visibility_deadline
+                .0
+                .push((deadline_us, report));
+            timeline.first_acknowledged_us = timeline
+                .first_acknowledged_us
+                .into_iter()
+                .chain(record.acknowledged_us)
+                .min();
+        }
+    }
+
+    fn derive_features(&self, profile: ReportProfile) -> Features {
+        let confirmed_unix_s = profile.get_confirmed_unix_s(self.reference_unix_day);
+        Features::from_report(
+            profile.get_category_index(),
+            confirmed_unix_s,
+            profile.get_amount_minor(),
+            0,
+        )
+    }
+
+    /// Returns the lowest and the highest level over the dates of the run.
+    fn score_features(&self, member: u16, features: Features) -> [u8; 2] {
+        [self.days[1], self.days[0]].map(|day| {
+            self.scorers[usize::from(member)]
+                .score(&features, day)
+                .value()
+        })
+    }
+
+    pub(super) fn score_holding(&self, holding: Holding) -> MemberLevel {
+        let features = holding
+            .iter_profiles()
+            .map(|profile| self.derive_features(profile))
+            .reduce(Features::merge);
+        let [min, max] =
+            self.score_features(holding.member, features.expect("a holding has a report"));
+        let range = LevelRange {
+            min,
+            max,
+            is_optional: false,
+        };
+        MemberLevel {
+            member: holding.member,
+            range,
+            last_write_us: None,
+            last_certain_report_us: None,
+        }
+    }
+
+    /// Returns whether a report on `key` that is never retracted was acknowledged by `time_us`.
+    pub(super) fn is_reported(&self, key: IdentifierKey, time_us: u64) -> bool {
+        let mut timelines = self
+            .timelines
+            .get(&key)
+            .into_iter()
+            .flat_map(BTreeMap::values);
+        timelines.any(|timeline| {
+            timeline
+                .first_acknowledged_us
+                .is_some_and(|first_us| first_us <= time_us)
+        })
+    }
+
+    /// Returns the members that may have flagged `key` when they scored it at some time in `window`.
+    pub(super) fn score_reports(
+        &self,
+        key: IdentifierKey,
+        window: Interval,
+    ) -> impl Iterator<Item = MemberLevel> {
+        let timelines = self.timelines.get(&key).into_iter().flatten();
+        timelines
+            .filter_map(move |(&member, timeline)| self.score_timeline(member, timeline, window))
+    }
+
+    fn score_timeline(
+        &self,
+        member: u16,
+        timeline: &ReportTimeline,
+        window: Interval,
+    ) -> Option<MemberLevel> {
+        let mut certain = timeline
+            .by_visibility_deadline
+            .get_union_until(window.start_us);
+        let mut possible = timeline.by_send_time.get_union_until(window.end_us);
+        let mut last_write_us = 0;
+        for retracted in &timeline.retracted {
+            if retracted.must_count.contains(window.start_us)
+                && retracted.must_count.contains(window.end_us)
+            {
+                certain = Some(merge_sets(certain, retracted.report));
+            }
+            if retracted.may_count.overlaps(window) {
+                possible = Some(merge_sets(possible, retracted.report));
+            }
+            if retracted.may_count.start_us <= window.end_us {
+                last_write_us = last_write_us.max(retracted.report.last_write_us);
+            }
+        }
+        let possible = possible?;
+        Some(MemberLevel {
+            member,
+            range: LevelRange {
+                min: certain.map_or(possible.min_single_level, |set| {
+                    self.score_features(member, set.features)[0]
+                }),
+                max: self.score_features(member, possible.features)[1],
+                is_optional: certain.is_none(),
+            },
+            last_write_us: Some(last_write_us.max(possible.last_write_us)),
+            last_certain_report_us: certain.map(|set| set.last_sent_us),
+        })
+    }
+}
+
+/// Returns whether `flagged_by` of the members in `ranges`, including every one that is not optional, can have
+/// levels that add up to `score_sum`.
+pub(super) fn is_sum_possible(
+    ranges: &[(u16, LevelRange)],
+    score_sum: u32,
+    flagged_by: u32,
+) -> bool {
+    let required_count = ranges
+        .iter()
+        .filter(|(_, range)| !range.is_optional)
+        .count();
+    if !(required_count..=ranges.len()).contains(&(flagged_by as usize)) {
+        return false;
+    }
+    let sum_extreme = |get_level: fn(&LevelRange) -> i32| {
+        let mut levels: Vec<(bool, i32)> = ranges
+            .iter()
+            .map(|(_, range)| (range.is_optional, get_level(range)))
+            .collect();
+        levels.sort_unstable();
+        levels[..flagged_by as usize]
+            .iter()
+            .map(|(_, level)| level.unsigned_abs())
+            .sum::<u32>()
+    };
+    (sum_extreme(|range| range.min.into())..=sum_extreme(|range| -i32::from(range.max)))
+        .contains(&score_sum)
+}

@@ -1,0 +1,108 @@
+//! The complete record of a run, and its file format.
+
+use std::fs;
+use std::path::Path;
+
+use nilhaven_workload::{Traffic, Workload};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BenchError, LoadRecord, NodeRecord, Proposal, QueryIds, Rules, Summary, check_history,
+};
+
+/// Starts a history file. A postcard-encoded [`RunHistory`] follows. The version also covers the generators in
+/// `nilhaven-workload`, because the checker regenerates the requests from the seed.
+const FILE_HEADER: &[u8] = b"nilhaven history 1\n";
+
+/// What determines the requests of a run and their correct answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunContext {
+    /// Distinguishes the runs on one cluster; see [`Traffic::new`].
+    pub run_index: u32,
+    /// The query IDs.
+    pub query_ids: QueryIds,
+    /// The cluster's configuration.
+    pub rules: Rules,
+    /// The workload.
+    pub workload: Workload,
+}
+
+/// Everything that the checker and the summary need.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunHistory {
+    /// The inputs.
+    #[serde(with = "as_toml")]
+    pub context: RunContext,
+    /// What the clients saw.
+    pub load: LoadRecord,
+    /// What the aggregators accepted.
+    pub proposals: Vec<Proposal>,
+    /// Resource use and downtime.
+    pub nodes: NodeRecord,
+}
+
+impl RunHistory {
+    /// Checks the history and computes its figures.
+    pub fn summarize_run(&mut self) -> Result<Summary, BenchError> {
+        let context = &self.context;
+        let traffic = Traffic::new(context.workload.clone(), context.run_index);
+        let findings = check_history(
+            &traffic,
+            &context.rules,
+            context.query_ids,
+            &mut self.load,
+            &self.proposals,
+        )?;
+        Ok(Summary::new(&traffic, &self.load, &self.nodes, findings))
+    }
+
+    /// Writes the history to `path`.
+    pub fn write_file(&self, path: &Path) -> Result<(), BenchError> {
+        let mut bytes = FILE_HEADER.to_vec();
+        postcard::to_extend(self, &mut bytes).expect("a history serializes to postcard");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        fs::write(path, bytes).map_err(BenchError::for_file("write", path))
+    }
+
+    /// Reads a file that [`Self::write_file`] wrote.
+    pub fn read_file(path: &Path) -> Result<Self, BenchError> {
+        let reject = |cause: &str| BenchError::InvalidFile {
+            path: path.to_owned(),
+            cause: cause.to_owned(),
+        };
+        let bytes = fs::read(path).map_err(BenchError::for_file("read", path))?;
+        if !bytes.starts_with(FILE_HEADER) {
+            return Err(reject("it is not a history file of version 1"));
+        }
+        let payload = bytes
+            .split_last_chunk()
+            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum);
+        let payload = payload.and_then(|(content, _)| content.strip_prefix(FILE_HEADER));
+        let history: Self = postcard::from_bytes_exact(
+            payload.ok_or_else(|| reject("it is truncated or corrupt"))?,
+        )
+        .map_err(|error| reject(&error.to_string()))?;
+        history.context.workload.validate()?;
+        Ok(history)
+    }
+}
+
+/// Nests a value as TOML text, since postcard cannot decode the tagged enums of workloads and scorers.
+mod as_toml {
+    use serde::de::{DeserializeOwned, Error as _};
+    use serde::ser::Error as _;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub(super) fn serialize<T: Serialize, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&toml::to_string(value).map_err(S::Error::custom)?)
+    }
+
+    pub(super) fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        toml::from_str(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,268 @@
+//! Applies a workload's faults to a local cluster.
+//!
+//! Each affected node has a thread that moves it to the state that the active events call for, so overlapping events
+//! compose, and a slow restart of one node delays no other.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use http::Method;
+use nilhaven_api::Injection;
+use nilhaven_cluster::{LocalCluster, NodeInfo};
+use nilhaven_workload::{Direction, Disk, EventKind, EventPlan, Interval, PlannedEvent, Target};
+
+use super::directory::BenchDirectory;
+use super::disk::{copy_directory, remove_directory};
+use crate::client::{HttpVersion, NodeClient, Request};
+use crate::deployment::convert_to_target;
+use crate::{BenchError, Deployment, RunClock, create_runtime};
+
+/// How long a node may take to accept an injection, which includes its start after a kill.
+const INJECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const INJECTION_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// What the faults did.
+#[derive(Default)]
+pub(super) struct FaultRecord {
+    pub(super) downtime: Vec<(Target, Interval)>,
+    pub(super) failures: Vec<String>,
+}
+
+/// The combined effect of the events that are active on one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct NodeState {
+    is_down: bool,
+    /// SIGKILL instead of SIGTERM.
+    is_killed: bool,
+    disk: Disk,
+    is_paused: bool,
+    injection: Injection,
+}
+
+impl NodeState {
+    fn from_events(events: &[&PlannedEvent], time_us: u64) -> Self {
+        let mut state = Self::default();
+        for event in events
+            .iter()
+            .filter(|event| event.interval.contains(time_us))
+        {
+            match event.kind {
+                EventKind::MemberDown { .. } => state.is_down = true,
+                EventKind::Kill { disk, .. } => {
+                    (state.is_down, state.is_killed) = (true, true);
+                    state.disk = if disk == Disk::Intact {
+                        state.disk
+                    } else {
+                        disk
+                    };
+                }
+                EventKind::Pause { .. } => state.is_paused = true,
+                EventKind::Partition { direction, .. } => {
+                    state.injection.partition_inbound |= direction != Direction::Outbound;
+                    state.injection.partition_outbound |= direction != Direction::Inbound;
+                }
+                EventKind::LinkDelay { delay_ms, .. } => {
+                    state.injection.link_delay_ms += delay_ms.round() as u32
+                }
+                EventKind::MemberSlow { delay_ms, .. } => {
+                    state.injection.scoring_delay_ms += delay_ms.round() as u32
+                }
+                EventKind::HotIdentifier { .. }
+                | EventKind::QueryBurst { .. }
+                | EventKind::ReportBurst { .. } => {}
+            }
+        }
+        state
+    }
+}
+
+pub(super) struct FaultDriver<'a> {
+    nodes: Vec<NodeDriver<'a>>,
+}
+
+struct NodeDriver<'a> {
+    cluster: &'a LocalCluster,
+    info: &'a NodeInfo,
+    client: NodeClient,
+    events: Vec<&'a PlannedEvent>,
+    old_disk_path: PathBuf,
+}
+
+impl<'a> FaultDriver<'a> {
+    /// Also copies the disks that the plan restores.
+    pub(super) fn new(
+        cluster: &'a LocalCluster,
+        deployment: &Deployment,
+        plan: &'a EventPlan,
+        directory: &BenchDirectory,
+    ) -> Result<Self, BenchError> {
+        let mut nodes = Vec::new();
+        for info in cluster.get_prepared().file.iter_nodes() {
+            let target = convert_to_target(info);
+            let events: Vec<_> = plan
+                .events
+                .iter()
+                .filter(|event| event.kind.is_fault() && event.nodes.contains(&target))
+                .collect();
+            let Some(endpoint) = deployment
+                .iter_nodes()
+                .find(|node| node.target == target && !events.is_empty())
+            else {
+                continue;
+            };
+            let old_disk_path = directory.get_old_disk_path(&info.name);
+            if events.iter().any(|event| {
+                matches!(
+                    event.kind,
+                    EventKind::Kill {
+                        disk: Disk::Old,
+                        ..
+                    }
+                )
+            }) {
+                // The files of a paused process are what a crash would leave.
+                cluster.pause_node(&info.name)?;
+                let result = copy_directory(&info.data_dir, &old_disk_path);
+                cluster.resume_node(&info.name)?;
+                result?;
+                cluster.wait_until_ready(super::READY_TIMEOUT)?;
+            }
+            nodes.push(NodeDriver {
+                cluster,
+                info,
+                client: NodeClient::new(endpoint, HttpVersion::Http2)?,
+                events,
+                old_disk_path,
+            });
+        }
+        Ok(Self { nodes })
+    }
+
+    /// Returns when every event has ended.
+    pub(super) fn apply_plan(&self, clock: RunClock) -> FaultRecord {
+        let mut record = FaultRecord::default();
+        thread::scope(|scope| {
+            let threads: Vec<_> = self
+                .nodes
+                .iter()
+                .map(|node| scope.spawn(move || node.apply_events(clock)))
+                .collect();
+            for thread in threads {
+                let node_record = thread.join().expect("a fault thread panicked");
+                record.downtime.extend(node_record.downtime);
+                record.failures.extend(node_record.failures);
+            }
+        });
+        record
+    }
+}
+
+impl NodeDriver<'_> {
+    fn apply_events(&self, clock: RunClock) -> FaultRecord {
+        let intervals = self.events.iter().map(|event| event.interval);
+        let change_times_us: BTreeSet<u64> = intervals
+            .flat_map(|interval| [interval.start_us, interval.end_us])
+            .collect();
+        let (mut record, mut state, mut down_since_us) =
+            (FaultRecord::default(), NodeState::default(), None);
+        for time_us in change_times_us {
+            // An event at time 0 is applied at once, so that it is in force for the first request.
+            if time_us > 0 {
+                thread::sleep(
+                    clock
+                        .convert_to_instant(time_us)
+                        .saturating_duration_since(Instant::now()),
+                );
+            }
+            let next = NodeState::from_events(&self.events, time_us);
+            let is_running = !next.is_down && !next.is_paused;
+            if !is_running {
+                down_since_us.get_or_insert(clock.get_time_us());
+            }
+            if let Err(error) = self.change_state(state, next) {
+                record.failures.push(format!(
+                    "node {} at {:.1} s: {error}",
+                    self.info.name,
+                    time_us as f64 / 1e6
+                ));
+            }
+            if let Some(start_us) = down_since_us.take_if(|_| is_running) {
+                record.downtime.push((
+                    convert_to_target(self.info),
+                    Interval {
+                        start_us,
+                        end_us: clock.get_time_us(),
+                    },
+                ));
+            }
+            state = next;
+        }
+        record
+    }
+
+    fn change_state(&self, mut current: NodeState, next: NodeState) -> Result<(), BenchError> {
+        let (cluster, name) = (self.cluster, self.info.name.as_str());
+        if next.is_down {
+            match (current.is_down, next.is_killed) {
+                (false, true) => cluster.kill_node(name)?,
+                (false, false) => cluster.stop_node(name)?,
+                (true, _) => {}
+            }
+            return if next.disk == current.disk {
+                Ok(())
+            } else {
+                self.replace_disk(next.disk)
+            };
+        }
+        if current.is_down {
+            cluster.start_node(name)?;
+            current = NodeState::default();
+        }
+        let has_new_injection = next.injection != current.injection;
+        // A paused process cannot receive an injection, so it runs for as long as that takes.
+        if current.is_paused && (!next.is_paused || has_new_injection) {
+            cluster.resume_node(name)?;
+        }
+        if has_new_injection {
+            self.send_injection(next.injection)?;
+        }
+        if next.is_paused {
+            cluster.pause_node(name)?;
+        }
+        Ok(())
+    }
+
+    fn replace_disk(&self, disk: Disk) -> Result<(), BenchError> {
+        let data_path = &self.info.data_dir;
+        match disk {
+            Disk::Intact => Ok(()),
+            Disk::Empty => remove_directory(data_path),
+            Disk::Old => copy_directory(&self.old_disk_path, data_path),
+        }?;
+        fs::create_dir_all(data_path).map_err(BenchError::for_file("create", data_path))
+    }
+
+    fn send_injection(&self, injection: Injection) -> Result<(), BenchError> {
+        let body = serde_json::to_vec(&injection).expect("an injection serializes to JSON");
+        let request = Request::new(Method::PUT, "/v1/injection", body);
+        let deadline = Instant::now() + INJECTION_TIMEOUT;
+        // The connection's task ends with this runtime, so the next call must not reuse it.
+        let result = create_runtime()?.block_on(async {
+            loop {
+                match self.client.fetch_body(&request, INJECTION_TIMEOUT).await {
+                    Err(_) if Instant::now() < deadline => {
+                        tokio::time::sleep(INJECTION_RETRY_DELAY).await
+                    }
+                    result => return result,
+                }
+            }
+        });
+        self.client.disconnect();
+        result.map(drop).map_err(|error| BenchError::Endpoint {
+            url: self.info.url.clone(),
+            cause: format!("PUT /v1/injection failed: {error}"),
+        })
+    }
+}

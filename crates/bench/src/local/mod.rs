@@ -1,0 +1,211 @@
+//! Runs on a cluster of processes on this machine.
+
+mod directory;
+mod disk;
+mod faults;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nilhaven_cluster::LocalCluster;
+use nilhaven_workload::{Disk, EventKind, Target, Traffic, Workload};
+
+use self::directory::BenchDirectory;
+use self::faults::FaultDriver;
+use crate::decisions::{DecisionCollector, get_collection_lag_us};
+use crate::{
+    BenchError, Deployment, LoadOptions, LoadRecord, Monitor, NodeRecord, QueryIds, Rules,
+    RunClock, RunContext, RunHistory, create_runtime, read_back_reports, run_load,
+};
+
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
+/// Time for the threads to start, and for faults that last the whole run to be applied.
+const START_DELAY: Duration = Duration::from_millis(300);
+/// Collecting decisions costs the aggregators CPU time, so a run of up to this length collects them afterwards,
+/// unless they could expire first.
+const MAX_DEFERRED_COLLECTION_S: f64 = 300.0;
+/// How long before an aggregator loses its disk its decisions are collected.
+const WIPE_NOTICE_US: u64 = 2_000_000;
+
+/// A running cluster with its history loaded. Dropping it stops the nodes.
+pub struct LocalBench {
+    cluster: LocalCluster,
+    directory: BenchDirectory,
+    deployment: Deployment,
+    rules: Rules,
+    run_count: u32,
+}
+
+impl LocalBench {
+    /// Starts the cluster of `workload` in `directory`, whose keys and history are reused if they match.
+    /// `executable` is the `nilhaven` binary.
+    pub fn start(
+        workload: &Workload,
+        directory: &Path,
+        executable: &Path,
+    ) -> Result<Self, BenchError> {
+        let start = Instant::now();
+        let directory = BenchDirectory::open(directory)?;
+        let (prepared, history) = directory.prepare_cluster(workload, executable)?;
+        let deployment = Deployment::from_cluster_file(&prepared.file)?;
+        let rules = Rules::from_cluster(&prepared, history.reference_unix_day);
+        tracing::info!("keys and history are ready after {:.1?}", start.elapsed());
+        let cluster = prepared.start()?;
+        cluster.wait_until_ready(READY_TIMEOUT)?;
+        tracing::info!("all nodes are ready after {:.1?}", start.elapsed());
+        Ok(Self {
+            cluster,
+            directory,
+            deployment,
+            rules,
+            run_count: 0,
+        })
+    }
+
+    /// Sends the traffic of `workload` and injects its faults. Every node is ready again when this returns.
+    ///
+    /// `workload` may differ from that of [`Self::start`] only in its times, traffic and events.
+    pub fn run_workload(
+        &mut self,
+        workload: Workload,
+        options: LoadOptions,
+    ) -> Result<RunHistory, BenchError> {
+        let run_index = self.run_count;
+        self.run_count += 1;
+        let traffic = Arc::new(Traffic::new(workload.clone(), run_index));
+        let faults = FaultDriver::new(
+            &self.cluster,
+            &self.deployment,
+            &traffic.plan,
+            &self.directory,
+        )?;
+        let (clock, query_ids) = RunClock::start_after(START_DELAY);
+        let (runtime, collector) = (
+            create_runtime()?,
+            DecisionCollector::new(&self.deployment.aggregators, query_ids)?,
+        );
+
+        let (observed, fault_record) = thread::scope(|scope| {
+            let fault_thread = scope.spawn(|| faults.apply_plan(clock));
+            let observed = runtime.block_on(self.observe_load(
+                &traffic,
+                (clock, query_ids),
+                options,
+                &collector,
+            ));
+            (
+                observed,
+                fault_thread.join().expect("the fault driver panicked"),
+            )
+        });
+        let (mut load, mut nodes) = observed?;
+        (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
+        for (name, status) in self.cluster.reap_exited_nodes() {
+            nodes
+                .failures
+                .push(format!("node {name} exited by itself ({status})"));
+            self.cluster.start_node(&name)?;
+        }
+        if let Err(error) = self.cluster.wait_until_ready(READY_TIMEOUT) {
+            nodes.failures.push(format!("after the run: {error}"));
+        }
+
+        let read_back = read_back_reports(
+            &traffic,
+            &self.deployment,
+            query_ids,
+            self.rules.reference_unix_day,
+            &mut load.reports,
+        );
+        runtime.block_on(read_back)?;
+        let proposals = runtime.block_on(collector.collect_remaining(&load));
+        let context = RunContext {
+            run_index,
+            query_ids,
+            rules: self.rules.clone(),
+            workload,
+        };
+        Ok(RunHistory {
+            context,
+            load,
+            proposals,
+            nodes,
+        })
+    }
+
+    /// Runs the load generator, and meanwhile samples the nodes and collects the decisions that cannot wait.
+    async fn observe_load(
+        &self,
+        traffic: &Arc<Traffic>,
+        (clock, query_ids): (RunClock, QueryIds),
+        options: LoadOptions,
+        collector: &DecisionCollector,
+    ) -> Result<(LoadRecord, NodeRecord), BenchError> {
+        let (monitor, measured) = (
+            Monitor::new(&self.deployment)?,
+            traffic.workload.get_measured_interval(),
+        );
+        let generator = tokio::task::spawn_blocking({
+            let (traffic, deployment, day) = (
+                traffic.clone(),
+                self.deployment.clone(),
+                self.rules.reference_unix_day,
+            );
+            move || run_load(&traffic, &deployment, (clock, query_ids), day, options)
+        });
+        let collect_in_long_run = async {
+            let workload = &traffic.workload;
+            let max_length_s = MAX_DEFERRED_COLLECTION_S
+                .min(f64::from(workload.consortium.retention_s) - MAX_DEFERRED_COLLECTION_S);
+            if workload.warmup_s + workload.duration_s <= max_length_s {
+                return std::future::pending().await;
+            }
+            collector
+                .collect_continuously(clock, get_collection_lag_us(workload))
+                .await
+        };
+        let observe = async {
+            tokio::join!(
+                generator,
+                monitor.record_run(clock, measured),
+                disk::record_disk_usage(self.cluster.get_file(), clock, measured),
+                collect_before_wipes(traffic, clock, collector),
+            )
+        };
+        let (load, mut nodes, disk_samples, ()) = tokio::select! {
+            results = observe => results,
+            never = collect_in_long_run => match never {},
+        };
+        for (sample, disk_sample) in nodes.samples.iter_mut().zip(disk_samples) {
+            sample.members.disk_bytes = disk_sample.members.disk_bytes;
+            sample.aggregators.disk_bytes = disk_sample.aggregators.disk_bytes;
+        }
+        Ok((load.expect("the load generator panicked")?, nodes))
+    }
+}
+
+async fn collect_before_wipes(traffic: &Traffic, clock: RunClock, collector: &DecisionCollector) {
+    let wipes = traffic.plan.events.iter().filter(|event| {
+        matches!(
+            event.kind,
+            EventKind::Kill {
+                disk: Disk::Empty | Disk::Old,
+                ..
+            }
+        )
+    });
+    let wiped_nodes = wipes.flat_map(|event| {
+        event
+            .nodes
+            .iter()
+            .map(|&target| (target, event.interval.start_us))
+    });
+    let collect_from_node = async |(target, kill_us): (Target, u64)| {
+        let time_us = kill_us.saturating_sub(WIPE_NOTICE_US);
+        clock.sleep_until(time_us).await;
+        collector.collect_before_wipe(target, time_us).await;
+    };
+    futures::future::join_all(wiped_nodes.map(collect_from_node)).await;
+}
