@@ -160,6 +160,7 @@ impl MemberConfig {
             &mut config.keys.fingerprint_key,
         ];
         resolve_paths(&directory, paths, &mut config.http, &mut config.injection);
+        config.scorer.resolve_paths(&directory);
         config.validate()?;
         Ok(config)
     }

@@ -1,7 +1,11 @@
 //! The `[scorer]` table of a member node's configuration.
 
+use std::path::Path;
+
 use nilhaven_index::CATEGORY_COUNT;
 use serde::{Deserialize, Serialize};
+
+use crate::ServiceConfig;
 
 /// The smallest raw scores that give levels 2, 3 and 4. Any live report gives at least level 1.
 pub type Thresholds = [f64; 3];
@@ -88,21 +92,6 @@ impl CategoryWeights {
     }
 }
 
-/// Connection to a member's own gRPC scoring service.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ServiceConfig {
-    /// `http://` with a loopback address, or `https://`.
-    pub url: String,
-    /// Every result is released this long after the request, and a later reply is an error.
-    #[serde(default = "get_default_response_time_ms")]
-    pub response_time_ms: u64,
-}
-
-fn get_default_response_time_ms() -> u64 {
-    20
-}
-
 /// An invalid value in a [`ScorerConfig`] or a [`crate::ScoringInjection`].
 #[derive(Debug, thiserror::Error)]
 #[error("invalid {key}: {cause}")]
@@ -160,7 +149,7 @@ impl ScorerConfig {
             }
             _ => {
                 let first = [1e4, 1e3, 1e5, 1e2][variant % 4];
-                let step = [10.0, 10.0, 100.0][variant % 3];
+                let step = [10.0, 100.0, 1000.0][variant / 4 % 3];
                 Self::Amount {
                     thresholds: [first, first * step, first * step * 10.0],
                 }
@@ -168,7 +157,21 @@ impl ScorerConfig {
         }
     }
 
-    /// Checks every value, without connecting to a service.
+    /// Makes each relative file path relative to `directory`.
+    pub fn resolve_paths(&mut self, directory: &Path) {
+        if let Self::Grpc(service) = self {
+            let paths = [
+                &mut service.ca_certificate,
+                &mut service.client_certificate,
+                &mut service.client_private_key,
+            ];
+            for path in paths.into_iter().flatten() {
+                *path = directory.join(&path);
+            }
+        }
+    }
+
+    /// Checks every value, without reading a file or connecting to a service.
     pub fn validate(&self) -> Result<(), ScorerConfigError> {
         let thresholds = match self {
             Self::ReportCount { thresholds } | Self::Amount { thresholds } => thresholds,
@@ -194,7 +197,7 @@ impl ScorerConfig {
                 check_value(is_valid, "scorer.weights", "expected non-negative numbers")?;
                 thresholds
             }
-            Self::Grpc(_) => return check_value(false, "scorer.kind", "grpc is not supported yet"),
+            Self::Grpc(service) => return service.parse_endpoint().map(drop),
         };
         check_value(
             thresholds.is_sorted() && thresholds[0] >= 0.0,

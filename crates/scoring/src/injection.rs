@@ -80,16 +80,14 @@ impl ScoringInjection {
         member_wait_ms.max(node_wait_ms)
     }
 
-    /// Time is divided into periods of `mean stall length / fraction`, with a phase per stream.
-    /// Each period has one stall at a random offset, so the stalled fraction is exact and any
-    /// instant is evaluated without replaying earlier ones.
+    /// Time is divided into periods, with a phase per stream. Each period has two stalls at random
+    /// offsets, whose lengths add up to `low + high`. The stalled fraction is therefore exact, and
+    /// any instant is evaluated without replaying earlier ones.
     fn compute_stream_wait_ms(&self, stream: Stream, fraction: f64, clock_ms: f64) -> f64 {
         let [low_ms, high_ms] = self.stall_ms;
         if fraction == 0.0 || high_ms == 0.0 {
             return 0.0;
         }
-        // A period holds a pair of stalls of complementary lengths, whose sum is constant, so the
-        // stalls fit in their period for every fraction up to 1.
         let stalled_ms = low_ms + high_ms;
         let period_ms = stalled_ms / fraction;
         let phase: f64 = self.create_rng(stream, u64::MAX).random();

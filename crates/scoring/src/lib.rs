@@ -4,6 +4,9 @@ mod built_in;
 mod config;
 mod injection;
 mod level;
+mod service;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,43 +15,41 @@ use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 
 pub use crate::built_in::{BuiltInScorer, convert_to_unix_day};
-pub use crate::config::{
-    CategoryWeights, ScorerConfig, ScorerConfigError, ServiceConfig, Thresholds,
-};
+pub use crate::config::{CategoryWeights, ScorerConfig, ScorerConfigError, Thresholds};
 use crate::injection::DelaySampler;
 pub use crate::injection::{ScoringInjection, read_machine_clock_ms};
 pub use crate::level::Level;
+use crate::service::ServiceScorer;
+pub use crate::service::{ScoringError, ServiceConfig, messages};
 
-/// Mean time by which `tokio::time::sleep` overshoots on an otherwise idle runtime.
+/// Mean time by which `tokio::time::sleep` overshoots: it rounds both the deadline and the
+/// `epoll_wait` timeout up to a millisecond. Measured in journal/scoring.md.
 const TIMER_OVERSHOOT: Duration = Duration::from_millis(1);
 
-/// Failure to score a batch. The caller must not answer that batch, so that the member is left
-/// out of the responder set instead of being counted as level 0.
-#[derive(Debug, thiserror::Error)]
-pub enum ScoringError {
-    /// The scoring service did not reply in time.
-    #[error("the scoring service did not reply within response_time_ms = {response_time_ms}")]
-    Timeout {
-        /// The configured limit.
-        response_time_ms: u64,
-    },
+enum Backend {
+    BuiltIn(BuiltInScorer),
+    Service(Box<ServiceScorer>),
 }
 
 /// A member node's scorer, with any injected delay. Batches may be scored concurrently.
 pub struct Scorer {
-    scorer: BuiltInScorer,
+    backend: Backend,
     delay_sampler: Option<DelaySampler>,
     extra_delay_us: AtomicU64,
 }
 
 impl Scorer {
-    /// Validates `config` and `injection`. Does not connect to a service.
+    /// Validates `config` and `injection`, and reads any TLS files. Does not connect to a service.
     pub fn new(
         config: &ScorerConfig,
         injection: Option<ScoringInjection>,
     ) -> Result<Self, ScorerConfigError> {
+        let backend = match config {
+            ScorerConfig::Grpc(service) => Backend::Service(Box::new(ServiceScorer::new(service)?)),
+            _ => Backend::BuiltIn(BuiltInScorer::new(config)?),
+        };
         Ok(Self {
-            scorer: BuiltInScorer::new(config)?,
+            backend,
             delay_sampler: injection.map(DelaySampler::new).transpose()?,
             extra_delay_us: AtomicU64::new(0),
         })
@@ -62,8 +63,11 @@ impl Scorer {
         );
     }
 
-    /// Returns one level per token. `features[i]` is the index's entry for `tokens[i]`, and
-    /// `unix_ms` is the batch's timestamp.
+    /// Returns one level per token, after a time that does not depend on `features`. `features[i]`
+    /// is the index's entry for `tokens[i]`, and `unix_ms` is the batch's timestamp.
+    ///
+    /// # Panics
+    /// If `tokens` and `features` differ in length.
     pub async fn score_batch(
         &self,
         tokens: &[Token],
@@ -83,8 +87,11 @@ impl Scorer {
         if delay > TIMER_OVERSHOOT / 2 {
             tokio::time::sleep(delay.saturating_sub(TIMER_OVERSHOOT)).await;
         }
-        Ok(self
-            .scorer
-            .score_all(features, convert_to_unix_day(unix_ms)))
+        match &self.backend {
+            Backend::BuiltIn(scorer) => {
+                Ok(scorer.score_all(features, convert_to_unix_day(unix_ms)))
+            }
+            Backend::Service(scorer) => scorer.score_batch(tokens, features, unix_ms).await,
+        }
     }
 }

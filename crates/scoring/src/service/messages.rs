@@ -1,0 +1,90 @@
+//! The messages of `proto/scoring.proto`, written out so that the build needs no `protoc`. The
+//! fixture `request-v1.bin` is decoded by both this module's tests and the Python example's.
+
+use nilhaven_crypto::Token;
+use nilhaven_index::CATEGORY_COUNT;
+
+/// The gRPC path of the service's only method.
+pub const SCORE_BATCH_PATH: &str = "/nilhaven.scoring.v1.Scorer/ScoreBatch";
+
+/// One batch to score.
+#[derive(Clone, PartialEq, prost::Message)]
+#[prost(skip_debug)]
+pub struct ScoreBatchRequest {
+    /// Every token of the batch.
+    #[prost(message, repeated, tag = "1")]
+    pub items: Vec<Item>,
+    /// The batch's timestamp.
+    #[prost(uint64, tag = "2")]
+    pub unix_ms: u64,
+}
+
+/// One identifier to score.
+#[derive(Clone, PartialEq, prost::Message)]
+#[prost(skip_debug)]
+pub struct Item {
+    /// The 16 bytes of the token.
+    #[prost(bytes = "vec", tag = "1")]
+    pub token: Vec<u8>,
+    /// `None` if the member has no live report on the token.
+    #[prost(message, optional, tag = "2")]
+    pub features: Option<Features>,
+}
+
+/// The wire form of [`nilhaven_index::Features`].
+#[derive(Clone, PartialEq, prost::Message)]
+#[prost(skip_debug)]
+pub struct Features {
+    /// See [`nilhaven_index::Features::report_count`].
+    #[prost(uint32, tag = "1")]
+    pub report_count: u32,
+    /// Each category's index plus 1.
+    #[prost(int32, repeated, tag = "2")]
+    pub categories: Vec<i32>,
+    /// See [`nilhaven_index::Features::confirmed_unix_day`].
+    #[prost(uint32, tag = "3")]
+    pub confirmed_unix_day: u32,
+    /// See [`nilhaven_index::Features::amount_digits`].
+    #[prost(uint32, tag = "4")]
+    pub amount_digits: u32,
+}
+
+/// The service's reply.
+#[derive(Clone, PartialEq, prost::Message)]
+#[prost(skip_debug)]
+pub struct ScoreBatchResponse {
+    /// One level per item.
+    #[prost(uint32, repeated, tag = "1")]
+    pub levels: Vec<u32>,
+}
+
+impl ScoreBatchRequest {
+    /// Pairs `tokens[i]` with `features[i]`.
+    pub fn new(
+        tokens: &[Token],
+        features: &[Option<nilhaven_index::Features>],
+        unix_ms: u64,
+    ) -> Self {
+        let items = tokens.iter().zip(features).map(|(token, features)| Item {
+            token: token.0.to_vec(),
+            features: features.map(Features::from),
+        });
+        Self {
+            items: items.collect(),
+            unix_ms,
+        }
+    }
+}
+
+impl From<nilhaven_index::Features> for Features {
+    fn from(features: nilhaven_index::Features) -> Self {
+        let indexes =
+            (0..CATEGORY_COUNT as i32).filter(|index| features.category_mask() >> index & 1 == 1);
+        Self {
+            report_count: features.report_count().into(),
+            categories: indexes.map(|index| index + 1).collect(),
+            confirmed_unix_day: features.confirmed_unix_day().into(),
+            amount_digits: features.amount_digits().into(),
+        }
+    }
+}
