@@ -4,7 +4,7 @@
 //! layer alone: socket I/O, parsing, normalization, metrics and serialization. The server runs on
 //! one current-thread runtime, as in a node, and the client on another.
 //!
-//! `cargo run --release -p nilhaven-http --example request_cost [REQUEST_COUNT]`
+//! `cargo run --release -p nilhaven-http --example request_cost [REQUEST_COUNT [MODE]]`
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
@@ -264,6 +264,11 @@ fn main() {
         Mode::Http2Separate,
         Mode::Http2Multiplexed,
     ] {
-        create_runtime().block_on(measure_mode(mode, request_count));
+        if std::env::args()
+            .nth(2)
+            .is_none_or(|name| name == format!("{mode:?}"))
+        {
+            create_runtime().block_on(measure_mode(mode, request_count));
+        }
     }
 }
