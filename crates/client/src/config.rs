@@ -82,6 +82,7 @@ impl ClientConfig {
     }
 
     fn build_tls_config(&self, urls: &[Url]) -> Result<rustls::ClientConfig, ConfigError> {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let builder = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?;

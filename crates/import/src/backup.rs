@@ -1,0 +1,292 @@
+//! Backups: all reports and retractions of a member, in a versioned file with a checksum.
+//!
+//! A backup has identifiers and no tokens, so it can be restored under any OPRF key.
+
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, Read, Write},
+    path::Path,
+    pin::pin,
+};
+
+use futures::{StreamExt, TryStreamExt};
+use jiff::Timestamp;
+use nilhaven_api::{
+    ProblemCode, ReportOutcome, ReportRequest, ReportState, ValidReport, validate_report_id,
+};
+use nilhaven_client::Client;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AtomicFile, ImportError, OutcomeCounts,
+    export::stream_pages,
+    output::write_json_line,
+    upload::{BATCH_IDENTIFIERS, create_bulk_client, stream_batches, upload_reports},
+};
+
+/// Version of the backup format.
+pub const BACKUP_VERSION: u32 = 1;
+const FORMAT_NAME: &str = "nilhaven-backup";
+/// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
+const MAX_LINE_BYTES: u64 = 256 * 1024;
+/// Retractions in flight per batch. The API has no batch route for them.
+const RETRACTION_CONCURRENCY: usize = 16;
+const SUMMARY_CONFLICT_COUNT: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    format: String,
+    version: u32,
+    created_at: Option<Timestamp>,
+}
+
+/// A line after the header.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Entry {
+    Report(ReportRequest),
+    /// The ID of a retracted report, whose content is not kept.
+    Retracted(String),
+    /// The last line: the hash of all preceding bytes, in hexadecimal.
+    Blake3(String),
+}
+
+/// The contents of a backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct BackupSummary {
+    /// Live and expired reports.
+    pub reports: u64,
+    /// Retracted report IDs.
+    pub retractions: u64,
+}
+
+/// The result of a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RestoreSummary {
+    /// The outcomes of the backup's reports.
+    #[serde(flatten)]
+    pub reports: OutcomeCounts,
+    /// Retractions that were applied.
+    pub retractions: u64,
+    /// The first few IDs with the outcome `conflict`.
+    pub first_conflicts: Vec<String>,
+}
+
+/// Writes a backup to `path`, which is replaced only when the backup is complete. It contains
+/// every change that was acknowledged before the call.
+pub async fn create_backup(
+    client: &Client,
+    path: &Path,
+    mut on_progress: impl FnMut(u64),
+) -> Result<BackupSummary, ImportError> {
+    let mut file = AtomicFile::create(path)?;
+    let mut pages = pin!(stream_pages(client).await?);
+    let mut summary = BackupSummary::default();
+    let mut hasher = blake3::Hasher::new();
+    let mut lines = Vec::new();
+    let header = Header {
+        format: FORMAT_NAME.to_owned(),
+        version: BACKUP_VERSION,
+        created_at: Some(Timestamp::now()),
+    };
+    write_json_line(&mut lines, &header)?;
+    while let Some(page) = pages.try_next().await? {
+        let entries = page.reports.into_iter().map(|record| match record.state {
+            ReportState::Live | ReportState::Expired => Entry::Report(record.report),
+            ReportState::Retracted => Entry::Retracted(record.report.report_id),
+        });
+        for entry in entries.chain(page.retracted_ids.into_iter().map(Entry::Retracted)) {
+            match entry {
+                Entry::Report(_) => summary.reports += 1,
+                _ => summary.retractions += 1,
+            }
+            write_json_line(&mut lines, &entry)?;
+        }
+        hasher.update(&lines);
+        file.write_all(&lines)
+            .map_err(ImportError::for_file(path))?;
+        lines.clear();
+        on_progress(summary.reports + summary.retractions);
+    }
+    write_json_line(
+        &mut file,
+        &Entry::Blake3(hasher.finalize().to_hex().to_string()),
+    )?;
+    file.commit()?;
+    Ok(summary)
+}
+
+/// Verifies the checksum of the backup at `path`, then adds its reports and retractions to the
+/// member. Reports that the member already has or has retracted are unchanged, so an interrupted
+/// restore can be repeated. `on_progress` gets the completed and the total number of entries.
+pub async fn restore_backup(
+    client: &Client,
+    path: &Path,
+    concurrency: usize,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<RestoreSummary, ImportError> {
+    let entry_count = verify_backup(path)?;
+    let client = create_bulk_client(client).await?;
+    let mut reader = BackupReader::open(path)?;
+    let results = stream_batches(move || reader.read_batch())
+        .map(|lines| async { restore_batch(&client, lines?).await })
+        .buffer_unordered(concurrency.max(1));
+    let mut results = pin!(results);
+    let (mut summary, mut completed_count) = (RestoreSummary::default(), 0);
+    while let Some((outcomes, retraction_count)) = results.try_next().await? {
+        completed_count += outcomes.len() as u64 + retraction_count;
+        summary.retractions += retraction_count;
+        for (report_id, outcome) in outcomes {
+            summary.reports.add_outcome(outcome);
+            if outcome == ReportOutcome::Conflict
+                && summary.first_conflicts.len() < SUMMARY_CONFLICT_COUNT
+            {
+                summary.first_conflicts.push(report_id);
+            }
+        }
+        on_progress(completed_count, entry_count);
+    }
+    Ok(summary)
+}
+
+pub(crate) fn is_backup_header(line: &[u8]) -> bool {
+    parse_header(line).is_some()
+}
+
+fn parse_header(line: &[u8]) -> Option<Header> {
+    serde_json::from_slice::<Header>(line)
+        .ok()
+        .filter(|header| header.format == FORMAT_NAME)
+}
+
+/// Returns the number of entries.
+fn verify_backup(path: &Path) -> Result<u64, ImportError> {
+    let mut reader = BackupReader::open(path)?;
+    let mut entry_count = 0;
+    while let Some(lines) = reader.read_batch()? {
+        entry_count += lines.len() as u64;
+    }
+    Ok(entry_count)
+}
+
+/// A line's number and bytes.
+type Line = (u64, Vec<u8>);
+
+/// Returns the outcome of each report, and the number of retractions.
+async fn restore_batch(
+    client: &Client,
+    lines: Vec<Line>,
+) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
+    let parsing = tokio::task::spawn_blocking(move || parse_entries(&lines));
+    let (reports, retracted_ids) = parsing.await.expect("the parser panicked")?;
+    futures::stream::iter(retracted_ids.iter().map(Ok))
+        .try_for_each_concurrent(RETRACTION_CONCURRENCY, |report_id| async move {
+            match client.retract_report(report_id).await {
+                // The store has recorded the retraction although it has no such report.
+                Err(error) if error.get_problem_code() == Some(ProblemCode::ReportNotFound) => {
+                    Ok(())
+                }
+                result => result.map(drop),
+            }
+        })
+        .await?;
+    let report_ids: Vec<_> = reports
+        .iter()
+        .map(|report| report.report_id.clone())
+        .collect();
+    let outcomes = upload_reports(client, reports).await?;
+    Ok((
+        report_ids.into_iter().zip(outcomes).collect(),
+        retracted_ids.len() as u64,
+    ))
+}
+
+fn parse_entries(lines: &[Line]) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
+    let (mut reports, mut retracted_ids) = (Vec::new(), Vec::new());
+    for (line, bytes) in lines {
+        let result = match serde_json::from_slice(bytes) {
+            Ok(Entry::Report(report)) => report.validate().map(|report| reports.push(report)),
+            Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| retracted_ids.push(id)),
+            _ => {
+                return Err(create_damage_error(
+                    *line,
+                    "expected a report or a retraction",
+                ));
+            }
+        };
+        result.map_err(|error| create_damage_error(*line, &error.to_string()))?;
+    }
+    Ok((reports, retracted_ids))
+}
+
+fn create_damage_error(line: u64, cause: &str) -> ImportError {
+    ImportError::DamagedBackup {
+        line,
+        cause: cause.to_owned(),
+    }
+}
+
+/// Reads the lines between the header and the checksum, and verifies both.
+struct BackupReader {
+    input: BufReader<File>,
+    hasher: blake3::Hasher,
+    line: u64,
+    is_finished: bool,
+}
+
+impl BackupReader {
+    fn open(path: &Path) -> Result<Self, ImportError> {
+        if !path
+            .metadata()
+            .map_err(ImportError::for_file(path))?
+            .is_file()
+        {
+            return Err(ImportError::NotRegularFile(path.to_owned()));
+        }
+        let input = BufReader::new(File::open(path).map_err(ImportError::for_file(path))?);
+        let mut reader = Self {
+            input,
+            hasher: blake3::Hasher::new(),
+            line: 0,
+            is_finished: false,
+        };
+        let bytes = reader.read_line()?;
+        reader.hasher.update(&bytes);
+        match parse_header(&bytes).ok_or(ImportError::NotBackup)?.version {
+            BACKUP_VERSION => Ok(reader),
+            version => Err(ImportError::UnsupportedBackupVersion(version)),
+        }
+    }
+
+    fn read_line(&mut self) -> Result<Vec<u8>, ImportError> {
+        let mut bytes = Vec::new();
+        let mut limited = self.input.by_ref().take(MAX_LINE_BYTES);
+        limited
+            .read_until(b'\n', &mut bytes)
+            .map_err(ImportError::Read)?;
+        self.line += 1;
+        Ok(bytes)
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
+        let mut lines = Vec::new();
+        while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
+            let bytes = self.read_line()?;
+            self.is_finished = self.input.fill_buf().map_err(ImportError::Read)?.is_empty();
+            if !self.is_finished {
+                self.hasher.update(&bytes);
+                lines.push((self.line, bytes));
+                continue;
+            }
+            let cause = match serde_json::from_slice(&bytes) {
+                Ok(Entry::Blake3(hash)) if hash == self.hasher.finalize().to_hex().as_str() => {
+                    break;
+                }
+                Ok(Entry::Blake3(_)) => "the checksum does not match the preceding lines",
+                _ => "the last line is not the checksum, so the file is incomplete",
+            };
+            return Err(create_damage_error(self.line, cause));
+        }
+        Ok((!lines.is_empty()).then_some(lines))
+    }
+}

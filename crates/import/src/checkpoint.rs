@@ -1,0 +1,85 @@
+//! The position of an unfinished import.
+//!
+//! A checkpoint only saves time. Without one, the import sends every report again, and report IDs
+//! make each count once.
+
+use std::{fs, path::Path};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AtomicFile, ImportError, ImportJob, ImportSummary, ReadOptions, output::write_json_line,
+};
+
+const CHECKPOINT_VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    version: u32,
+    /// Hash of the input, the options and the destination.
+    fingerprint: String,
+    /// Every row up to this line is acknowledged or in the file of rejected rows.
+    pub last_line: u64,
+    /// Length of the file of rejected rows at that point.
+    pub rejected_file_bytes: u64,
+    pub summary: ImportSummary,
+}
+
+impl Checkpoint {
+    /// Returns the saved checkpoint if it belongs to this job, or else one at the start.
+    pub fn load(job: &ImportJob, options: &ReadOptions) -> Result<Self, ImportError> {
+        let fingerprint = compute_fingerprint(job, options)?;
+        let rejected_file_bytes =
+            fs::metadata(&job.rejected_path).map_or(0, |metadata| metadata.len());
+        let saved = (fs::read(&job.checkpoint_path).ok())
+            .and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok())
+            .filter(|saved| {
+                saved.version == CHECKPOINT_VERSION
+                    && saved.fingerprint == fingerprint
+                    && saved.rejected_file_bytes <= rejected_file_bytes
+            });
+        Ok(saved.unwrap_or_else(|| Self {
+            version: CHECKPOINT_VERSION,
+            fingerprint,
+            last_line: 0,
+            rejected_file_bytes: 0,
+            summary: ImportSummary::default(),
+        }))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ImportError> {
+        let mut file = AtomicFile::create(path)?;
+        write_json_line(&mut file, self)?;
+        file.commit()
+    }
+}
+
+fn compute_fingerprint(job: &ImportJob, options: &ReadOptions) -> Result<String, ImportError> {
+    let mut hasher = blake3::Hasher::new_derive_key("nilhaven import checkpoint v1");
+    // If a release changes the Debug output, the import starts over, which is safe.
+    hasher.update(format!("{:?}", (&job.destination, &job.rejected_path, options)).as_bytes());
+    fs::File::open(&job.input_path)
+        .and_then(|file| hasher.update_reader(file).map(drop))
+        .map_err(ImportError::for_file(&job.input_path))?;
+    Ok(hasher.finalize().to_hex().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_fixture_opens() {
+        let fixture = include_str!("../tests/data/checkpoint-v1.json");
+        let checkpoint: Checkpoint = serde_json::from_str(fixture).unwrap();
+        assert_eq!(checkpoint.version, CHECKPOINT_VERSION);
+        assert_eq!(
+            (checkpoint.last_line, checkpoint.summary.reports.created),
+            (2001, 1999)
+        );
+        assert_eq!(
+            serde_json::to_string(&checkpoint).unwrap(),
+            fixture.trim_end()
+        );
+    }
+}

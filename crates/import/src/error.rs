@@ -1,0 +1,63 @@
+//! Errors that stop an operation. An error in one row is a [`crate::Rejection`] instead.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use nilhaven_client::ClientError;
+
+/// A failure of a whole import, export, backup or restore.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum ImportError {
+    #[error("cannot access {}", path.display())]
+    File { path: PathBuf, source: io::Error },
+    #[error("cannot read the input")]
+    Read(#[source] io::Error),
+    #[error("cannot write the output")]
+    Write(#[source] io::Error),
+    #[error("{} is not a regular file", .0.display())]
+    NotRegularFile(PathBuf),
+    #[error(
+        "the input, the file of rejected rows and the checkpoint must be three different files"
+    )]
+    PathsNotDistinct,
+    #[error("the input is empty")]
+    EmptyInput,
+    #[error(
+        "the input is not text; save a workbook as CSV, decompress an archive, or pass --encoding for UTF-16 without a byte-order mark"
+    )]
+    BinaryInput,
+    #[error("the input is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")]
+    JsonArray,
+    #[error("the input is a backup; load it with `nilhaven restore`")]
+    InputIsBackup,
+    #[error(
+        "no header in the first {row_count} rows: expected the columns type and value, or columns named after identifier types; map other names with --column FIELD=NAME"
+    )]
+    HeaderNotFound { row_count: usize },
+    #[error("header on line {line}: {cause}")]
+    InvalidHeader { line: u64, cause: String },
+    #[error("the row on line {line} exceeds {max_bytes} bytes; check it for an unclosed quote")]
+    RowTooLong { line: u64, max_bytes: usize },
+    #[error("the file is not a Nilhaven backup; load CSV or JSON Lines with `nilhaven import`")]
+    NotBackup,
+    #[error("the backup has format version {0}, which this release cannot read")]
+    UnsupportedBackupVersion(u32),
+    #[error("the backup is damaged at line {line}: {cause}")]
+    DamagedBackup { line: u64, cause: String },
+    #[error("the node returned {actual} results for {expected} reports")]
+    ResultCountMismatch { expected: usize, actual: usize },
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+impl ImportError {
+    pub(crate) fn for_file(path: &Path) -> impl Fn(io::Error) -> Self {
+        |source| Self::File {
+            path: path.to_owned(),
+            source,
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Export of a member's reports in the formats that import reads.
+
+use std::{io::Write, pin::pin};
+
+use futures::{Stream, TryStreamExt};
+use nilhaven_api::{ReportPage, ReportRequest, ReportState, limits::MAX_PAGE_REPORTS};
+use nilhaven_client::Client;
+
+use crate::{
+    Format, ImportError, output::write_json_line, spreadsheet::escape_cell,
+    upload::create_bulk_client,
+};
+
+const CSV_HEADER: [&str; 8] = [
+    "report_id",
+    "type",
+    "value",
+    "category",
+    "confirmed_at",
+    "amount_minor",
+    "currency",
+    "expires_at",
+];
+
+/// Returns all pages, in the order of report IDs.
+pub(crate) async fn stream_pages(
+    client: &Client,
+) -> Result<impl Stream<Item = Result<ReportPage, ImportError>> + use<>, ImportError> {
+    let client = create_bulk_client(client).await?;
+    let request_page = move |after: Option<String>| {
+        let client = client.clone();
+        tokio::spawn(async move {
+            client
+                .list_reports(after.as_deref(), MAX_PAGE_REPORTS)
+                .await
+        })
+    };
+    // The next page is requested before the current one is written.
+    Ok(futures::stream::try_unfold(
+        Some(request_page(None)),
+        move |request| {
+            let request_page = request_page.clone();
+            async move {
+                let Some(request) = request else {
+                    return Ok(None);
+                };
+                let page = request.await.expect("the request task panicked")?;
+                let next_request = page
+                    .next_after
+                    .clone()
+                    .map(|after| request_page(Some(after)));
+                Ok(Some((page, next_request)))
+            }
+        },
+    ))
+}
+
+/// Writes every report that is not retracted, and returns their number. CSV has one row per
+/// identifier. `on_progress` gets the number so far.
+pub async fn export_reports(
+    client: &Client,
+    format: Format,
+    output: &mut impl Write,
+    mut on_progress: impl FnMut(u64),
+) -> Result<u64, ImportError> {
+    let mut pages = pin!(stream_pages(client).await?);
+    if format == Format::Csv {
+        writeln!(output, "{}", CSV_HEADER.join(",")).map_err(ImportError::Write)?;
+    }
+    let mut report_count = 0;
+    while let Some(page) = pages.try_next().await? {
+        let records = page
+            .reports
+            .into_iter()
+            .filter(|record| record.state != ReportState::Retracted);
+        let reports: Vec<_> = records.map(|record| record.report).collect();
+        match format {
+            Format::Csv => write_csv_rows(output, &reports).map_err(ImportError::Write)?,
+            Format::JsonLines => reports
+                .iter()
+                .try_for_each(|report| write_json_line(output, report))?,
+        }
+        report_count += reports.len() as u64;
+        on_progress(report_count);
+    }
+    output.flush().map_err(ImportError::Write)?;
+    Ok(report_count)
+}
+
+fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io::Result<()> {
+    let mut writer = csv::Writer::from_writer(output);
+    for report in reports {
+        for identifier in &report.identifiers {
+            let cells: [&str; CSV_HEADER.len()] = [
+                &report.report_id,
+                identifier.identifier_type.as_str(),
+                &identifier.value,
+                report.category.as_str(),
+                &report.confirmed_at.to_string(),
+                &report
+                    .amount_minor
+                    .map(|amount| amount.to_string())
+                    .unwrap_or_default(),
+                report.currency.as_deref().unwrap_or_default(),
+                &report
+                    .expires_at
+                    .map(|time| time.to_string())
+                    .unwrap_or_default(),
+            ];
+            writer.write_record(cells.map(escape_cell))?;
+        }
+    }
+    writer.flush()
+}

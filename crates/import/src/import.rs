@@ -1,0 +1,220 @@
+//! The import pipeline: read, convert, upload, then record each batch in input order.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, TryStreamExt};
+use nilhaven_api::ReportOutcome;
+use nilhaven_client::Client;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DEFAULT_CONCURRENCY, ImportError, OutcomeCounts, ReadOptions, Rejection, ReportReader,
+    checkpoint::Checkpoint,
+    read::RowGroup,
+    rejections::RejectionWriter,
+    upload::{BATCH_IDENTIFIERS, create_bulk_client, stream_batches, upload_reports},
+};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the memory of a batch whose rows are long.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const SUMMARY_REJECTION_COUNT: usize = 5;
+const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved; the rows of one report must be adjacent";
+
+/// The files and the destination of one import.
+pub struct ImportJob {
+    /// The file that the [`ReportReader`] reads.
+    pub input_path: PathBuf,
+    /// The CSV file of rejected rows. It exists afterwards only if a row was rejected.
+    pub rejected_path: PathBuf,
+    /// The checkpoint. It exists afterwards only if the import did not finish.
+    pub checkpoint_path: PathBuf,
+    /// Text that identifies the receiving member, so that a checkpoint is never used for another.
+    /// Only its hash is stored.
+    pub destination: String,
+    /// Number of batches in flight.
+    pub concurrency: usize,
+}
+
+impl ImportJob {
+    /// Creates a job whose other files are beside `input_path`.
+    pub fn new(input_path: &Path, destination: String) -> Self {
+        Self {
+            input_path: input_path.to_owned(),
+            rejected_path: input_path.with_added_extension("rejected.csv"),
+            checkpoint_path: input_path.with_added_extension("checkpoint"),
+            destination,
+            concurrency: DEFAULT_CONCURRENCY,
+        }
+    }
+
+    /// Returns the input's length. Rejects paths with which the import would overwrite its input.
+    fn check_paths(&self) -> Result<u64, ImportError> {
+        let input =
+            fs::canonicalize(&self.input_path).map_err(ImportError::for_file(&self.input_path))?;
+        let metadata = fs::metadata(&input).map_err(ImportError::for_file(&input))?;
+        if !metadata.is_file() {
+            return Err(ImportError::NotRegularFile(self.input_path.clone()));
+        }
+        let is_input = |path: &Path| fs::canonicalize(path).is_ok_and(|path| path == input);
+        if is_input(&self.rejected_path)
+            || is_input(&self.checkpoint_path)
+            || self.rejected_path == self.checkpoint_path
+        {
+            return Err(ImportError::PathsNotDistinct);
+        }
+        Ok(metadata.len())
+    }
+}
+
+/// Totals of an import, including the runs that it resumed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportSummary {
+    /// Non-empty rows below the header.
+    pub rows: u64,
+    /// Identifiers in the reports that were sent.
+    pub identifiers: u64,
+    /// The outcomes of those reports.
+    #[serde(flatten)]
+    pub reports: OutcomeCounts,
+    /// Rows in the file of rejected rows, conflicts included.
+    pub rejected_rows: u64,
+    /// The first few of them.
+    pub first_rejections: Vec<Rejection>,
+    /// The last line that an earlier run completed.
+    pub resumed_after_line: Option<u64>,
+}
+
+struct Batch {
+    groups: Vec<RowGroup>,
+    /// Approximate offset of the batch's end in the input.
+    end_offset: u64,
+}
+
+/// For each group: its identifier count and outcome, or one rejection per row.
+type GroupResult = Result<(usize, ReportOutcome), Vec<Rejection>>;
+
+/// Imports the rows of `reader`, resuming from `job`'s checkpoint if it matches.
+///
+/// `on_progress` gets the totals, the completed bytes and the input's length after each batch.
+pub async fn import_file(
+    client: &Client,
+    mut reader: ReportReader,
+    job: &ImportJob,
+    mut on_progress: impl FnMut(&ImportSummary, u64, u64),
+) -> Result<ImportSummary, ImportError> {
+    let input_length = job.check_paths()?;
+    let client = create_bulk_client(client).await?;
+    let options = reader.options.clone();
+    let mut checkpoint = Checkpoint::load(job, &options)?;
+    let resume_line = checkpoint.last_line;
+    checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);
+    // Fails before any upload if the directory is not writable.
+    checkpoint.save(&job.checkpoint_path)?;
+    let header = reader.header.clone();
+    let mut rejections =
+        RejectionWriter::open(&job.rejected_path, header, checkpoint.rejected_file_bytes)?;
+
+    let results = stream_batches(move || read_batch(&mut reader, resume_line))
+        .map(|batch| async { process_batch(&client, batch?, options.clone()).await })
+        .buffered(job.concurrency.max(1));
+    let mut results = pin!(results);
+    let mut saved_at = Instant::now();
+    loop {
+        let next = results.try_next().await;
+        if next.is_err() || saved_at.elapsed() >= CHECKPOINT_INTERVAL {
+            checkpoint.rejected_file_bytes = rejections.sync()?;
+            checkpoint.save(&job.checkpoint_path)?;
+            saved_at = Instant::now();
+        }
+        let Some((batch, group_results)) = next? else {
+            break;
+        };
+        for (group, result) in batch.groups.iter().zip(group_results) {
+            record_group(group, result, &mut checkpoint, &mut rejections)?;
+        }
+        on_progress(&checkpoint.summary, batch.end_offset, input_length);
+    }
+    rejections.sync()?;
+    fs::remove_file(&job.checkpoint_path).map_err(ImportError::for_file(&job.checkpoint_path))?;
+    Ok(checkpoint.summary)
+}
+
+fn read_batch(reader: &mut ReportReader, resume_line: u64) -> Result<Option<Batch>, ImportError> {
+    let (mut groups, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
+    while row_count < BATCH_IDENTIFIERS
+        && byte_count < MAX_BATCH_BYTES
+        && let Some(group) = reader.read_group()?
+    {
+        if group.rows[0].line > resume_line {
+            let cells = group.rows.iter().flat_map(|row| &row.cells);
+            byte_count += cells
+                .map(|cell| size_of::<String>() + cell.len())
+                .sum::<usize>();
+            row_count += group.rows.len();
+            groups.push(group);
+        }
+    }
+    let end_offset = reader.bytes_read.load(Ordering::Relaxed);
+    Ok((!groups.is_empty()).then_some(Batch { groups, end_offset }))
+}
+
+async fn process_batch(
+    client: &Client,
+    batch: Batch,
+    options: Arc<ReadOptions>,
+) -> Result<(Batch, Vec<GroupResult>), ImportError> {
+    let conversion = tokio::task::spawn_blocking(move || {
+        let mut reports = Vec::with_capacity(batch.groups.len());
+        let convert_group = |group: &RowGroup| {
+            let report = group.convert(&options)?;
+            let identifier_count = report.identifiers.len();
+            reports.push(report);
+            Ok(identifier_count)
+        };
+        let identifier_counts: Vec<_> = batch.groups.iter().map(convert_group).collect();
+        (batch, reports, identifier_counts)
+    });
+    let (batch, reports, identifier_counts) = conversion.await.expect("the conversion panicked");
+    let mut outcomes = upload_reports(client, reports).await?.into_iter();
+    let results = identifier_counts.into_iter().map(|result| {
+        result.map(|count| (count, outcomes.next().expect("each report has an outcome")))
+    });
+    Ok((batch, results.collect()))
+}
+
+fn record_group(
+    group: &RowGroup,
+    result: GroupResult,
+    checkpoint: &mut Checkpoint,
+    writer: &mut RejectionWriter,
+) -> Result<(), ImportError> {
+    let summary = &mut checkpoint.summary;
+    let rejections = match result {
+        Ok((identifier_count, outcome)) => {
+            summary.identifiers += identifier_count as u64;
+            summary.reports.add_outcome(outcome);
+            match outcome {
+                ReportOutcome::Conflict => group.reject_rows(CONFLICT_CAUSE),
+                _ => Vec::new(),
+            }
+        }
+        Err(rejections) => rejections,
+    };
+    for (row, rejection) in group.rows.iter().zip(rejections) {
+        writer.write_row(&rejection, &row.cells)?;
+        summary.rejected_rows += 1;
+        if summary.first_rejections.len() < SUMMARY_REJECTION_COUNT {
+            summary.first_rejections.push(rejection);
+        }
+    }
+    summary.rows += group.rows.len() as u64;
+    checkpoint.last_line = group.rows[group.rows.len() - 1].line;
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! Bulk transfer of a member's reports: import from CSV and JSON Lines, export, backup, restore.
+//!
+//! Every operation streams, so its memory does not depend on the number of reports.
+//! `docs/import.md` describes the file formats.
+
+mod backup;
+mod checkpoint;
+mod error;
+mod export;
+mod import;
+mod output;
+mod read;
+mod rejections;
+mod spreadsheet;
+mod upload;
+
+pub use backup::{BACKUP_VERSION, BackupSummary, RestoreSummary, create_backup, restore_backup};
+pub use error::ImportError;
+pub use export::export_reports;
+pub use import::{ImportJob, ImportSummary, import_file};
+pub use output::AtomicFile;
+pub use read::{
+    ColumnMapping, DateOrder, DecimalSeparator, Field, Format, ReadOptions, Rejection,
+    ReportReader, parse_category, parse_timestamp,
+};
+pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

@@ -1,0 +1,144 @@
+//! Amounts of money in the number formats of different locales.
+
+use iso_currency::Currency;
+
+use super::DecimalSeparator;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum AmountError {
+    #[error("the currency is not an ISO 4217 code with a minor unit")]
+    UnknownCurrency,
+    #[error("expected a number that is not negative and is a whole number of minor units")]
+    Malformed,
+    #[error("the separator may be a decimal or a thousands separator; pass --decimal-separator")]
+    Ambiguous,
+}
+
+/// Returns `text` in minor units of the currency with the upper-case `currency_code`.
+pub(super) fn parse_amount(
+    text: &str,
+    currency_code: &str,
+    is_in_minor_units: bool,
+    separator: Option<DecimalSeparator>,
+) -> Result<u64, AmountError> {
+    let currency = Currency::from_code(currency_code);
+    let (text, exponent) = if is_in_minor_units {
+        (text, 0)
+    } else {
+        let currency = currency.ok_or(AmountError::UnknownCurrency)?;
+        let exponent = currency.exponent().ok_or(AmountError::UnknownCurrency)?;
+        let symbol = currency.symbol().to_string();
+        let without_unit = [currency_code, &symbol]
+            .into_iter()
+            .find_map(|unit| text.strip_prefix(unit).or_else(|| text.strip_suffix(unit)));
+        (without_unit.unwrap_or(text).trim(), usize::from(exponent))
+    };
+    let with_point = parse_decimal(text, '.', ',', exponent);
+    let with_comma = parse_decimal(text, ',', '.', exponent);
+    match (separator, with_point, with_comma) {
+        (Some(DecimalSeparator::Point), amount, _) | (Some(DecimalSeparator::Comma), _, amount) => {
+            amount
+        }
+        (None, Some(first), Some(second)) if first != second => return Err(AmountError::Ambiguous),
+        (None, first, second) => first.or(second),
+    }
+    .ok_or(AmountError::Malformed)
+}
+
+fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) -> Option<u64> {
+    let (integer, fraction) = text.split_once(decimal).unwrap_or((text, ""));
+    // Without a minor unit, `125,000` is not 125 with three decimals.
+    if exponent == 0 && fraction.len() == 3 {
+        return None;
+    }
+    let is_group_separator =
+        |c: char| c == thousands || c.is_whitespace() || matches!(c, '\'' | '’');
+    let groups: Vec<&str> = integer.split(is_group_separator).collect();
+    let is_grouping_valid = match groups[..] {
+        [only] => !only.is_empty(),
+        // The Indian system has groups of 2 before the last group.
+        [first, ref middle @ .., last] => {
+            (1..=3).contains(&first.len())
+                && !first.starts_with('0')
+                && middle.iter().all(|group| matches!(group.len(), 2 | 3))
+                && last.len() == 3
+        }
+        [] => false,
+    };
+    let fraction = fraction.trim_end_matches('0');
+    let digits = format!("{}{fraction:0<exponent$}", groups.concat());
+    if !is_grouping_valid
+        || fraction.len() > exponent
+        || !digits.bytes().all(|b| b.is_ascii_digit())
+    {
+        return None;
+    }
+    digits.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{AmountError::*, *};
+
+    #[test]
+    fn unambiguous_amounts_need_no_option() {
+        for text in [
+            "1250.5",
+            "1,250.50",
+            "1.250,50",
+            "1\u{a0}250,50 €",
+            "EUR 1'250.5000",
+        ] {
+            assert_eq!(
+                parse_amount(text, "EUR", false, None),
+                Ok(125_050),
+                "{text}"
+            );
+        }
+        for text in ["125000", "125,000", "125.000", "1,25,000", "125000.0"] {
+            assert_eq!(parse_amount(text, "EUR", true, None), Ok(125_000), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_currency_sets_the_minor_unit() {
+        assert_eq!(parse_amount("1,250", "JPY", false, None), Ok(1250));
+        assert_eq!(parse_amount("1.25", "KWD", false, None), Ok(1250));
+        assert_eq!(parse_amount("$1.25", "USD", false, None), Ok(125));
+        assert_eq!(parse_amount("1", "ABC", false, None), Err(UnknownCurrency));
+    }
+
+    #[test]
+    fn ambiguous_amounts_need_the_separator() {
+        assert_eq!(parse_amount("1.250", "EUR", false, None), Err(Ambiguous));
+        assert_eq!(
+            parse_amount("1.250", "EUR", false, Some(DecimalSeparator::Point)),
+            Ok(125)
+        );
+        assert_eq!(
+            parse_amount("1.250", "EUR", false, Some(DecimalSeparator::Comma)),
+            Ok(125_000)
+        );
+    }
+
+    #[test]
+    fn malformed_amounts_are_rejected() {
+        for text in [
+            "-5",
+            "(5)",
+            "5-",
+            "1.2345",
+            "1,2,3",
+            "1.2E+5",
+            "$5",
+            "99999999999999999999",
+        ] {
+            assert_eq!(
+                parse_amount(text, "EUR", false, None),
+                Err(Malformed),
+                "{text}"
+            );
+        }
+        assert_eq!(parse_amount("12.50", "EUR", true, None), Err(Malformed));
+    }
+}

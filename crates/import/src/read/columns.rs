@@ -1,0 +1,199 @@
+//! Maps column names and JSON keys to report fields.
+
+use std::{fmt, str::FromStr};
+
+use nilhaven_api::IdentifierType;
+
+use super::ReadOptions;
+
+/// What a column holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    /// The report's ID.
+    ReportId,
+    /// The identifier type of [`Self::Value`].
+    Type,
+    /// An identifier whose type is in another column.
+    Value,
+    /// The country of national phone numbers.
+    Country,
+    /// The kind of fraud.
+    Category,
+    /// When the fraud was confirmed.
+    ConfirmedAt,
+    /// When the report stops counting.
+    ExpiresAt,
+    /// The loss in major units, such as `12.50`.
+    Amount,
+    /// The loss in minor units, such as `1250`.
+    AmountMinor,
+    /// The currency of the loss.
+    Currency,
+    /// With [`Self::AccountNumber`], a `uk_account`.
+    SortCode,
+    /// With [`Self::AccountNumber`], a `us_account`.
+    RoutingNumber,
+    /// The second part of a `uk_account` or `us_account`.
+    AccountNumber,
+    /// An identifier of a fixed type. Several columns may have the same type.
+    Identifier(IdentifierType),
+}
+
+/// Each field's own name comes before its synonyms.
+const FIELD_NAMES: &[(&str, Field)] = &[
+    ("report_id", Field::ReportId),
+    ("type", Field::Type),
+    ("value", Field::Value),
+    ("country", Field::Country),
+    ("category", Field::Category),
+    ("confirmed_at", Field::ConfirmedAt),
+    ("expires_at", Field::ExpiresAt),
+    ("amount", Field::Amount),
+    ("amount_minor", Field::AmountMinor),
+    ("currency", Field::Currency),
+    ("sort_code", Field::SortCode),
+    ("routing_number", Field::RoutingNumber),
+    ("account_number", Field::AccountNumber),
+    ("iban", Field::Identifier(IdentifierType::Iban)),
+    ("uk_account", Field::Identifier(IdentifierType::UkAccount)),
+    ("us_account", Field::Identifier(IdentifierType::UsAccount)),
+    ("card", Field::Identifier(IdentifierType::Card)),
+    ("phone", Field::Identifier(IdentifierType::Phone)),
+    ("email", Field::Identifier(IdentifierType::Email)),
+    ("device", Field::Identifier(IdentifierType::Device)),
+    ("ip", Field::Identifier(IdentifierType::Ip)),
+    ("identifier_type", Field::Type),
+    ("identifier_value", Field::Value),
+    ("identifier", Field::Value),
+    ("card_number", Field::Identifier(IdentifierType::Card)),
+    ("phone_number", Field::Identifier(IdentifierType::Phone)),
+    ("email_address", Field::Identifier(IdentifierType::Email)),
+    ("device_id", Field::Identifier(IdentifierType::Device)),
+    ("ip_address", Field::Identifier(IdentifierType::Ip)),
+];
+
+/// Compares only letters and digits, in either case: `Report ID` equals `report_id`.
+pub(super) fn is_same_name(left: &str, right: &str) -> bool {
+    fn fold_name(name: &str) -> impl Iterator<Item = char> {
+        name.chars()
+            .filter(|c| c.is_alphanumeric())
+            .flat_map(char::to_lowercase)
+    }
+    left == right || fold_name(left).eq(fold_name(right))
+}
+
+impl Field {
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        // Most names are exact, and comparing them that way is several times faster.
+        let entry = (FIELD_NAMES.iter().find(|(known, _)| *known == name)).or_else(|| {
+            FIELD_NAMES
+                .iter()
+                .find(|(known, _)| is_same_name(known, name))
+        });
+        entry.map(|(_, field)| *field)
+    }
+
+    fn is_identifier(self) -> bool {
+        matches!(self, Self::Identifier(_))
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let entry = FIELD_NAMES.iter().find(|(_, field)| field == self);
+        formatter.write_str(entry.expect("every field has a name").0)
+    }
+}
+
+/// An instruction to read a column as a field, written `FIELD=NAME`, or to ignore it, written
+/// `ignore=NAME`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ColumnMapping {
+    /// `None` ignores the column.
+    pub field: Option<Field>,
+    /// The column's name or JSON key.
+    pub column: String,
+}
+
+impl FromStr for ColumnMapping {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, column) = text.split_once('=').ok_or("expected FIELD=NAME")?;
+        let field = Field::from_name(name);
+        if field.is_none() && name != "ignore" {
+            let names: Vec<_> = FIELD_NAMES.iter().map(|(name, _)| *name).collect();
+            return Err(format!(
+                "unknown field {name:?}; expected ignore, {}",
+                names.join(", ")
+            ));
+        }
+        Ok(Self {
+            field,
+            column: column.to_owned(),
+        })
+    }
+}
+
+/// Returns the field of the column `name`. A mapped field is not also taken from the column that
+/// has its own name.
+pub(super) fn resolve_column(name: &str, mappings: &[ColumnMapping]) -> Option<Field> {
+    match mappings
+        .iter()
+        .find(|mapping| is_same_name(&mapping.column, name))
+    {
+        Some(mapping) => mapping.field,
+        None => Field::from_name(name)
+            .filter(|field| mappings.iter().all(|mapping| mapping.field != Some(*field))),
+    }
+}
+
+/// Rejects two columns for one field.
+pub(super) fn check_unique(fields: &[Field]) -> Result<(), String> {
+    for (index, field) in fields.iter().enumerate() {
+        if !field.is_identifier() && fields[..index].contains(field) {
+            return Err(format!(
+                "{field} occurs twice; rename one or pass --column ignore=NAME"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that a CSV header has what every row needs.
+pub(super) fn check_header(
+    header: &[String],
+    fields: &[Field],
+    options: &ReadOptions,
+) -> Result<(), String> {
+    check_unique(fields)?;
+    for ColumnMapping { column, .. } in &options.columns {
+        if !header.iter().any(|name| is_same_name(name, column)) {
+            return Err(format!(
+                "--column names {column:?}, which is not in the header"
+            ));
+        }
+    }
+    let has_field = |field| fields.contains(&field);
+    let has_identifier = has_field(Field::Value)
+        || has_field(Field::AccountNumber)
+        || fields.iter().any(|field| field.is_identifier());
+    let has_bank_code = has_field(Field::SortCode) || has_field(Field::RoutingNumber);
+    let cause = if !has_identifier {
+        "no identifier column; pass --column value=NAME, or a type such as --column iban=NAME"
+    } else if has_field(Field::Value)
+        && !has_field(Field::Type)
+        && options.identifier_type.is_none()
+    {
+        "no type column for value; pass --column type=NAME or --type"
+    } else if has_field(Field::AccountNumber) != has_bank_code {
+        "account_number and either sort_code or routing_number are required together; map the other or pass --column ignore=NAME"
+    } else if !has_field(Field::Category) && options.category.is_none() {
+        "no category column; pass --column category=NAME or --category"
+    } else if !has_field(Field::ConfirmedAt) && options.confirmed_at.is_none() {
+        "no confirmed_at column; pass --column confirmed_at=NAME or --confirmed-at"
+    } else {
+        return Ok(());
+    };
+    Err(cause.to_owned())
+}

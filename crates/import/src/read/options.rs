@@ -1,0 +1,95 @@
+//! Settings that say how to read an input file.
+
+use std::path::Path;
+
+use encoding_rs::Encoding;
+use jiff::{Timestamp, tz::TimeZone};
+use nilhaven_api::{Category, IdentifierType};
+
+use super::ColumnMapping;
+
+/// The format of an input or export file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// Delimited text with a header row.
+    Csv,
+    /// One JSON object per line.
+    JsonLines,
+}
+
+impl Format {
+    /// Returns the format that the extension of `path` names.
+    pub fn from_path(path: &Path) -> Option<Self> {
+        match path.extension()?.to_str()?.to_ascii_lowercase().as_str() {
+            "csv" | "tsv" => Some(Self::Csv),
+            "jsonl" | "ndjson" | "json" => Some(Self::JsonLines),
+            _ => None,
+        }
+    }
+}
+
+/// The order of the parts of a numeric date that does not start with a four-digit year.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    /// `01/02/2024` is 1 February.
+    DayMonthYear,
+    /// `01/02/2024` is 2 January.
+    MonthDayYear,
+}
+
+/// The character between the integer and fractional parts of an amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalSeparator {
+    /// `1,250.00`
+    Point,
+    /// `1.250,00`
+    Comma,
+}
+
+/// How to read a file. Where an `Option` is `None`, a value that has two readings is rejected.
+#[derive(Clone, Debug)]
+pub struct ReadOptions {
+    /// By default taken from the extension, or else from the first character.
+    pub format: Option<Format>,
+    /// The encoding of a file without a byte-order mark.
+    pub encoding: &'static Encoding,
+    /// By default the one among comma, semicolon, tab and `|` that yields a header.
+    pub delimiter: Option<u8>,
+    /// Columns or JSON keys that do not have their field's name.
+    pub columns: Vec<ColumnMapping>,
+    /// See [`DateOrder`].
+    pub date_order: Option<DateOrder>,
+    /// The time zone of a date without a UTC offset.
+    pub time_zone: TimeZone,
+    /// See [`DecimalSeparator`].
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// The type of a `value` that has none.
+    pub identifier_type: Option<IdentifierType>,
+    /// The country of a phone number that has none.
+    pub country: Option<String>,
+    /// The category of a row that has none.
+    pub category: Option<Category>,
+    /// The confirmation time of a row that has none.
+    pub confirmed_at: Option<Timestamp>,
+    /// The currency of an amount that has none.
+    pub currency: Option<String>,
+}
+
+impl Default for ReadOptions {
+    fn default() -> Self {
+        Self {
+            format: None,
+            encoding: encoding_rs::UTF_8,
+            delimiter: None,
+            columns: Vec::new(),
+            date_order: None,
+            time_zone: TimeZone::UTC,
+            decimal_separator: None,
+            identifier_type: None,
+            country: None,
+            category: None,
+            confirmed_at: None,
+            currency: None,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Sends reports in batches under the import allowance. Shared by import and restore.
+
+use std::time::Duration;
+
+use futures::Stream;
+use nilhaven_api::{
+    Allowance, ReportBatchRequest, ReportOutcome, ValidReport, limits::MAX_BATCH_REPORTS,
+};
+use nilhaven_client::{Client, RetryPolicy};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::ImportError;
+
+/// Batches in flight. See `journal/bulk-import.md` for the rate at other values.
+pub const DEFAULT_CONCURRENCY: usize = 16;
+
+/// A request is closed at this many identifiers. At most 1,063 identifiers of 512 bytes stay below
+/// the body limit of 4 MiB even if JSON escapes every byte.
+pub(crate) const BATCH_IDENTIFIERS: usize = MAX_BATCH_REPORTS;
+
+/// Outlasts a restart of the member's nodes. A hedge repeats the OPRF work, so it comes late.
+const BULK_POLICY: RetryPolicy = RetryPolicy {
+    timeout: Duration::from_secs(120),
+    hedge_delay: Duration::from_secs(15),
+};
+
+/// The number of reports with each outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeCounts {
+    /// Reports that are newly saved.
+    pub created: u64,
+    /// Reports that were saved before, with the same content.
+    pub duplicates: u64,
+    /// Reports whose ID is retracted. They stay retracted.
+    pub retracted: u64,
+    /// Reports whose ID is saved with other content, which is unchanged.
+    pub conflicts: u64,
+}
+
+impl OutcomeCounts {
+    pub(crate) fn add_outcome(&mut self, outcome: ReportOutcome) {
+        *match outcome {
+            ReportOutcome::Created => &mut self.created,
+            ReportOutcome::Duplicate => &mut self.duplicates,
+            ReportOutcome::Retracted => &mut self.retracted,
+            ReportOutcome::Conflict => &mut self.conflicts,
+        } += 1;
+    }
+}
+
+/// Returns `client` with the timing of bulk operations. Checks the URLs and the token first, so
+/// that a mistake in them fails within the ordinary timeout.
+pub(crate) async fn create_bulk_client(client: &Client) -> Result<Client, ImportError> {
+    client.get_status().await?;
+    Ok(client.with_report_policy(BULK_POLICY))
+}
+
+/// Saves `reports` and returns their outcomes in order.
+pub(crate) async fn upload_reports(
+    client: &Client,
+    reports: Vec<ValidReport>,
+) -> Result<Vec<ReportOutcome>, ImportError> {
+    let mut outcomes = Vec::with_capacity(reports.len());
+    let mut remaining = reports.into_iter();
+    while remaining.len() > 0 {
+        let mut batch = ReportBatchRequest {
+            reports: Vec::new(),
+            allowance: Allowance::Import,
+        };
+        let mut identifier_count = 0;
+        while identifier_count < BATCH_IDENTIFIERS
+            && let Some(report) = remaining.next()
+        {
+            identifier_count += report.identifiers.len();
+            batch.reports.push(report.into());
+        }
+        let receipts = client.save_reports(&batch).await?;
+        let (expected, actual) = (batch.reports.len(), receipts.len());
+        if expected != actual {
+            return Err(ImportError::ResultCountMismatch { expected, actual });
+        }
+        outcomes.extend(receipts.iter().map(|receipt| receipt.outcome));
+    }
+    Ok(outcomes)
+}
+
+/// Calls the blocking `read_batch` on its own thread until it returns `None` or an error. The
+/// thread reads at most two batches ahead, and ends when the stream is dropped.
+pub(crate) fn stream_batches<T: Send + 'static>(
+    mut read_batch: impl FnMut() -> Result<Option<T>, ImportError> + Send + 'static,
+) -> impl Stream<Item = Result<T, ImportError>> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let mut task = tokio::task::spawn_blocking(move || {
+        while let Some(result) = read_batch().transpose() {
+            let is_error = result.is_err();
+            if sender.blocking_send(result).is_err() || is_error {
+                break;
+            }
+        }
+    });
+    futures::stream::poll_fn(move |context| {
+        let item = std::task::ready!(receiver.poll_recv(context));
+        if item.is_none() {
+            // A panic must not look like the end of the input.
+            std::task::ready!(std::pin::Pin::new(&mut task).poll(context))
+                .expect("the reader panicked");
+        }
+        item.into()
+    })
+}
