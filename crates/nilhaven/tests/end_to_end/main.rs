@@ -1,6 +1,7 @@
 //! Tests of the `nilhaven` executable on clusters of real processes. One binary keeps link time low.
 
 mod bad_input;
+mod bench;
 mod harness;
 mod launcher;
 mod verdicts;

@@ -1,0 +1,192 @@
+//! `nilhaven bench` on real processes. These tests assert correct answers, never speed.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use nilhaven_cluster::PortReservation;
+use serde_json::Value;
+
+use crate::harness::{BackgroundProcess, ClusterSlot, TestDirectory, build_command, run_failing};
+
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const SHORT_RUN: &str = "--set duration_s=2 --set events=[]";
+
+/// Returns `nilhaven` with the words of `arguments`, to be run in `directory`. `WORKLOAD` stands for the file.
+fn build_in(directory: &Path, arguments: &str) -> Command {
+    let words: Vec<&str> = arguments
+        .split(' ')
+        .map(|word| if word == "WORKLOAD" { WORKLOAD } else { word })
+        .collect();
+    let mut command = build_command(&words);
+    command.current_dir(directory);
+    command
+}
+
+#[track_caller]
+fn run_in(directory: &Path, arguments: &str) {
+    let output = build_in(directory, arguments).output().unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_checked_run(summary: &Value) {
+    assert_eq!(summary["violations"], 0);
+    for key in [
+        "queries",
+        "checked_answers",
+        "reports_acknowledged",
+        "cpu_us_per_query",
+        "bytes_per_query",
+        "peak_rss_bytes",
+        "recall",
+    ] {
+        assert!(
+            summary[key].as_f64().unwrap() > 0.0,
+            "{key} is {}",
+            summary[key]
+        );
+    }
+}
+
+#[test]
+fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    run_in(
+        &directory,
+        "bench --workload WORKLOAD --dir bench --json run.json --history run.history",
+    );
+    let summary = read_json(&directory.join("run.json"));
+    assert_checked_run(&summary);
+    assert_eq!(summary["timeline"].as_array().unwrap().len(), 14);
+    assert!(summary["hot_queries"]["queries"].as_u64().unwrap() > 100);
+    assert!(
+        summary["timeline"][5]["mean_responders"].as_f64().unwrap() <= 4.0,
+        "one cohort is down"
+    );
+
+    run_in(&directory, "bench check run.history --json checked.json");
+    assert_eq!(read_json(&directory.join("checked.json")), summary);
+}
+
+#[test]
+fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let get_build_time = || {
+        directory
+            .join("bench/history/history.toml")
+            .metadata()
+            .unwrap()
+            .modified()
+            .unwrap()
+    };
+    run_in(
+        &directory,
+        &format!("bench --workload WORKLOAD {SHORT_RUN} --dir bench --http1 --json first.json"),
+    );
+    assert_checked_run(&read_json(&directory.join("first.json")));
+    let build_time = get_build_time();
+
+    // The second run reports the same identifiers again, so a report left from the first would count twice.
+    run_in(
+        &directory,
+        &format!(
+            "bench --workload WORKLOAD {SHORT_RUN} --dir bench --rates 30,90 --json rates.json"
+        ),
+    );
+    assert_eq!(get_build_time(), build_time);
+    let summaries = read_json(&directory.join("rates.json"));
+    for (index, rate) in [30.0, 90.0].into_iter().enumerate() {
+        assert_checked_run(&summaries[index]);
+        assert_eq!(summaries[index]["workload"]["queries"]["rate"], rate);
+    }
+}
+
+#[test]
+fn shards_drive_a_cluster_that_was_started_separately() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let ports = PortReservation::choose_range(2 * (6 * 3 + 3)).unwrap();
+    let hosts = ["127.0.0.1", "127.0.0.2"];
+    fs::write(
+        directory.join("hosts.toml"),
+        format!("member_hosts = {hosts:?}\naggregator_hosts = {hosts:?}"),
+    )
+    .unwrap();
+    run_in(
+        &directory,
+        &format!(
+            "bench prepare --workload WORKLOAD --dir cluster --hosts hosts.toml --base-port {}",
+            ports.base_port
+        ),
+    );
+    let _launchers = hosts.map(|host| {
+        run_in(
+            &directory,
+            &format!("bench load --dir cluster --host {host}"),
+        );
+        BackgroundProcess::spawn(
+            build_in(
+                &directory,
+                &format!("cluster start --dir cluster --host {host}"),
+            )
+            .stdout(Stdio::null()),
+        )
+    });
+
+    let common = format!("--workload WORKLOAD {SHORT_RUN} --dir cluster --shards 2");
+    let arguments = format!("bench collect {common} --listen 127.0.0.1:0 --json run.json");
+    let mut collector =
+        BackgroundProcess::spawn(build_in(&directory, &arguments).stderr(Stdio::piped()));
+    let mut log = BufReader::new(collector.0.stderr.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let address = log
+        .find_map(|line| Some(line.strip_prefix("waiting for 2 shards on ")?.to_owned()))
+        .unwrap();
+    let build_shard = |index: usize| {
+        build_in(
+            &directory,
+            &format!("bench shard {common} --index {index} --collector {address}"),
+        )
+    };
+
+    let error = run_failing(build_shard(0).args(["--set", "queries.rate=61"]));
+    assert!(error.contains("differ from the collector's"), "{error}");
+    for mut shard in [0, 1].map(|index| BackgroundProcess::spawn(&mut build_shard(index))) {
+        assert!(shard.0.wait().unwrap().success());
+    }
+    let log: Vec<String> = log.collect();
+    assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
+    assert_checked_run(&read_json(&directory.join("run.json")));
+}
+
+#[test]
+fn bad_arguments_fail_before_any_node_starts() {
+    let directory = TestDirectory::create();
+    fs::write(directory.join("notes.txt"), "not a history").unwrap();
+    for (arguments, expected) in [
+        ("bench", "--workload"),
+        ("bench --workload missing.toml", "missing.toml"),
+        ("bench --workload WORKLOAD --set queries.speed=1", "speed"),
+        ("bench --workload WORKLOAD --rates 10,inf", "queries.rate"),
+        (
+            "bench --workload WORKLOAD --json missing/run.json",
+            "cannot write missing/run.json",
+        ),
+        ("bench --workload WORKLOAD --dir .", "neither empty nor"),
+        ("bench check notes.txt", "not a history file"),
+    ] {
+        let error = run_failing(&mut build_in(&directory, arguments));
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+    assert_eq!(fs::read_dir(&*directory).unwrap().count(), 1);
+}
