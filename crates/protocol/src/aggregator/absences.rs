@@ -72,7 +72,7 @@ impl Absences {
         }
     }
 
-    pub fn get_duration(&self, member: MemberId, now: Micros) -> Option<Micros> {
+    fn get_duration(&self, member: MemberId, now: Micros) -> Option<Micros> {
         let absence = self.0.get(&member)?.absence.as_ref()?;
         Some(
             now.saturating_sub(absence.noticed_at)
@@ -80,7 +80,7 @@ impl Absences {
         )
     }
 
-    fn get_outage(&self, member: MemberId, now: Micros) -> Option<Micros> {
+    pub fn get_outage(&self, member: MemberId, now: Micros) -> Option<Micros> {
         self.get_duration(member, now)
             .filter(|&duration| duration > OUTAGE_THRESHOLD)
     }

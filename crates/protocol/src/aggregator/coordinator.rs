@@ -39,8 +39,8 @@ pub struct MemberHealth {
     pub linked_node_count: usize,
     /// The usual time from sending a batch to the response, if a node is ready.
     pub response_time: Option<Micros>,
-    /// How long the member has been absent.
-    pub absence: Option<Micros>,
+    /// How long the member has been absent, if that is an outage.
+    pub outage: Option<Micros>,
 }
 
 /// The part of an aggregator node that needs no disk.
@@ -124,13 +124,19 @@ impl Coordinator {
         self.peers.get_committee_unix_ms(now)
     }
 
+    /// Returns the round-trip time to a peer that is heard, and whether it votes.
+    pub fn get_peer_health(&self, aggregator: u8, now: Micros) -> Option<(Micros, bool)> {
+        let round_trip = self.peers.list_round_trips(now).nth(aggregator.into())??;
+        Some((round_trip, self.peers.is_voting(aggregator)))
+    }
+
     /// Returns the health of `member`.
     pub fn get_member_health(&self, member: MemberId, now: Micros) -> MemberHealth {
         let replicas = self.responders.members.get(&member);
         MemberHealth {
             linked_node_count: replicas.map_or(0, |replicas| replicas.count_linked(now)),
             response_time: replicas.and_then(|replicas| replicas.get_response_time(now)),
-            absence: self.absences.get_duration(member, now),
+            outage: self.absences.get_outage(member, now),
         }
     }
 

@@ -106,6 +106,10 @@ impl Peers {
         now >= self.isolated_at + WARM_UP_TIME
     }
 
+    pub fn is_voting(&self, aggregator: u8) -> bool {
+        self.peers[usize::from(aggregator)].is_voting
+    }
+
     pub fn has_voting_quorum(&self, now: Micros) -> bool {
         self.is_quorum_with(
             |peer| peer.is_voting && peer.is_heard_within(LINK_TIMEOUT, now),

@@ -1,0 +1,29 @@
+//! The aggregator node: connects the OPRF server, coordinator and acceptor to sockets and a disk.
+
+mod acceptor_thread;
+mod audit;
+mod backend;
+mod node;
+mod oprf_server;
+
+use std::sync::Arc;
+
+use nilhaven_config::AggregatorConfig;
+use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown};
+
+use crate::audit::AuditLog;
+use crate::node::Node;
+
+/// Runs an aggregator node until SIGTERM or SIGINT.
+pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
+    build_runtime(config.worker_threads)?.block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        let (listener, tls, options) = bind_http(&config.http).await?;
+        let node = Node::start(&config)?;
+        let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
+        tracing::info!(node = %config.node_id(), "aggregator node started");
+        AuditLog::new(config.data_dir.join("audit")).run(&node, shutdown).await;
+        server.shutdown().await;
+        Ok(())
+    })
+}

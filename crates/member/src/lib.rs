@@ -1,0 +1,33 @@
+//! The member node: connects the gateway and the responder to sockets, the store and the scorer.
+
+mod backend;
+mod exchange;
+mod node;
+mod query;
+mod reports;
+mod responder;
+mod token_cache;
+mod tokenizer;
+
+use std::sync::Arc;
+
+use nilhaven_config::MemberConfig;
+use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown};
+
+use crate::node::Node;
+
+/// Runs a member node until SIGTERM or SIGINT, and then drains it.
+pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
+    build_runtime(config.worker_threads)?.block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        let (listener, tls, options) = bind_http(&config.http).await?;
+        nilhaven_identifier::warm_up();
+        let node = Node::start(&config)?;
+        let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
+        tracing::info!(node = %config.node_id(), "member node started");
+        shutdown.await;
+        tokio::join!(node.drain(), server.shutdown());
+        node.store.shutdown();
+        Ok(())
+    })
+}

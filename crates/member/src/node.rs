@@ -1,0 +1,165 @@
+//! Starts a member node, and routes its frames and timers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use nilhaven_config::MemberConfig;
+use nilhaven_crypto::FingerprintKey;
+use nilhaven_manifest::{Manifest, MemberSecrets, NodeId};
+use nilhaven_node::clock::read_clocks;
+use nilhaven_node::process::parse_tuning;
+use nilhaven_node::{Manifests, Network};
+use nilhaven_protocol::member::{AggregatorNode, Gateway};
+use nilhaven_protocol::message::{AggregatorMessage, Message};
+use nilhaven_protocol::time::{PING_INTERVAL, QUERY_DEADLINE};
+use nilhaven_scoring::Scorer;
+use nilhaven_store::{Store, StoreConfig};
+use nilhaven_transport::{Event, Trust};
+
+use crate::exchange::Exchange;
+use crate::responder::Responder;
+use crate::tokenizer::Tokenizer;
+
+/// How often the store's readiness is checked and pings are considered.
+const TICK_INTERVAL: Duration = Duration::from_micros(PING_INTERVAL / 2);
+
+/// A running member node.
+pub struct Node {
+    /// The member's name and the node's number, such as `m00-1`.
+    pub name: String,
+    /// The number of the member's nodes.
+    pub replica_count: usize,
+    pub exchange: Arc<Exchange>,
+    pub manifests: Arc<Manifests<MemberSecrets>>,
+    pub tokenizer: Tokenizer,
+    pub responder: Arc<Responder>,
+    pub store: Store,
+    pub fingerprint_key: FingerprintKey,
+    is_draining: AtomicBool,
+}
+
+impl Node {
+    /// Opens the node's store and links, and starts its tasks on the current runtime.
+    pub fn start(config: &MemberConfig) -> anyhow::Result<Arc<Self>> {
+        let tuning = parse_tuning(&config.tuning)?;
+        let identity = config.load_identity()?;
+        let (member, encryption_key) = (config.member, identity.encryption_key);
+        let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
+            anyhow::ensure!(
+                manifest.normalization_version == nilhaven_identifier::NORMALIZATION_VERSION,
+                "the manifest needs normalization version {}, but this binary implements version {}",
+                manifest.normalization_version,
+                nilhaven_identifier::NORMALIZATION_VERSION
+            );
+            let entry = manifest.get_member(member);
+            Ok(entry.map(|_| manifest.open_member_secrets(member, &encryption_key)).transpose()?)
+        })?;
+        let versions = manifests.get_versions();
+        let manifest = &versions.get_newest().manifest;
+        let network = Network::new(config.node_id(), config.injection.as_ref())?;
+        let scoring_injection = config.injection.as_ref().and_then(|injection| injection.scoring.clone());
+        let scorer = Scorer::new(&config.scorer, scoring_injection)?;
+        let store = Store::start(StoreConfig {
+            local: config.node_id(),
+            peers: config.store.list_peers(),
+            listen: config.store.listen,
+            data_directory: config.data_dir.clone(),
+            certificate_chain: identity.tls.certificate_chain.clone(),
+            private_key: identity.tls.private_key.clone_key(),
+            trust: Trust::from_manifest(manifest),
+            faults: network.faults.clone(),
+            options: Default::default(),
+        })?;
+        let gateway = Gateway::new(member, versions.clone(), rand::random());
+        let exchange = Arc::new(Exchange::new(network, gateway));
+        let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
+        let node = Arc::new(Self {
+            name: format!("{organization}-{}", config.node),
+            replica_count: config.store.peers.len(),
+            tokenizer: Tokenizer::new(Arc::clone(&exchange), &manifest.oprf.public_keys, &tuning),
+            responder: Responder::new(Arc::clone(&exchange), store.clone(), scorer),
+            exchange,
+            manifests,
+            store,
+            fingerprint_key: identity.fingerprint_key,
+            is_draining: AtomicBool::new(false),
+        });
+        metrics::counter!(crate::query::INVALID_VALUE_METRIC).increment(0);
+
+        let exchange = Arc::clone(&node.exchange);
+        node.store.set_unix_clock(Arc::new(move || {
+            Some(exchange.read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks())))
+        }));
+        let handler = Arc::clone(&node);
+        node.exchange.network.start(identity.tls, None, move |event| handler.handle_event(event))?;
+        let follower = Arc::clone(&node);
+        node.manifests.follow_versions(move |versions| {
+            let manifest = &versions.get_newest().manifest;
+            follower.store.set_trust(Trust::from_manifest(manifest));
+            follower.exchange.network.apply_manifest(manifest);
+            follower.exchange.update_gateway(|gateway, _, _| gateway.set_versions(versions));
+        });
+        tokio::spawn(Arc::clone(&node).run_ticks());
+        Ok(node)
+    }
+
+    fn handle_event(&self, event: Event) {
+        let (Event::Connected(peer) | Event::Disconnected(peer) | Event::Frame(peer, _)) = event;
+        let Some(aggregator) = AggregatorNode::from_node_id(peer) else {
+            return;
+        };
+        match event {
+            Event::Connected(_) => {
+                tracing::info!(%peer, "connected");
+                self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_connect(aggregator, now, outbox));
+                self.tokenizer.handle_connect(aggregator);
+            }
+            Event::Disconnected(_) => {
+                tracing::info!(%peer, "disconnected");
+                self.tokenizer.handle_disconnect(aggregator);
+                self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_disconnect(aggregator, now, outbox));
+            }
+            Event::Frame(_, frame) => match self.exchange.network.decode_frame(peer, &frame) {
+                Some(Message::Aggregator(message)) => self.handle_message(aggregator, message),
+                Some(Message::Manifest(message)) => self.manifests.handle_message(&self.exchange.network, peer, message),
+                _ => {}
+            },
+        }
+    }
+
+    fn handle_message(&self, sender: AggregatorNode, message: AggregatorMessage) {
+        match message {
+            AggregatorMessage::Batch(batch) => return self.responder.handle_batch(sender.into(), batch),
+            AggregatorMessage::Status(ref status) => {
+                let peer = NodeId::from(sender);
+                self.manifests.observe_version(&self.exchange.network, peer, status.manifest_version);
+            }
+            AggregatorMessage::Evaluated { request_id, result: Ok(ref elements) } => {
+                self.tokenizer.check_canary(sender, request_id, elements);
+            }
+            _ => {}
+        }
+        self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_message(sender, message, now, outbox));
+    }
+
+    fn handle_tick(&self) {
+        let is_ready = self.store.is_ready() && !self.is_draining.load(Ordering::Relaxed);
+        self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_tick(is_ready, now, outbox));
+        self.tokenizer.send_canaries();
+    }
+
+    async fn run_ticks(self: Arc<Self>) {
+        loop {
+            self.handle_tick();
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Tells coordinators to use the member's other nodes, and answers the batches still on their way.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.handle_tick();
+        tokio::time::sleep(Duration::from_micros(QUERY_DEADLINE / 2)).await;
+    }
+}

@@ -1,0 +1,82 @@
+//! Tokenizes reports and passes them to the replicated store.
+
+use futures::future::try_join_all;
+use nilhaven_api::{ReportOutcome, ReportState, ValidReport};
+use nilhaven_crypto::oprf::Verification;
+use nilhaven_http::{ReportError, SavedReport};
+use nilhaven_identifier::NormalizedIdentifier;
+use nilhaven_node::clock::read_monotonic;
+use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
+use nilhaven_protocol::time::{Micros, SECOND};
+use nilhaven_store::{ReportRecord, SaveOutcome, StoredReport};
+
+use crate::node::Node;
+use crate::tokenizer::RequestOptions;
+
+/// The identifiers in one OPRF request, which leaves room for the check element.
+const CHUNK_SIZE: usize = MAX_ELEMENTS / 2;
+/// How long the tokenization of one batch of reports may take.
+const TOKENIZATION_TIMEOUT: Micros = 8 * SECOND;
+
+impl Node {
+    /// Saves `reports`, and returns once three nodes hold them durably.
+    pub async fn tokenize_and_save(&self, reports: Vec<ValidReport>, allowance: Allowance) -> Result<Vec<ReportOutcome>, ReportError> {
+        // A wrong token would hide a report for ever, so every evaluation is verified.
+        let options = RequestOptions {
+            verification: Verification::Checked,
+            allowance,
+            timeout_at: read_monotonic() + TOKENIZATION_TIMEOUT,
+        };
+        let identifiers: Vec<NormalizedIdentifier> = reports.iter().flat_map(|report| report.identifiers.iter().cloned()).collect();
+        let evaluations = identifiers.chunks(CHUNK_SIZE).map(|chunk| self.tokenizer.evaluate(chunk.into(), options));
+        let tokens = try_join_all(evaluations).await.map_err(|rejection| match rejection {
+            Rejection::QuotaExceeded => ReportError::QuotaExceeded,
+            _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
+        })?;
+        let mut tokens = tokens.into_iter().flatten();
+        let reports = reports.into_iter().map(|report| StoredReport {
+            tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
+            report_id: report.report_id,
+            identifiers: report.identifiers,
+            category: report.category,
+            confirmed_at_ms: report.confirmed_at_ms,
+            amount_minor: report.amount_minor,
+            currency: report.currency,
+            expires_at_ms: report.expires_at_ms,
+        });
+        let reports = reports.collect();
+        let outcomes = match allowance {
+            Allowance::Live => self.store.save_reports(reports).await,
+            Allowance::Import => self.store.import_reports(reports).await,
+        };
+        let outcomes = outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))?;
+        let convert_outcome = |outcome| match outcome {
+            SaveOutcome::Created => ReportOutcome::Created,
+            SaveOutcome::Duplicate => ReportOutcome::Duplicate,
+            SaveOutcome::Conflict => ReportOutcome::Conflict,
+            SaveOutcome::Retracted => ReportOutcome::Retracted,
+        };
+        Ok(outcomes.into_iter().map(convert_outcome).collect())
+    }
+}
+
+/// Converts a stored record to its API form, which has no tokens.
+pub fn convert_record(record: ReportRecord) -> SavedReport {
+    SavedReport {
+        report_id: record.report_id,
+        report: record.report.map(|report| ValidReport {
+            report_id: report.report_id,
+            identifiers: report.identifiers,
+            category: report.category,
+            confirmed_at_ms: report.confirmed_at_ms,
+            amount_minor: report.amount_minor,
+            currency: report.currency,
+            expires_at_ms: report.expires_at_ms,
+        }),
+        state: match record.state {
+            nilhaven_store::ReportState::Live => ReportState::Live,
+            nilhaven_store::ReportState::Retracted => ReportState::Retracted,
+            nilhaven_store::ReportState::Expired => ReportState::Expired,
+        },
+    }
+}

@@ -1,0 +1,196 @@
+//! Keeps a running node's manifest chain, and fetches newer versions from its peers.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use anyhow::Context as _;
+use bytes::Bytes;
+use nilhaven_api::{ManifestReceipt, NodeStatus};
+use nilhaven_config::{ConfigError, ManifestDirectory};
+use nilhaven_http::ManifestError;
+use nilhaven_manifest::{Manifest, NodeId, SignedManifest};
+use nilhaven_protocol::consortium::{Consortium, Version, Versions};
+use nilhaven_protocol::message::ManifestMessage;
+use nilhaven_protocol::time::{MILLISECOND, Micros};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::clock::read_monotonic;
+use crate::network::Network;
+
+/// How long a node waits for a requested version before it asks again.
+const FETCH_INTERVAL: Micros = 700 * MILLISECOND;
+
+/// Opens the local organization's secrets in one version; `None` if the version does not name it.
+type SecretsOpener<S> = dyn Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync;
+
+/// The manifest versions of a node whose organization's secrets have type `S`.
+pub struct Manifests<S> {
+    directory: ManifestDirectory,
+    open_secrets: Box<SecretsOpener<S>>,
+    /// The signed file of each version, from version 1.
+    files: Mutex<Vec<Bytes>>,
+    latest_version: AtomicU32,
+    versions: watch::Sender<Versions<S>>,
+    /// Held during an installation.
+    installation: Arc<Semaphore>,
+    next_fetch_at: AtomicU64,
+}
+
+impl<S: Send + Sync + 'static> Manifests<S> {
+    /// Loads and verifies the chain in `directory`.
+    pub fn load(
+        directory: &Path,
+        open_secrets: impl Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync + 'static,
+    ) -> anyhow::Result<Arc<Self>> {
+        let directory = ManifestDirectory::open(directory)?;
+        let chain = directory.load_chain()?;
+        let mut opened = Vec::new();
+        for signed in &chain {
+            opened.extend(open_version(signed.manifest(), &open_secrets, None)?);
+        }
+        let mut opened = opened.into_iter();
+        let first = opened.next().context("no manifest version names this node's organization")?;
+        let mut versions = Versions::new(first);
+        opened.for_each(|version| versions.insert(version));
+        Ok(Arc::new(Self {
+            directory,
+            open_secrets: Box::new(open_secrets),
+            files: Mutex::new(chain.iter().map(|signed| signed.to_bytes().into()).collect()),
+            latest_version: AtomicU32::new(chain.len() as u32),
+            versions: watch::Sender::new(versions),
+            installation: Arc::new(Semaphore::new(1)),
+            next_fetch_at: AtomicU64::new(0),
+        }))
+    }
+
+    /// Returns the versions that name the local organization.
+    pub fn get_versions(&self) -> Versions<S> {
+        self.versions.borrow().clone()
+    }
+
+    /// Returns a receiver that is notified of each installation.
+    pub fn subscribe(&self) -> watch::Receiver<Versions<S>> {
+        self.versions.subscribe()
+    }
+
+    /// Calls `apply` now, and from a task after each later installation.
+    pub fn follow_versions(&self, mut apply: impl FnMut(Versions<S>) + Send + 'static) {
+        let mut receiver = self.subscribe();
+        apply(self.get_versions());
+        tokio::spawn(async move {
+            while receiver.changed().await.is_ok() {
+                let versions = receiver.borrow_and_update().clone();
+                apply(versions);
+            }
+        });
+    }
+
+    /// Returns the newest signed file.
+    pub fn get_latest_file(&self) -> Bytes {
+        self.files.lock().last().cloned().unwrap_or_default()
+    }
+
+    /// Returns a status with the fields that both node types fill alike.
+    pub fn create_status(&self, network: &Network, not_ready_reasons: Vec<String>) -> NodeStatus {
+        let versions = self.get_versions();
+        let newest = versions.get_newest();
+        NodeStatus {
+            ready: not_ready_reasons.is_empty(),
+            not_ready_reasons,
+            manifest_version: newest.manifest.version,
+            manifest_hash: hex::encode(newest.hash),
+            member_count: newest.manifest.members.len() as u16,
+            min_responders: newest.manifest.min_responders,
+            external_bytes_sent: network.get_endpoint().get_byte_counts().external_sent,
+            ..NodeStatus::default()
+        }
+    }
+
+    /// Verifies `file` against the chain, stores it durably and starts to use it.
+    pub async fn install(self: &Arc<Self>, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
+        let permit = self.installation.clone().acquire_owned().await;
+        let manifests = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            manifests.install_blocking(&file)
+        });
+        task.await.map_err(|error| ManifestError::NotSaved(error.to_string()))?
+    }
+
+    fn install_blocking(&self, file: &[u8]) -> Result<ManifestReceipt, ManifestError> {
+        let reject = |error: anyhow::Error| ManifestError::Rejected(format!("{error:#}"));
+        let signed = SignedManifest::from_bytes(file).map_err(|error| reject(error.into()))?;
+        let version = signed.manifest().version;
+        let latest_version = self.latest_version.load(Ordering::Relaxed);
+        if version > latest_version + 1 {
+            return Err(ManifestError::Rejected(format!(
+                "version {version} does not follow the installed version {latest_version}"
+            )));
+        }
+        // Before the file is stored: a version whose secrets do not open would prevent a restart.
+        signed.manifest().validate().map_err(|error| reject(error.into()))?;
+        let opened = open_version(signed.manifest(), &self.open_secrets, Some(read_monotonic())).map_err(reject)?;
+        self.directory.install(&signed).map_err(|error| match error {
+            ConfigError::Io { .. } => ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error))),
+            _ => reject(error.into()),
+        })?;
+        let installed = version > latest_version;
+        if installed {
+            self.files.lock().push(signed.to_bytes().into());
+            self.latest_version.store(version, Ordering::Relaxed);
+            self.next_fetch_at.store(0, Ordering::Relaxed);
+            match opened {
+                Some(opened) => self.versions.send_modify(|versions| versions.insert(opened)),
+                None => tracing::error!(version, "the manifest no longer names this organization"),
+            }
+            tracing::info!(version, "installed a manifest");
+        }
+        Ok(ManifestReceipt { version, installed })
+    }
+
+    /// Asks `peer` for the next version if it holds a newer one than this node.
+    pub fn observe_version(&self, network: &Network, peer: NodeId, peer_version: u32) {
+        let latest_version = self.latest_version.load(Ordering::Relaxed);
+        if peer_version > latest_version && read_monotonic() >= self.next_fetch_at.load(Ordering::Relaxed) {
+            self.next_fetch_at.store(read_monotonic() + FETCH_INTERVAL, Ordering::Relaxed);
+            network.send_message(peer, ManifestMessage::Fetch { version: latest_version + 1 });
+        }
+    }
+
+    /// Serves or installs a version for `peer`.
+    pub fn handle_message(self: &Arc<Self>, network: &Network, peer: NodeId, message: ManifestMessage) {
+        match message {
+            ManifestMessage::Fetch { version } => {
+                let index = (version as usize).wrapping_sub(1);
+                if let Some(file) = self.files.lock().get(index).cloned() {
+                    network.send_message(peer, ManifestMessage::Signed(file));
+                }
+            }
+            ManifestMessage::Signed(file) if self.installation.available_permits() > 0 => {
+                let manifests = self.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = manifests.install(file).await {
+                        tracing::warn!(%peer, %error, "cannot install a peer's manifest");
+                    }
+                });
+            }
+            ManifestMessage::Signed(_) => {}
+        }
+    }
+}
+
+fn open_version<S>(
+    manifest: &Manifest,
+    open_secrets: &SecretsOpener<S>,
+    installed_at: Option<Micros>,
+) -> anyhow::Result<Option<Version<S>>> {
+    let secrets = open_secrets(manifest)
+        .with_context(|| format!("cannot open this organization's secrets in manifest version {}", manifest.version))?;
+    Ok(secrets.map(|secrets| Version {
+        consortium: Consortium::new(manifest.clone()),
+        secrets,
+        installed_at,
+    }))
+}

@@ -1,0 +1,119 @@
+//! A node's links to other organizations.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use nilhaven_api::Injection;
+use nilhaven_config::{InjectionSection, TlsIdentity};
+use nilhaven_http::InjectionDisabled;
+use nilhaven_manifest::{Manifest, NodeId};
+use nilhaven_protocol::message::{Message, Outbox, WIRE_PROTOCOL};
+use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
+
+/// The endpoint of the query protocol, with the rules of who may connect and who dials.
+pub struct Network {
+    /// The local node.
+    pub local: NodeId,
+    /// The injected faults, in a local cluster.
+    pub faults: Option<Faults>,
+    /// Set after the node exists, because the endpoint's handler refers to the node.
+    endpoint: OnceLock<Endpoint>,
+}
+
+impl Network {
+    /// Creates the network of `local`, without opening a socket.
+    pub fn new(local: NodeId, injection: Option<&InjectionSection>) -> anyhow::Result<Self> {
+        let faults = injection.map(|injection| Faults::new(local, injection.link_delays));
+        if let Some((faults, path)) = faults.as_ref().zip(injection.and_then(|i| i.capture_file.as_ref())) {
+            faults
+                .start_capture(path)
+                .with_context(|| format!("cannot open injection.capture_file {}", path.display()))?;
+        }
+        Ok(Self {
+            local,
+            faults,
+            endpoint: OnceLock::new(),
+        })
+    }
+
+    /// Starts the endpoint. It trusts nobody until [`Self::apply_manifest`].
+    pub fn start(&self, identity: TlsIdentity, listen: Option<SocketAddr>, handler: impl Handler + 'static) -> anyhow::Result<()> {
+        let config = EndpointConfig {
+            local: self.local,
+            certificate_chain: identity.certificate_chain,
+            private_key: identity.private_key,
+            listen,
+            protocol: WIRE_PROTOCOL,
+            trust: Trust::default(),
+            faults: self.faults.clone(),
+        };
+        let endpoint = Endpoint::start(config, Arc::new(handler))?;
+        self.endpoint.get_or_init(|| endpoint);
+        Ok(())
+    }
+
+    /// Returns the endpoint.
+    ///
+    /// # Panics
+    /// Before [`Self::start`].
+    pub fn get_endpoint(&self) -> &Endpoint {
+        self.endpoint.get().expect("no event arrives before a manifest is applied")
+    }
+
+    /// Trusts the organizations of `manifest` and dials its aggregators. A member node dials every
+    /// aggregator node; an aggregator node dials those that sort before it.
+    pub fn apply_manifest(&self, manifest: &Manifest) {
+        let local = self.local;
+        let is_aggregator = |node: NodeId| matches!(node, NodeId::Aggregator { .. });
+        let trust = Trust::from_manifest(manifest)
+            .with_role_filter(move |peer| peer != local && (is_aggregator(local) || is_aggregator(peer)));
+        let mut targets = Vec::new();
+        for (aggregator, entry) in (0..).zip(&manifest.aggregators) {
+            for (committee, address) in (0..).zip(&entry.addresses) {
+                let peer = NodeId::Aggregator { aggregator, committee };
+                let is_dialled = match local {
+                    NodeId::Member { .. } => true,
+                    NodeId::Aggregator { committee: own, .. } => own == committee && peer < local,
+                };
+                if is_dialled {
+                    targets.push((peer, address.clone()));
+                }
+            }
+        }
+        self.get_endpoint().set_trust(trust);
+        self.get_endpoint().set_dial_targets(targets);
+    }
+
+    /// Sends the frames of `outbox`, dropping those whose link is down or full.
+    pub fn send_frames(&self, outbox: Outbox) {
+        for (destination, frame) in outbox.frames {
+            self.get_endpoint().send(destination, frame);
+        }
+    }
+
+    /// Sends one message, or drops it if the link is down or full.
+    pub fn send_message(&self, destination: NodeId, message: impl Into<Message>) {
+        self.get_endpoint().send(destination, message.into().encode());
+    }
+
+    /// Decodes a frame of `sender`. An invalid frame closes its connection.
+    pub fn decode_frame(&self, sender: NodeId, frame: &[u8]) -> Option<Message> {
+        Message::decode(sender, self.local, frame)
+            .inspect_err(|error| {
+                tracing::warn!(peer = %sender, %error, "closing the connection after an invalid frame");
+                metrics::counter!("nilhaven_invalid_frames_total").increment(1);
+                self.get_endpoint().disconnect(sender);
+            })
+            .ok()
+    }
+
+    /// Applies the link faults of `injection`.
+    pub fn set_injection(&self, injection: &Injection) -> Result<(), InjectionDisabled> {
+        let faults = self.faults.as_ref().ok_or(InjectionDisabled)?;
+        faults.set_partition(injection.partition_inbound, injection.partition_outbound);
+        faults.set_extra_delay(Duration::from_millis(injection.link_delay_ms.into()));
+        Ok(())
+    }
+}

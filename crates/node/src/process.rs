@@ -1,0 +1,50 @@
+//! Starting and stopping a node's process.
+
+use anyhow::Context as _;
+use nilhaven_config::HttpSection;
+use nilhaven_http::{ServerOptions, TlsIdentity};
+use nilhaven_protocol::tuning::Tuning;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Installs the metrics recorder and builds a runtime of `worker_threads` threads.
+pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
+    nilhaven_http::install_metrics_recorder();
+    let mut builder = match worker_threads {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = builder.worker_threads(worker_threads).enable_all().build();
+    runtime.context("cannot start the runtime")
+}
+
+/// Parses a configuration's `[tuning]` table.
+pub fn parse_tuning(table: &toml::Table) -> anyhow::Result<Tuning> {
+    table.clone().try_into().context("invalid [tuning] table")
+}
+
+/// Binds the HTTP address, and returns the other arguments of the HTTP server.
+pub async fn bind_http(http: &HttpSection) -> anyhow::Result<(TcpListener, Option<TlsIdentity>, ServerOptions)> {
+    let listener = TcpListener::bind(http.listen)
+        .await
+        .with_context(|| format!("cannot listen on http.listen = {}", http.listen))?;
+    let tls = http.load_tls()?.map(|identity| TlsIdentity {
+        certificate_chain: identity.certificate_chain,
+        private_key: identity.private_key,
+    });
+    Ok((listener, tls, ServerOptions::new(http.api_token.as_str())))
+}
+
+/// Installs the signal handlers, and returns a future that ends on SIGTERM or SIGINT.
+pub fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("shutting down");
+    })
+}
