@@ -56,7 +56,11 @@ impl AcceptorThread {
 
     /// Queues a message from aggregator number `sender`.
     pub fn push_message(&self, sender: u8, message: AcceptorMessage) {
-        if self.inputs.try_send(Input::Message(sender, message)).is_err() {
+        if self
+            .inputs
+            .try_send(Input::Message(sender, message))
+            .is_err()
+        {
             metrics::counter!("nilhaven_acceptor_dropped_messages_total").increment(1);
         }
     }
@@ -90,7 +94,11 @@ fn publish_state(node: &Node, state: AcceptorState) {
     }
 }
 
-fn run_acceptor(node: &Arc<Node>, directory: &Path, inputs: &Receiver<Input>) -> io::Result<Infallible> {
+fn run_acceptor(
+    node: &Arc<Node>,
+    directory: &Path,
+    inputs: &Receiver<Input>,
+) -> io::Result<Infallible> {
     // Results bypass the bounded queue, which may be full, and belong to this store alone.
     let (sync_sender, sync_results) = std::sync::mpsc::channel();
     let waker = node.acceptor.inputs.clone();
@@ -101,7 +109,13 @@ fn run_acceptor(node: &Arc<Node>, directory: &Path, inputs: &Receiver<Input>) ->
     })?;
     *node.acceptor.reader.lock() = Some(store.create_reader());
     let versions = node.manifests.get_versions();
-    let mut acceptor = Acceptor::new(node.position, versions, store, rand::random(), read_monotonic());
+    let mut acceptor = Acceptor::new(
+        node.position,
+        versions,
+        store,
+        rand::random(),
+        read_monotonic(),
+    );
     let mut next_tick = 0;
     loop {
         let mut outbox = Outbox::default();

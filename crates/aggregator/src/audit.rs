@@ -73,7 +73,11 @@ impl AuditLog {
             while let Some(version) = versions.get(next_version) {
                 let previous = versions.get(next_version - 1);
                 let previous = previous.map(|previous| &previous.consortium.manifest);
-                self.add_manifest(&version.consortium.manifest, &version.consortium.hash, previous);
+                self.add_manifest(
+                    &version.consortium.manifest,
+                    &version.consortium.hash,
+                    previous,
+                );
                 next_version += 1;
             }
             self.add_usage(node, &versions.get_newest().manifest);
@@ -103,7 +107,11 @@ impl AuditLog {
         fn list_missing<'a>(from: Option<&'a Manifest>, other: Option<&Manifest>) -> Vec<&'a str> {
             let members = from.into_iter().flat_map(|manifest| &manifest.members);
             members
-                .filter(|member| other.and_then(|other| other.get_member(member.id)).is_none())
+                .filter(|member| {
+                    other
+                        .and_then(|other| other.get_member(member.id))
+                        .is_none()
+                })
                 .map(|member| member.name.as_str())
                 .collect()
         }
@@ -124,10 +132,17 @@ impl AuditLog {
             if resource == Resource::Queries {
                 *node.query_counts.lock().entry(member_id).or_default() += usage.granted;
             }
-            let member = manifest.get_member(member_id).map(|member| member.name.clone());
+            let member = manifest
+                .get_member(member_id)
+                .map(|member| member.name.clone());
             let member = member.unwrap_or_else(|| format!("#{}", member_id.0));
-            metrics::counter!("nilhaven_quota_refusals_total", "member" => member.clone()).increment(usage.refused);
-            self.add_record(Event::Usage { member: &member, resource, usage });
+            metrics::counter!("nilhaven_quota_refusals_total", "member" => member.clone())
+                .increment(usage.refused);
+            self.add_record(Event::Usage {
+                member: &member,
+                resource,
+                usage,
+            });
         }
     }
 
@@ -136,7 +151,8 @@ impl AuditLog {
             return;
         }
         let (directory, records) = (self.directory.clone(), self.unwritten.clone());
-        let result = tokio::task::spawn_blocking(move || append_records(&directory, &records)).await;
+        let result =
+            tokio::task::spawn_blocking(move || append_records(&directory, &records)).await;
         match result.unwrap_or_else(|error| Err(error.into())) {
             Ok(()) => self.unwritten.clear(),
             Err(error) => {
@@ -153,7 +169,10 @@ impl AuditLog {
 fn append_records(directory: &Path, records: &[u8]) -> io::Result<()> {
     std::fs::create_dir_all(directory)?;
     let path = directory.join(Timestamp::now().strftime("%Y-%m-%d.jsonl").to_string());
-    let mut file = std::fs::File::options().create(true).append(true).open(path)?;
+    let mut file = std::fs::File::options()
+        .create(true)
+        .append(true)
+        .open(path)?;
     let length = file.metadata()?.len();
     // A failed write is undone, since the caller writes the same records again.
     file.write_all(records)

@@ -2,8 +2,12 @@
 
 use bytes::Bytes;
 use futures::Stream;
-use nilhaven_api::{AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus};
-use nilhaven_http::{AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable};
+use nilhaven_api::{
+    AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
+};
+use nilhaven_http::{
+    AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable,
+};
 use nilhaven_manifest::AggregatorSecrets;
 use nilhaven_node::clock::{convert_to_ms, read_monotonic};
 use nilhaven_protocol::consortium::{Consortium, Versions};
@@ -38,11 +42,17 @@ impl Node {
         peers
             .filter(|(aggregator, _)| *aggregator != self.position.aggregator)
             .map(|(aggregator, entry)| {
-                let peer = self.coordinator.lock().get_peer_health(aggregator, read_monotonic());
+                let peer = self
+                    .coordinator
+                    .lock()
+                    .get_peer_health(aggregator, read_monotonic());
                 AggregatorLink {
                     name: entry.name.clone(),
                     committee: self.position.committee,
-                    connected: self.network.get_endpoint().is_connected(self.position.get_node(aggregator)),
+                    connected: self
+                        .network
+                        .get_endpoint()
+                        .is_connected(self.position.get_node(aggregator)),
                     voting: peer.is_some_and(|(_, is_voting)| is_voting),
                     round_trip_ms: peer.map(|(round_trip, _)| convert_to_ms(round_trip)),
                     key_share_verified: None,
@@ -52,10 +62,17 @@ impl Node {
     }
 
     fn list_member_health(&self, consortium: &Consortium) -> Vec<MemberHealth> {
-        let members = consortium.manifest.members.iter().zip(&consortium.cohort_indices);
+        let members = consortium
+            .manifest
+            .members
+            .iter()
+            .zip(&consortium.cohort_indices);
         members
             .map(|(member, &cohort_index)| {
-                let health = self.coordinator.lock().get_member_health(member.id, read_monotonic());
+                let health = self
+                    .coordinator
+                    .lock()
+                    .get_member_health(member.id, read_monotonic());
                 MemberHealth {
                     id: member.id.0,
                     name: member.name.clone(),
@@ -63,7 +80,12 @@ impl Node {
                     connected_nodes: health.linked_node_count as u8,
                     answering: health.response_time.is_some() && health.outage.is_none(),
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
-                    query_count: self.query_counts.lock().get(&member.id).copied().unwrap_or_default(),
+                    query_count: self
+                        .query_counts
+                        .lock()
+                        .get(&member.id)
+                        .copied()
+                        .unwrap_or_default(),
                 }
             })
             .collect()
@@ -78,7 +100,8 @@ impl NodeBackend for Node {
     async fn get_status(&self) -> NodeStatus {
         let versions = self.manifests.get_versions();
         let consortium = versions.get_newest();
-        let organization = &consortium.manifest.aggregators[usize::from(self.position.aggregator)].name;
+        let organization =
+            &consortium.manifest.aggregators[usize::from(self.position.aggregator)].name;
         NodeStatus {
             name: match self.position.committee {
                 0 => organization.clone(),
@@ -86,7 +109,9 @@ impl NodeBackend for Node {
             },
             aggregators: self.list_peer_links(consortium),
             members: self.list_member_health(consortium),
-            ..self.manifests.create_status(&self.network, self.list_not_ready_reasons())
+            ..self
+                .manifests
+                .create_status(&self.network, self.list_not_ready_reasons())
         }
     }
 
@@ -114,30 +139,50 @@ impl AggregatorBackend for Node {
         let versions = self.manifests.get_versions();
         tokio::task::spawn_blocking(move || {
             let Some(reader) = reader else {
-                return sender.blocking_send(Err(Unavailable("the decision store is not open".into())));
+                return sender
+                    .blocking_send(Err(Unavailable("the decision store is not open".into())));
             };
             reader.read_range(from_ms..to_ms).try_for_each(|proposal| {
                 let proposal = proposal.map_err(|error| Unavailable(error.to_string()));
-                sender.blocking_send(proposal.and_then(|proposal| create_record(&proposal, &versions)))
+                sender.blocking_send(
+                    proposal.and_then(|proposal| create_record(&proposal, &versions)),
+                )
             })
         });
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 }
 
-fn create_record(proposal: &Proposal, versions: &Versions<AggregatorSecrets>) -> Result<DecisionRecord, Unavailable> {
-    let Proposal { ballot, basis, entries } = proposal;
+fn create_record(
+    proposal: &Proposal,
+    versions: &Versions<AggregatorSecrets>,
+) -> Result<DecisionRecord, Unavailable> {
+    let Proposal {
+        ballot,
+        basis,
+        entries,
+    } = proposal;
     let manifest_version = basis.manifest_version;
-    let version = versions
-        .get(manifest_version)
-        .ok_or_else(|| Unavailable(format!("manifest version {manifest_version} is not installed yet")))?;
+    let version = versions.get(manifest_version).ok_or_else(|| {
+        Unavailable(format!(
+            "manifest version {manifest_version} is not installed yet"
+        ))
+    })?;
     let members = &version.consortium.manifest.members;
-    let answered = basis.scoring.iter().flat_map(|scoring| scoring.answered.iter());
+    let answered = basis
+        .scoring
+        .iter()
+        .flat_map(|scoring| scoring.answered.iter());
     Ok(DecisionRecord {
         ballot: [ballot.epoch.into(), ballot.round, ballot.incarnation],
         manifest_version,
-        digest: basis.scoring.as_ref().map(|scoring| hex::encode(scoring.digest)),
-        answered: answered.filter_map(|index| Some(members.get(index)?.id.0)).collect(),
+        digest: basis
+            .scoring
+            .as_ref()
+            .map(|scoring| hex::encode(scoring.digest)),
+        answered: answered
+            .filter_map(|index| Some(members.get(index)?.id.0))
+            .collect(),
         queries: entries
             .iter()
             .map(|entry| (entry.key.member.0, Uuid::from_bytes(entry.key.query_id.0)))

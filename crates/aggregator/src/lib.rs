@@ -22,7 +22,9 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         let node = Node::start(&config)?;
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "aggregator node started");
-        AuditLog::new(config.data_dir.join("audit")).run(&node, shutdown).await;
+        AuditLog::new(config.data_dir.join("audit"))
+            .run(&node, shutdown)
+            .await;
         server.shutdown().await;
         Ok(())
     })

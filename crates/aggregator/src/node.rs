@@ -38,7 +38,9 @@ impl Node {
         let identity = config.load_identity()?;
         let (aggregator, encryption_key) = (config.aggregator, identity.encryption_key);
         let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
-            Ok(Some(manifest.open_aggregator_secrets(aggregator, &encryption_key)?))
+            Ok(Some(
+                manifest.open_aggregator_secrets(aggregator, &encryption_key)?,
+            ))
         })?;
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
@@ -55,26 +57,45 @@ impl Node {
             aggregator_count: manifest.aggregator_count(),
         };
         let (acceptor, acceptor_inputs) = AcceptorThread::new();
-        let coordinator = Coordinator::new(position, tuning, versions.clone(), rand::random(), read_monotonic());
+        let coordinator = Coordinator::new(
+            position,
+            tuning,
+            versions.clone(),
+            rand::random(),
+            read_monotonic(),
+        );
         let node = Arc::new(Self {
             position,
             network: Network::new(config.node_id(), config.injection.as_ref())?,
             manifests,
             coordinator: Mutex::new(coordinator),
             acceptor,
-            oprf_server: OprfServer::new(identity.key_share, aggregator, &manifest.oprf.public_keys),
+            oprf_server: OprfServer::new(
+                identity.key_share,
+                aggregator,
+                &manifest.oprf.public_keys,
+            ),
             query_counts: Mutex::default(),
             tick_rescheduled: Notify::new(),
         });
 
         let handler = Arc::clone(&node);
-        node.network.start(identity.tls, Some(config.listen), move |event| handler.handle_event(event))?;
+        node.network
+            .start(identity.tls, Some(config.listen), move |event| {
+                handler.handle_event(event)
+            })?;
         let follower = Arc::clone(&node);
         node.manifests.follow_versions(move |versions| {
-            follower.network.apply_manifest(&versions.get_newest().manifest);
+            follower
+                .network
+                .apply_manifest(&versions.get_newest().manifest);
             follower.coordinator.lock().set_versions(versions);
         });
-        AcceptorThread::spawn(Arc::clone(&node), config.data_dir.join("decisions"), acceptor_inputs)?;
+        AcceptorThread::spawn(
+            Arc::clone(&node),
+            config.data_dir.join("decisions"),
+            acceptor_inputs,
+        )?;
         tokio::spawn(Arc::clone(&node).run_ticks());
         Ok(node)
     }
@@ -100,7 +121,8 @@ impl Node {
             }
             (Message::Member(message), NodeId::Member { member, node }) => {
                 if let MemberMessage::Ping(ping) = &message {
-                    self.manifests.observe_version(&self.network, sender, ping.manifest_version);
+                    self.manifests
+                        .observe_version(&self.network, sender, ping.manifest_version);
                 }
                 self.update_coordinator(|coordinator, outbox| {
                     coordinator.handle_member_message(member, node, message, read_clocks(), outbox);
@@ -108,17 +130,28 @@ impl Node {
             }
             (Message::Coordinator(message), NodeId::Aggregator { aggregator, .. }) => {
                 if let CoordinatorMessage::Heartbeat(heartbeat) = &message {
-                    self.manifests.observe_version(&self.network, sender, heartbeat.manifest_version);
+                    self.manifests.observe_version(
+                        &self.network,
+                        sender,
+                        heartbeat.manifest_version,
+                    );
                 }
                 self.update_coordinator(|coordinator, outbox| {
                     coordinator.handle_peer_message(aggregator, message, read_monotonic(), outbox);
                 });
             }
             (Message::Acceptor(message), NodeId::Aggregator { aggregator, .. }) => {
-                self.coordinator.lock().observe_acceptor_message(aggregator, &message, read_monotonic());
+                self.coordinator.lock().observe_acceptor_message(
+                    aggregator,
+                    &message,
+                    read_monotonic(),
+                );
                 self.acceptor.push_message(aggregator, message);
             }
-            (Message::Manifest(message), _) => self.manifests.handle_message(&self.network, sender, message),
+            (Message::Manifest(message), _) => {
+                self.manifests
+                    .handle_message(&self.network, sender, message)
+            }
             _ => unreachable!("decoding checks the sender's role"),
         }
     }
@@ -149,7 +182,9 @@ impl Node {
 
     async fn run_ticks(self: Arc<Self>) {
         loop {
-            self.update_coordinator(|coordinator, outbox| coordinator.handle_tick(read_clocks(), outbox));
+            self.update_coordinator(|coordinator, outbox| {
+                coordinator.handle_tick(read_clocks(), outbox)
+            });
             let next_tick = convert_to_instant(self.coordinator.lock().get_next_tick());
             // Either end of the wait leads to a tick.
             let _ = tokio::time::timeout_at(next_tick, self.tick_rescheduled.notified()).await;

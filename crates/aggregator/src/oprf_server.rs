@@ -25,7 +25,8 @@ pub struct OprfServer {
 
 impl OprfServer {
     pub fn new(key_share: KeyShare, aggregator: u8, public_keys: &PublicKeys) -> Self {
-        let is_key_share_correct = key_share.aggregator() == aggregator && key_share.matches(public_keys);
+        let is_key_share_correct =
+            key_share.aggregator() == aggregator && key_share.matches(public_keys);
         if !is_key_share_correct {
             tracing::error!("the OPRF key share does not match the manifest; restore or repair it");
         }
@@ -52,10 +53,15 @@ impl Node {
     pub fn handle_evaluate(self: &Arc<Self>, member: MemberId, gateway: NodeId, request: Evaluate) {
         let request_id = request.request_id;
         let send_reply = move |node: &Self, result| {
-            node.network.send_message(gateway, AggregatorMessage::Evaluated { request_id, result });
+            node.network
+                .send_message(gateway, AggregatorMessage::Evaluated { request_id, result });
         };
         let (resource, element_count) = (request.allowance.into(), request.elements.len());
-        if !self.coordinator.lock().try_charge(member, resource, element_count, read_monotonic()) {
+        if !self
+            .coordinator
+            .lock()
+            .try_charge(member, resource, element_count, read_monotonic())
+        {
             return send_reply(self, Err(Rejection::QuotaExceeded));
         }
         if element_count <= INLINE_ELEMENT_LIMIT {

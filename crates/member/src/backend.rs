@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use nilhaven_api::{AggregatorLink, Injection, ManifestReceipt, NodeStatus, ReportOutcome, StoreState, ValidReport};
+use nilhaven_api::{
+    AggregatorLink, Injection, ManifestReceipt, NodeStatus, ReportOutcome, StoreState, ValidReport,
+};
 use nilhaven_http::{
-    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome, ReportError,
-    RetractOutcome, SavedReport, Unavailable, ValidQuery,
+    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
+    ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 use nilhaven_node::clock::{convert_to_ms, read_clocks, read_monotonic};
 use nilhaven_protocol::member::{AggregatorNode, Gateway, KeyState};
@@ -17,12 +19,17 @@ use crate::reports::convert_record;
 
 impl Node {
     fn list_not_ready_reasons(&self) -> Vec<String> {
-        let (has_quorums, is_announced) = self
-            .exchange
-            .read_gateway(|gateway| (gateway.has_quorums(read_clocks()), gateway.is_responder_ready()));
+        let (has_quorums, is_announced) = self.exchange.read_gateway(|gateway| {
+            (
+                gateway.has_quorums(read_clocks()),
+                gateway.is_responder_ready(),
+            )
+        });
         let mut reasons = Vec::new();
         if !has_quorums {
-            reasons.push("no quorum of voting aggregators with verified key shares is reachable".to_owned());
+            reasons.push(
+                "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
+            );
         }
         if !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
@@ -49,9 +56,16 @@ impl Node {
 
 fn list_aggregator_links(gateway: &Gateway) -> Vec<AggregatorLink> {
     let mut links = Vec::new();
-    for (aggregator, entry) in (0..).zip(&gateway.get_versions().get_newest().manifest.aggregators) {
+    for (aggregator, entry) in (0..).zip(&gateway.get_versions().get_newest().manifest.aggregators)
+    {
         for committee in 0..entry.addresses.len() as u8 {
-            let health = gateway.get_link_health(AggregatorNode { committee, aggregator }, read_monotonic());
+            let health = gateway.get_link_health(
+                AggregatorNode {
+                    committee,
+                    aggregator,
+                },
+                read_monotonic(),
+            );
             let known = health.unwrap_or_default();
             links.push(AggregatorLink {
                 name: entry.name.clone(),
@@ -59,7 +73,8 @@ fn list_aggregator_links(gateway: &Gateway) -> Vec<AggregatorLink> {
                 connected: health.is_some(),
                 voting: known.is_voting,
                 round_trip_ms: known.round_trip.map(convert_to_ms),
-                key_share_verified: (known.key_state != KeyState::Unverified).then_some(known.key_state == KeyState::Verified),
+                key_share_verified: (known.key_state != KeyState::Unverified)
+                    .then_some(known.key_state == KeyState::Verified),
             });
         }
     }
@@ -76,7 +91,9 @@ impl NodeBackend for Node {
             name: self.name.clone(),
             aggregators: self.exchange.read_gateway(list_aggregator_links),
             store: Some(self.get_store_state()),
-            ..self.manifests.create_status(&self.exchange.network, self.list_not_ready_reasons())
+            ..self
+                .manifests
+                .create_status(&self.exchange.network, self.list_not_ready_reasons())
         }
     }
 
@@ -98,7 +115,8 @@ impl NodeBackend for Node {
 
 impl MemberBackend for Node {
     fn get_unix_ms(&self) -> u64 {
-        self.exchange.read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks()))
+        self.exchange
+            .read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks()))
     }
 
     fn get_member_secret(&self) -> [u8; 32] {
@@ -109,7 +127,11 @@ impl MemberBackend for Node {
         self.run_query(query).await
     }
 
-    async fn save_reports(&self, reports: Vec<ValidReport>, allowance: nilhaven_api::Allowance) -> Result<Vec<ReportOutcome>, ReportError> {
+    async fn save_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: nilhaven_api::Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
         let allowance = match allowance {
             nilhaven_api::Allowance::Live => Allowance::Live,
             nilhaven_api::Allowance::Import => Allowance::Import,
@@ -119,7 +141,9 @@ impl MemberBackend for Node {
 
     async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
         let record = self.store.get_report(report_id).await;
-        Ok(record.map_err(|error| Unavailable(error.to_string()))?.map(convert_record))
+        Ok(record
+            .map_err(|error| Unavailable(error.to_string()))?
+            .map(convert_record))
     }
 
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
@@ -130,7 +154,11 @@ impl MemberBackend for Node {
         }
     }
 
-    async fn export_reports(&self, after: Option<String>, limit: usize) -> Result<Vec<SavedReport>, Unavailable> {
+    async fn export_reports(
+        &self,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<SavedReport>, Unavailable> {
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(|error| Unavailable(error.to_string()))?;
         Ok(records.into_iter().map(convert_record).collect())

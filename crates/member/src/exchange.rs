@@ -47,7 +47,10 @@ impl Exchange {
     }
 
     /// Calls `update` with the monotonic time, then sends its frames and wakes its finished operations.
-    pub fn update_gateway<T>(&self, update: impl FnOnce(&mut Gateway, Micros, &mut Outbox) -> T) -> T {
+    pub fn update_gateway<T>(
+        &self,
+        update: impl FnOnce(&mut Gateway, Micros, &mut Outbox) -> T,
+    ) -> T {
         self.update_state(|state, now, outbox| update(&mut state.gateway, now, outbox))
     }
 
@@ -70,7 +73,10 @@ impl Exchange {
     ///
     /// Each operation has its own timer, which is removed when the operation ends. A shared timer
     /// would wake the process for timeouts that no longer apply.
-    pub async fn run_operation(&self, start: impl FnOnce(&mut Gateway, Micros, &mut Outbox) -> Ticket) -> Completion {
+    pub async fn run_operation(
+        &self,
+        start: impl FnOnce(&mut Gateway, Micros, &mut Outbox) -> Ticket,
+    ) -> Completion {
         let (sender, mut receiver) = oneshot::channel();
         let (ticket, mut timeout) = self.update_state(|state, now, outbox| {
             let ticket = start(&mut state.gateway, now, outbox);

@@ -53,12 +53,17 @@ impl Node {
                 nilhaven_identifier::NORMALIZATION_VERSION
             );
             let entry = manifest.get_member(member);
-            Ok(entry.map(|_| manifest.open_member_secrets(member, &encryption_key)).transpose()?)
+            Ok(entry
+                .map(|_| manifest.open_member_secrets(member, &encryption_key))
+                .transpose()?)
         })?;
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
         let network = Network::new(config.node_id(), config.injection.as_ref())?;
-        let scoring_injection = config.injection.as_ref().and_then(|injection| injection.scoring.clone());
+        let scoring_injection = config
+            .injection
+            .as_ref()
+            .and_then(|injection| injection.scoring.clone());
         let scorer = Scorer::new(&config.scorer, scoring_injection)?;
         let store = Store::start(StoreConfig {
             local: config.node_id(),
@@ -92,13 +97,17 @@ impl Node {
             Some(exchange.read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks())))
         }));
         let handler = Arc::clone(&node);
-        node.exchange.network.start(identity.tls, None, move |event| handler.handle_event(event))?;
+        node.exchange
+            .network
+            .start(identity.tls, None, move |event| handler.handle_event(event))?;
         let follower = Arc::clone(&node);
         node.manifests.follow_versions(move |versions| {
             let manifest = &versions.get_newest().manifest;
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.exchange.network.apply_manifest(manifest);
-            follower.exchange.update_gateway(|gateway, _, _| gateway.set_versions(versions));
+            follower
+                .exchange
+                .update_gateway(|gateway, _, _| gateway.set_versions(versions));
         });
         tokio::spawn(Arc::clone(&node).run_ticks());
         Ok(node)
@@ -112,17 +121,24 @@ impl Node {
         match event {
             Event::Connected(_) => {
                 tracing::info!(%peer, "connected");
-                self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_connect(aggregator, now, outbox));
+                self.exchange.update_gateway(|gateway, now, outbox| {
+                    gateway.handle_connect(aggregator, now, outbox)
+                });
                 self.tokenizer.handle_connect(aggregator);
             }
             Event::Disconnected(_) => {
                 tracing::info!(%peer, "disconnected");
                 self.tokenizer.handle_disconnect(aggregator);
-                self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_disconnect(aggregator, now, outbox));
+                self.exchange.update_gateway(|gateway, now, outbox| {
+                    gateway.handle_disconnect(aggregator, now, outbox)
+                });
             }
             Event::Frame(_, frame) => match self.exchange.network.decode_frame(peer, &frame) {
                 Some(Message::Aggregator(message)) => self.handle_message(aggregator, message),
-                Some(Message::Manifest(message)) => self.manifests.handle_message(&self.exchange.network, peer, message),
+                Some(Message::Manifest(message)) => {
+                    self.manifests
+                        .handle_message(&self.exchange.network, peer, message)
+                }
                 _ => {}
             },
         }
@@ -130,22 +146,34 @@ impl Node {
 
     fn handle_message(&self, sender: AggregatorNode, message: AggregatorMessage) {
         match message {
-            AggregatorMessage::Batch(batch) => return self.responder.handle_batch(sender.into(), batch),
+            AggregatorMessage::Batch(batch) => {
+                return self.responder.handle_batch(sender.into(), batch);
+            }
             AggregatorMessage::Status(ref status) => {
                 let peer = NodeId::from(sender);
-                self.manifests.observe_version(&self.exchange.network, peer, status.manifest_version);
+                self.manifests.observe_version(
+                    &self.exchange.network,
+                    peer,
+                    status.manifest_version,
+                );
             }
-            AggregatorMessage::Evaluated { request_id, result: Ok(ref elements) } => {
+            AggregatorMessage::Evaluated {
+                request_id,
+                result: Ok(ref elements),
+            } => {
                 self.tokenizer.check_canary(sender, request_id, elements);
             }
             _ => {}
         }
-        self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_message(sender, message, now, outbox));
+        self.exchange.update_gateway(|gateway, now, outbox| {
+            gateway.handle_message(sender, message, now, outbox)
+        });
     }
 
     fn handle_tick(&self) {
         let is_ready = self.store.is_ready() && !self.is_draining.load(Ordering::Relaxed);
-        self.exchange.update_gateway(|gateway, now, outbox| gateway.handle_tick(is_ready, now, outbox));
+        self.exchange
+            .update_gateway(|gateway, now, outbox| gateway.handle_tick(is_ready, now, outbox));
         self.tokenizer.send_canaries();
     }
 

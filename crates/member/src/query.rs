@@ -17,13 +17,25 @@ pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
 impl Node {
     /// Answers `query` by its deadline.
     pub async fn run_query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
-        let outcome = self.decide_query(&query).await.unwrap_or_else(|outcome| outcome);
+        let outcome = self
+            .decide_query(&query)
+            .await
+            .unwrap_or_else(|outcome| outcome);
         let refuse = |cause| {
-            let min_responders = self.exchange.read_gateway(|gateway| gateway.get_versions().get_newest().manifest.min_responders);
-            Ok(QueryOutcome::Refusal { cause, min_responders })
+            let min_responders = self.exchange.read_gateway(|gateway| {
+                gateway.get_versions().get_newest().manifest.min_responders
+            });
+            Ok(QueryOutcome::Refusal {
+                cause,
+                min_responders,
+            })
         };
         match outcome {
-            Outcome::Verdict { identifiers, responder_count, min_responders } => Ok(QueryOutcome::Verdict {
+            Outcome::Verdict {
+                identifiers,
+                responder_count,
+                min_responders,
+            } => Ok(QueryOutcome::Verdict {
                 responders: responder_count,
                 min_responders,
                 identifiers: identifiers
@@ -56,12 +68,23 @@ impl Node {
     /// Returns the outcome, as an error if the query ended before it was submitted.
     async fn decide_query(&self, query: &ValidQuery) -> Result<Outcome, Outcome> {
         let query_id = QueryId(query.query_id.into_bytes());
-        self.exchange.read_gateway(|gateway| gateway.check_query_id(query_id, read_clocks()))?;
+        self.exchange
+            .read_gateway(|gateway| gateway.check_query_id(query_id, read_clocks()))?;
         let received_at = convert_to_micros(query.received_at);
-        let client_timeout = query.deadline.map_or(Micros::MAX, |deadline| deadline.as_micros() as Micros);
+        let client_timeout = query
+            .deadline
+            .map_or(Micros::MAX, |deadline| deadline.as_micros() as Micros);
         let timeout_at = received_at + client_timeout.min(GATEWAY_TIMEOUT);
-        let tokens = self.tokenizer.get_tokens(&query.identifiers, timeout_at).await.map_err(Outcome::Rejected)?;
-        let inputs: Vec<&[u8]> = query.identifiers.iter().map(NormalizedIdentifier::as_bytes).collect();
+        let tokens = self
+            .tokenizer
+            .get_tokens(&query.identifiers, timeout_at)
+            .await
+            .map_err(Outcome::Rejected)?;
+        let inputs: Vec<&[u8]> = query
+            .identifiers
+            .iter()
+            .map(NormalizedIdentifier::as_bytes)
+            .collect();
         let query = Query {
             query_id,
             fingerprint: Fingerprint::compute(&self.fingerprint_key, query_id, &inputs),
@@ -69,7 +92,9 @@ impl Node {
             received_at,
             timeout_at,
         };
-        let completion = self.exchange.run_operation(|gateway, now, outbox| gateway.start_query(&query, now, outbox));
+        let completion = self
+            .exchange
+            .run_operation(|gateway, now, outbox| gateway.start_query(&query, now, outbox));
         let Completion::Decided(outcome) = completion.await else {
             unreachable!("a query's ticket completes as a query");
         };

@@ -20,19 +20,30 @@ const TOKENIZATION_TIMEOUT: Micros = 8 * SECOND;
 
 impl Node {
     /// Saves `reports`, and returns once three nodes hold them durably.
-    pub async fn tokenize_and_save(&self, reports: Vec<ValidReport>, allowance: Allowance) -> Result<Vec<ReportOutcome>, ReportError> {
+    pub async fn tokenize_and_save(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
         // A wrong token would hide a report for ever, so every evaluation is verified.
         let options = RequestOptions {
             verification: Verification::Checked,
             allowance,
             timeout_at: read_monotonic() + TOKENIZATION_TIMEOUT,
         };
-        let identifiers: Vec<NormalizedIdentifier> = reports.iter().flat_map(|report| report.identifiers.iter().cloned()).collect();
-        let evaluations = identifiers.chunks(CHUNK_SIZE).map(|chunk| self.tokenizer.evaluate(chunk.into(), options));
-        let tokens = try_join_all(evaluations).await.map_err(|rejection| match rejection {
-            Rejection::QuotaExceeded => ReportError::QuotaExceeded,
-            _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
-        })?;
+        let identifiers: Vec<NormalizedIdentifier> = reports
+            .iter()
+            .flat_map(|report| report.identifiers.iter().cloned())
+            .collect();
+        let evaluations = identifiers
+            .chunks(CHUNK_SIZE)
+            .map(|chunk| self.tokenizer.evaluate(chunk.into(), options));
+        let tokens = try_join_all(evaluations)
+            .await
+            .map_err(|rejection| match rejection {
+                Rejection::QuotaExceeded => ReportError::QuotaExceeded,
+                _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
+            })?;
         let mut tokens = tokens.into_iter().flatten();
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),

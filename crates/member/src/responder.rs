@@ -71,18 +71,32 @@ impl Responder {
                     MemberMessage::Decline { batch_id }
                 }
             };
-            responder.exchange.network.send_message(coordinator, message);
+            responder
+                .exchange
+                .network
+                .send_message(coordinator, message);
         });
     }
 
-    async fn score_batch(&self, batch: Batch, permit: Option<OwnedSemaphorePermit>) -> Result<Scores, Decline> {
+    async fn score_batch(
+        &self,
+        batch: Batch,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<Scores, Decline> {
         let _permit = permit.ok_or(Decline::Backlog)?;
-        let batch = self.exchange.read_gateway(|gateway| OpenedBatch::open(batch, gateway, read_clocks()))?;
+        let batch = self
+            .exchange
+            .read_gateway(|gateway| OpenedBatch::open(batch, gateway, read_clocks()))?;
         let mut features = vec![None; batch.tokens.len()];
         let store_time_s = self.store.lookup_all(&batch.tokens, &mut features)?;
-        let levels = self.scorer.score_batch(&batch.tokens, &features, batch.unix_ms).await?;
+        let levels = self
+            .scorer
+            .score_batch(&batch.tokens, &features, batch.unix_ms)
+            .await?;
         let scores = levels.iter().zip(&features).map(|(level, features)| {
-            let age_s = features.map_or(u32::MAX, |features| store_time_s.saturating_sub(features.saved_at_s()));
+            let age_s = features.map_or(u32::MAX, |features| {
+                store_time_s.saturating_sub(features.saved_at_s())
+            });
             (level.value(), age_s)
         });
         Ok(batch.create_scores(scores, &mut rand::rng()))

@@ -55,20 +55,33 @@ impl Tokenizer {
     /// Sends the canaries that are due.
     pub fn send_canaries(&self) {
         let mut outbox = Outbox::default();
-        self.key_checks.lock().send_canaries(&self.client, &mut rand::rng(), read_monotonic(), &mut outbox);
+        self.key_checks.lock().send_canaries(
+            &self.client,
+            &mut rand::rng(),
+            read_monotonic(),
+            &mut outbox,
+        );
         self.exchange.network.send_frames(outbox);
     }
 
     /// Checks the reply of `server` to `request_id`, if that was a canary.
     pub fn check_canary(&self, server: AggregatorNode, request_id: u64, elements: &[Element]) {
-        let state = self.key_checks.lock().handle_reply(&self.client, server, request_id, elements, read_monotonic());
+        let state = self.key_checks.lock().handle_reply(
+            &self.client,
+            server,
+            request_id,
+            elements,
+            read_monotonic(),
+        );
         if let Some(state) = state {
             self.set_key_state(server, state);
         }
     }
 
     fn set_key_state(&self, server: AggregatorNode, state: KeyState) {
-        let previous = self.exchange.update_gateway(|gateway, _, _| gateway.set_key_state(server, state));
+        let previous = self
+            .exchange
+            .update_gateway(|gateway, _, _| gateway.set_key_state(server, state));
         if state == KeyState::Wrong && previous != KeyState::Wrong {
             tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
             self.cache.clear();
@@ -76,7 +89,11 @@ impl Tokenizer {
     }
 
     /// Returns the tokens of a query's identifiers, from the cache where possible.
-    pub async fn get_tokens(&self, identifiers: &[NormalizedIdentifier], timeout_at: Micros) -> Result<Vec<Token>, Rejection> {
+    pub async fn get_tokens(
+        &self,
+        identifiers: &[NormalizedIdentifier],
+        timeout_at: Micros,
+    ) -> Result<Vec<Token>, Rejection> {
         let mut tokens = vec![None; identifiers.len()];
         // A second pass is needed only if another query's evaluation has failed.
         while tokens.contains(&None) {
@@ -89,19 +106,26 @@ impl Tokenizer {
                 }
             }
             if !claims.is_empty() {
-                let inputs = claims.iter().map(|(_, claim)| claim.identifier.clone()).collect();
+                let inputs = claims
+                    .iter()
+                    .map(|(_, claim)| claim.identifier.clone())
+                    .collect();
                 let options = RequestOptions {
                     verification: Verification::Unchecked,
                     allowance: Allowance::Live,
                     timeout_at,
                 };
-                for ((index, claim), token) in claims.into_iter().zip(self.evaluate(inputs, options).await?) {
+                for ((index, claim), token) in claims
+                    .into_iter()
+                    .zip(self.evaluate(inputs, options).await?)
+                {
                     tokens[index] = Some(token);
                     claim.complete(token);
                 }
             }
             for (index, receiver) in pending {
-                let result = tokio::time::timeout_at(convert_to_instant(timeout_at), receiver).await;
+                let result =
+                    tokio::time::timeout_at(convert_to_instant(timeout_at), receiver).await;
                 tokens[index] = result.map_err(|_| Rejection::Unavailable)?.ok();
             }
         }
@@ -110,13 +134,25 @@ impl Tokenizer {
 
     /// Evaluates `identifiers` in one request. A server whose reply is wrong is excluded, and the
     /// request is made again without it.
-    pub async fn evaluate(&self, identifiers: Arc<[NormalizedIdentifier]>, options: RequestOptions) -> Result<Vec<Token>, Rejection> {
+    pub async fn evaluate(
+        &self,
+        identifiers: Arc<[NormalizedIdentifier]>,
+        options: RequestOptions,
+    ) -> Result<Vec<Token>, Rejection> {
         loop {
             let (blinds, elements) = self
-                .run_client(&identifiers, move |client, inputs| client.blind(inputs, options.verification, &mut rand::rng()))
+                .run_client(&identifiers, move |client, inputs| {
+                    client.blind(inputs, options.verification, &mut rand::rng())
+                })
                 .await;
             let completion = self.exchange.run_operation(|gateway, now, outbox| {
-                gateway.start_evaluation(elements, options.allowance, options.timeout_at, now, outbox)
+                gateway.start_evaluation(
+                    elements,
+                    options.allowance,
+                    options.timeout_at,
+                    now,
+                    outbox,
+                )
             });
             let Completion::Evaluated(partials) = completion.await else {
                 unreachable!("an evaluation's ticket completes as an evaluation");
@@ -127,14 +163,18 @@ impl Tokenizer {
                     .iter()
                     .map(|(server, elements)| (server.aggregator, elements.as_slice()))
                     .collect();
-                client.finalize(&blinds, inputs, &evaluations).map_err(|error| {
-                    let mut servers = partials.iter().map(|partial| partial.0);
-                    servers.find(|server| Some(server.aggregator) == error.faulty_aggregator())
-                })
+                client
+                    .finalize(&blinds, inputs, &evaluations)
+                    .map_err(|error| {
+                        let mut servers = partials.iter().map(|partial| partial.0);
+                        servers.find(|server| Some(server.aggregator) == error.faulty_aggregator())
+                    })
             });
             match result.await {
                 Ok(tokens) => return Ok(tokens),
-                Err(server) => self.set_key_state(server.ok_or(Rejection::Unavailable)?, KeyState::Wrong),
+                Err(server) => {
+                    self.set_key_state(server.ok_or(Rejection::Unavailable)?, KeyState::Wrong)
+                }
             }
         }
     }
@@ -148,9 +188,16 @@ impl Tokenizer {
         let is_inline = identifiers.len() <= INLINE_ELEMENT_LIMIT;
         let (client, identifiers) = (Arc::clone(&self.client), Arc::clone(identifiers));
         let work = move || {
-            let inputs: Vec<&[u8]> = identifiers.iter().map(NormalizedIdentifier::as_bytes).collect();
+            let inputs: Vec<&[u8]> = identifiers
+                .iter()
+                .map(NormalizedIdentifier::as_bytes)
+                .collect();
             work(&client, &inputs)
         };
-        if is_inline { work() } else { run_in_bulk_pool(work).await }
+        if is_inline {
+            work()
+        } else {
+            run_in_bulk_pool(work).await
+        }
     }
 }

@@ -34,5 +34,7 @@ pub async fn run_in_bulk_pool<T: Send + 'static>(work: impl FnOnce() -> T + Send
             drop(sender.send(work()));
         }
     });
-    receiver.await.expect("a panic in the pool aborts the process")
+    receiver
+        .await
+        .expect("a panic in the pool aborts the process")
 }

@@ -51,13 +51,20 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             opened.extend(open_version(signed.manifest(), &open_secrets, None)?);
         }
         let mut opened = opened.into_iter();
-        let first = opened.next().context("no manifest version names this node's organization")?;
+        let first = opened
+            .next()
+            .context("no manifest version names this node's organization")?;
         let mut versions = Versions::new(first);
         opened.for_each(|version| versions.insert(version));
         Ok(Arc::new(Self {
             directory,
             open_secrets: Box::new(open_secrets),
-            files: Mutex::new(chain.iter().map(|signed| signed.to_bytes().into()).collect()),
+            files: Mutex::new(
+                chain
+                    .iter()
+                    .map(|signed| signed.to_bytes().into())
+                    .collect(),
+            ),
             latest_version: AtomicU32::new(chain.len() as u32),
             versions: watch::Sender::new(versions),
             installation: Arc::new(Semaphore::new(1)),
@@ -116,7 +123,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             let _permit = permit;
             manifests.install_blocking(&file)
         });
-        task.await.map_err(|error| ManifestError::NotSaved(error.to_string()))?
+        task.await
+            .map_err(|error| ManifestError::NotSaved(error.to_string()))?
     }
 
     fn install_blocking(&self, file: &[u8]) -> Result<ManifestReceipt, ManifestError> {
@@ -130,19 +138,33 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             )));
         }
         // Before the file is stored: a version whose secrets do not open would prevent a restart.
-        signed.manifest().validate().map_err(|error| reject(error.into()))?;
-        let opened = open_version(signed.manifest(), &self.open_secrets, Some(read_monotonic())).map_err(reject)?;
-        self.directory.install(&signed).map_err(|error| match error {
-            ConfigError::Io { .. } => ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error))),
-            _ => reject(error.into()),
-        })?;
+        signed
+            .manifest()
+            .validate()
+            .map_err(|error| reject(error.into()))?;
+        let opened = open_version(
+            signed.manifest(),
+            &self.open_secrets,
+            Some(read_monotonic()),
+        )
+        .map_err(reject)?;
+        self.directory
+            .install(&signed)
+            .map_err(|error| match error {
+                ConfigError::Io { .. } => {
+                    ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error)))
+                }
+                _ => reject(error.into()),
+            })?;
         let installed = version > latest_version;
         if installed {
             self.files.lock().push(signed.to_bytes().into());
             self.latest_version.store(version, Ordering::Relaxed);
             self.next_fetch_at.store(0, Ordering::Relaxed);
             match opened {
-                Some(opened) => self.versions.send_modify(|versions| versions.insert(opened)),
+                Some(opened) => self
+                    .versions
+                    .send_modify(|versions| versions.insert(opened)),
                 None => tracing::error!(version, "the manifest no longer names this organization"),
             }
             tracing::info!(version, "installed a manifest");
@@ -153,14 +175,27 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     /// Asks `peer` for the next version if it holds a newer one than this node.
     pub fn observe_version(&self, network: &Network, peer: NodeId, peer_version: u32) {
         let latest_version = self.latest_version.load(Ordering::Relaxed);
-        if peer_version > latest_version && read_monotonic() >= self.next_fetch_at.load(Ordering::Relaxed) {
-            self.next_fetch_at.store(read_monotonic() + FETCH_INTERVAL, Ordering::Relaxed);
-            network.send_message(peer, ManifestMessage::Fetch { version: latest_version + 1 });
+        if peer_version > latest_version
+            && read_monotonic() >= self.next_fetch_at.load(Ordering::Relaxed)
+        {
+            self.next_fetch_at
+                .store(read_monotonic() + FETCH_INTERVAL, Ordering::Relaxed);
+            network.send_message(
+                peer,
+                ManifestMessage::Fetch {
+                    version: latest_version + 1,
+                },
+            );
         }
     }
 
     /// Serves or installs a version for `peer`.
-    pub fn handle_message(self: &Arc<Self>, network: &Network, peer: NodeId, message: ManifestMessage) {
+    pub fn handle_message(
+        self: &Arc<Self>,
+        network: &Network,
+        peer: NodeId,
+        message: ManifestMessage,
+    ) {
         match message {
             ManifestMessage::Fetch { version } => {
                 let index = (version as usize).wrapping_sub(1);
@@ -186,8 +221,12 @@ fn open_version<S>(
     open_secrets: &SecretsOpener<S>,
     installed_at: Option<Micros>,
 ) -> anyhow::Result<Option<Version<S>>> {
-    let secrets = open_secrets(manifest)
-        .with_context(|| format!("cannot open this organization's secrets in manifest version {}", manifest.version))?;
+    let secrets = open_secrets(manifest).with_context(|| {
+        format!(
+            "cannot open this organization's secrets in manifest version {}",
+            manifest.version
+        )
+    })?;
     Ok(secrets.map(|secrets| Version {
         consortium: Consortium::new(manifest.clone()),
         secrets,

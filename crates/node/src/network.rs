@@ -26,10 +26,13 @@ impl Network {
     /// Creates the network of `local`, without opening a socket.
     pub fn new(local: NodeId, injection: Option<&InjectionSection>) -> anyhow::Result<Self> {
         let faults = injection.map(|injection| Faults::new(local, injection.link_delays));
-        if let Some((faults, path)) = faults.as_ref().zip(injection.and_then(|i| i.capture_file.as_ref())) {
-            faults
-                .start_capture(path)
-                .with_context(|| format!("cannot open injection.capture_file {}", path.display()))?;
+        if let Some((faults, path)) = faults
+            .as_ref()
+            .zip(injection.and_then(|i| i.capture_file.as_ref()))
+        {
+            faults.start_capture(path).with_context(|| {
+                format!("cannot open injection.capture_file {}", path.display())
+            })?;
         }
         Ok(Self {
             local,
@@ -39,7 +42,12 @@ impl Network {
     }
 
     /// Starts the endpoint. It trusts nobody until [`Self::apply_manifest`].
-    pub fn start(&self, identity: TlsIdentity, listen: Option<SocketAddr>, handler: impl Handler + 'static) -> anyhow::Result<()> {
+    pub fn start(
+        &self,
+        identity: TlsIdentity,
+        listen: Option<SocketAddr>,
+        handler: impl Handler + 'static,
+    ) -> anyhow::Result<()> {
         let config = EndpointConfig {
             local: self.local,
             certificate_chain: identity.certificate_chain,
@@ -59,7 +67,9 @@ impl Network {
     /// # Panics
     /// Before [`Self::start`].
     pub fn get_endpoint(&self) -> &Endpoint {
-        self.endpoint.get().expect("no event arrives before a manifest is applied")
+        self.endpoint
+            .get()
+            .expect("no event arrives before a manifest is applied")
     }
 
     /// Trusts the organizations of `manifest` and dials its aggregators. A member node dials every
@@ -67,12 +77,16 @@ impl Network {
     pub fn apply_manifest(&self, manifest: &Manifest) {
         let local = self.local;
         let is_aggregator = |node: NodeId| matches!(node, NodeId::Aggregator { .. });
-        let trust = Trust::from_manifest(manifest)
-            .with_role_filter(move |peer| peer != local && (is_aggregator(local) || is_aggregator(peer)));
+        let trust = Trust::from_manifest(manifest).with_role_filter(move |peer| {
+            peer != local && (is_aggregator(local) || is_aggregator(peer))
+        });
         let mut targets = Vec::new();
         for (aggregator, entry) in (0..).zip(&manifest.aggregators) {
             for (committee, address) in (0..).zip(&entry.addresses) {
-                let peer = NodeId::Aggregator { aggregator, committee };
+                let peer = NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                };
                 let is_dialled = match local {
                     NodeId::Member { .. } => true,
                     NodeId::Aggregator { committee: own, .. } => own == committee && peer < local,
@@ -95,7 +109,8 @@ impl Network {
 
     /// Sends one message, or drops it if the link is down or full.
     pub fn send_message(&self, destination: NodeId, message: impl Into<Message>) {
-        self.get_endpoint().send(destination, message.into().encode());
+        self.get_endpoint()
+            .send(destination, message.into().encode());
     }
 
     /// Decodes a frame of `sender`. An invalid frame closes its connection.

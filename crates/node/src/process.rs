@@ -25,7 +25,9 @@ pub fn parse_tuning(table: &toml::Table) -> anyhow::Result<Tuning> {
 }
 
 /// Binds the HTTP address, and returns the other arguments of the HTTP server.
-pub async fn bind_http(http: &HttpSection) -> anyhow::Result<(TcpListener, Option<TlsIdentity>, ServerOptions)> {
+pub async fn bind_http(
+    http: &HttpSection,
+) -> anyhow::Result<(TcpListener, Option<TlsIdentity>, ServerOptions)> {
     let listener = TcpListener::bind(http.listen)
         .await
         .with_context(|| format!("cannot listen on http.listen = {}", http.listen))?;

@@ -140,7 +140,9 @@ impl Gateway {
     /// Records the result of checking the key share of `server`, and returns the previous one.
     pub fn set_key_state(&mut self, server: AggregatorNode, key_state: KeyState) -> KeyState {
         let link = self.links.links.get_mut(&server);
-        link.map_or(KeyState::Unverified, |link| std::mem::replace(&mut link.key_state, key_state))
+        link.map_or(KeyState::Unverified, |link| {
+            std::mem::replace(&mut link.key_state, key_state)
+        })
     }
 
     /// Handles a new connection to `node`.
