@@ -304,6 +304,9 @@ pub struct ReportRecord {
     pub report: ReportRequest,
     /// Whether the report counts.
     pub state: ReportState,
+    /// The token of each identifier, in hex. A scoring service finds its own records by them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<String>,
 }
 
 /// One page of `GET /v1/reports?after=&limit=`, ordered by report ID.

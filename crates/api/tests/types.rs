@@ -88,6 +88,7 @@ fn valid_report_survives_postcard_and_export() {
     let record = ReportRecord {
         report: report.clone().into(),
         state: ReportState::Live,
+        tokens: vec!["ab".repeat(16)],
     };
     let parsed: ReportRecord = serde_json::from_str(&json!(record).to_string()).unwrap();
     assert_eq!(parsed.report.validate().unwrap(), report);

@@ -173,6 +173,8 @@ pub struct SavedReport {
     pub report: Option<ValidReport>,
     /// Whether the report counts.
     pub state: ReportState,
+    /// The token of each identifier of `report`, in hex.
+    pub tokens: Vec<String>,
 }
 
 /// A read failed for now, with the given cause.

@@ -71,9 +71,11 @@ impl Node {
     }
 }
 
-/// Converts a stored record to its API form, which has no tokens.
+/// Converts a stored record to its API form.
 pub fn convert_record(record: ReportRecord) -> SavedReport {
+    let tokens = record.report.iter().flat_map(|report| &report.tokens);
     SavedReport {
+        tokens: tokens.map(|token| hex::encode(token.0)).collect(),
         report_id: record.report_id,
         report: record.report.map(|report| ValidReport {
             report_id: report.report_id,

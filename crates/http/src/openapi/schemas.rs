@@ -193,7 +193,16 @@ fn build_report_schemas() -> Value {
         ReportState::Retracted,
         ReportState::Expired,
     ];
-    let record = merge_objects([report.clone(), json!({"state": describe_enum(&states)})]);
+    let record = merge_objects([
+        report.clone(),
+        json!({
+            "state": describe_enum(&states),
+            "tokens": {
+                "type": "array", "items": {"type": "string", "pattern": "^[0-9a-f]{32}$"},
+                "description": "The token of each identifier, as a scoring service receives it.",
+            },
+        }),
+    ]);
     let batch = json!({
         "reports": merge_objects([
             describe_nonempty_array("ReportRequest", MAX_BATCH_REPORTS),
@@ -221,7 +230,7 @@ fn build_report_schemas() -> Value {
             "category": "mule_account",
             "confirmed_at": "2027-01-05T09:30:00Z",
         })),
-        "ReportRecord": describe_object(record, &optional),
+        "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
         "ReportBatchRequest": describe_request(batch, &["allowance"]),
         "ReportBatchResponse":

@@ -107,10 +107,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
             Some(SavedReport {
                 report: Some(report),
                 state,
+                tokens,
                 ..
             }) if state != ReportState::Retracted => Ok(create_json_response(&ReportRecord {
                 report: report.into(),
                 state,
+                tokens,
             })),
             Some(_) => Err(reject_report_id(
                 ProblemCode::ReportRetracted,
@@ -186,12 +188,14 @@ fn build_page(saved: Vec<SavedReport>) -> ReportPage {
         report_id,
         report,
         state,
+        tokens,
     } in saved
     {
         match report {
             Some(report) => page.reports.push(ReportRecord {
                 report: report.into(),
                 state,
+                tokens,
             }),
             None => page.retracted_ids.push(report_id),
         }

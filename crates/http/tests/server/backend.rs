@@ -110,6 +110,7 @@ impl MemberBackend for MockBackend {
                     SavedReport {
                         report_id,
                         report: Some(report),
+                        tokens: Vec::new(),
                         state,
                     },
                 );
@@ -130,6 +131,7 @@ impl MemberBackend for MockBackend {
         let tombstone = SavedReport {
             report_id: report_id.into(),
             report: None,
+            tokens: Vec::new(),
             state,
         };
         let entry = saved.entry(report_id.into()).or_insert(tombstone);
