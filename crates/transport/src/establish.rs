@@ -31,6 +31,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_DELAY_MS: Range<u64> = 100..250;
 const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
+const REJECTIONS_METRIC: &str = "nilhaven_transport_rejected_connections_total";
 const MAX_REJECTION_LOGS_PER_S: u32 = 10;
 
 /// A connection whose handshake is complete.
@@ -67,6 +68,8 @@ impl LogLimiter {
 }
 
 pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    // Alerts on a rate need the series to exist before its first increment.
+    metrics::counter!(REJECTIONS_METRIC).increment(0);
     let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     let log_limiter = Arc::new(parking_lot::Mutex::new(LogLimiter {
         window_start: Instant::now(),
@@ -90,7 +93,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
             match result {
                 Ok(session) => run_session(&shared, session).await,
                 Err(error) if error.is_rejection() => {
-                    metrics::counter!("nilhaven_transport_rejected_connections_total").increment(1);
+                    metrics::counter!(REJECTIONS_METRIC).increment(1);
                     if log_limiter.lock().try_acquire() {
                         tracing::warn!(%address, %error, "rejected a connection");
                     }

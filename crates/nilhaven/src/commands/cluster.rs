@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use nilhaven_cluster::{ClusterError, ClusterSpec, Hosts, LocalCluster, NodeInfo, PreparedCluster};
+use nilhaven_workload::HistorySpec;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -88,6 +89,9 @@ pub struct HistoryArgs {
     /// Number of flagged identifiers of synthetic history to load into nodes that have no data yet.
     #[arg(long, default_value_t = 0)]
     identifiers: u64,
+    /// Seed of the synthetic history.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
 impl ShapeArgs {
@@ -165,7 +169,7 @@ pub fn run_cluster(command: ClusterCommand) -> anyhow::Result<()> {
 fn run_all_nodes(spec: &ClusterSpec, history: &HistoryArgs) -> anyhow::Result<()> {
     let start = Instant::now();
     let prepared = nilhaven_cluster::prepare(spec)?;
-    load_history(&prepared, history, None)?;
+    load_history(&prepared, history, |_| true)?;
     let mut signals = register_signals()?;
     let cluster = prepared.start()?;
     let deadline = Instant::now() + READY_TIMEOUT;
@@ -220,7 +224,7 @@ fn run_host_nodes(
         .filter(|node| is_selected(node))
         .count();
     ensure!(node_count > 0, "the cluster has no node on host {host}");
-    load_history(&prepared, history, Some(host))?;
+    load_history(&prepared, history, is_selected)?;
     let mut signals = register_signals()?;
     let cluster = prepared.start_selected(is_selected)?;
     for node in cluster.get_file().iter_nodes() {
@@ -233,15 +237,21 @@ fn run_host_nodes(
 }
 
 fn load_history(
-    _prepared: &PreparedCluster,
-    history: &HistoryArgs,
-    _host: Option<&str>,
+    prepared: &PreparedCluster,
+    args: &HistoryArgs,
+    is_selected: impl Fn(&NodeInfo) -> bool,
 ) -> anyhow::Result<()> {
-    ensure!(
-        history.identifiers == 0,
-        "--identifiers is not available in this build"
-    );
-    Ok(())
+    if args.identifiers == 0 {
+        return Ok(());
+    }
+    // The distribution of workloads/peak.toml.
+    let history = HistorySpec {
+        identifiers: args.identifiers,
+        member_skew: 0.8,
+        overlap: 0.15,
+    };
+    nilhaven_bench::load_history(prepared, args.seed, &history, is_selected)
+        .context("cannot load the synthetic history")
 }
 
 fn register_signals() -> anyhow::Result<Signals> {

@@ -1,7 +1,7 @@
 //! `cluster up`, `cluster prepare`, `cluster start` and `demo`.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use nilhaven_client::{Client, ClientConfig};
 use nilhaven_cluster::ClusterFile;
@@ -23,7 +23,7 @@ const SMALL_CLUSTER: [&str; 6] = [
 
 fn build_cluster_command(subcommand: &str, directory: &Path, options: &[&str]) -> Command {
     let mut command = build_command(&["cluster", subcommand, "--dir"]);
-    command.arg(directory).args(options);
+    command.arg(directory).args(options).stdout(Stdio::null());
     command
 }
 
@@ -131,6 +131,25 @@ fn dead_node_is_reaped_and_its_command_restarts_it_from_an_empty_disk() {
     assert_eq!(list_running_pids(&api.file), [0; 0]);
     assert!(is_process_running(restarted.0.id()));
     assert!(restarted.stop(Signal::TERM).success());
+}
+
+#[test]
+fn identifiers_option_loads_synthetic_history() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let (_launcher, api) = start_launcher(
+        &directory,
+        &[&SMALL_CLUSTER[..], &["--identifiers", "2000"]].concat(),
+    );
+    let count_identifiers = |node| {
+        api.send(node, "GET", "/v1/status", "").json["store"]["identifier_count"]
+            .as_u64()
+            .unwrap()
+    };
+    let total: u64 = ["m00-0", "m01-1", "m02-2", "m03-0"]
+        .map(count_identifiers)
+        .iter()
+        .sum();
+    assert!((1800..2200).contains(&total), "{total}");
 }
 
 #[test]

@@ -105,7 +105,7 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     })
     .await?;
 
-    println!("\n4. What each party saw of the second query, from the frames that it decrypted");
+    println!("\n4. What each party saw of the second query, from the captured, decrypted frames");
     views::print_views(
         &file,
         &file.members[QUERIER].nodes[0],

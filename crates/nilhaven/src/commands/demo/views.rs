@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use nilhaven_client::NodeClient;
 use nilhaven_cluster::{ClusterFile, NodeInfo};
+use nilhaven_crypto::oprf::Element;
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::message::{
     AggregatorMessage, Batch, MemberMessage, Message, Submit, WIRE_PROTOCOL,
@@ -13,25 +14,30 @@ use nilhaven_transport::Organization;
 use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
 use uuid::Uuid;
 
-fn read_received_frames(node: &NodeInfo) -> anyhow::Result<Vec<CapturedFrame>> {
+fn read_frames(node: &NodeInfo, direction: Direction) -> anyhow::Result<Vec<CapturedFrame>> {
     let path = node.capture_file.as_ref().context("frame capture is off")?;
     let mut frames =
         read_capture(path).with_context(|| format!("cannot read {}", path.display()))?;
-    frames.retain(|frame| frame.direction == Direction::Received);
+    frames.retain(|frame| frame.direction == direction);
     Ok(frames)
 }
 
-/// Returns the query protocol messages that `node` received, each with its sender.
-fn read_received_messages(node: &NodeInfo) -> anyhow::Result<Vec<(NodeId, Message)>> {
-    read_received_frames(node)?
-        .into_iter()
+/// Returns the query protocol messages that `node` sent or received, each with the peer.
+fn read_messages(node: &NodeInfo, direction: Direction) -> anyhow::Result<Vec<(NodeId, Message)>> {
+    let decode_frame = |frame: CapturedFrame| {
+        let (sender, receiver) = match direction {
+            Direction::Sent => (node.node_id, frame.peer),
+            Direction::Received => (frame.peer, node.node_id),
+        };
+        Ok((
+            frame.peer,
+            Message::decode(sender, receiver, &frame.payload)?,
+        ))
+    };
+    let frames = read_frames(node, direction)?.into_iter();
+    frames
         .filter(|frame| frame.protocol == WIRE_PROTOCOL)
-        .map(|frame| {
-            Ok((
-                frame.peer,
-                Message::decode(frame.peer, node.node_id, &frame.payload)?,
-            ))
-        })
+        .map(decode_frame)
         .collect()
 }
 
@@ -50,42 +56,24 @@ pub async fn print_views(
     gateway: &NodeInfo,
     query_id: Uuid,
 ) -> anyhow::Result<()> {
-    let is_this_query = |submit: &Submit| Uuid::from_bytes(submit.query_id.0) == query_id;
-    let mut coordinator = None;
     println!("   Aggregators see who asks, but only random-looking values:");
-    for aggregator in &file.aggregators {
-        let messages = read_received_messages(&aggregator.node)?;
-        let (mut blinded, mut submit) = (None, None);
-        for (_, message) in messages
-            .iter()
-            .filter(|(sender, _)| *sender == gateway.node_id)
+    print_blinded_identifier(file, gateway)?;
+
+    let mut found = None;
+    for (peer, message) in read_messages(gateway, Direction::Sent)? {
+        if let Message::Member(MemberMessage::Submit(submit)) = message
+            && Uuid::from_bytes(submit.query_id.0) == query_id
+            && found.is_none()
         {
-            match message {
-                Message::Member(MemberMessage::Evaluate(request)) => {
-                    blinded = Some(request.elements[0])
-                }
-                Message::Member(MemberMessage::Submit(candidate)) if is_this_query(candidate) => {
-                    submit = Some(candidate.clone())
-                }
-                _ => {}
-            }
-        }
-        if let Some(element) = blinded {
-            println!(
-                "     {} last got the blinded value {}...",
-                aggregator.node.name,
-                hex::encode(&element[..16])
-            );
-        }
-        if let Some(submit) = submit
-            && let Some((responder, batch)) = find_batch(file, aggregator.node.node_id, &submit)?
-        {
-            coordinator = Some((aggregator, messages, submit, responder, batch));
+            found = find_batch(file, peer, &submit)?
+                .map(|(responder, batch)| (peer, submit, responder, batch));
         }
     }
-    let (coordinator, messages, submit, responder, batch) =
-        coordinator.context("no captured batch holds the query")?;
-    let (name, sealed_token) = (&coordinator.node.name, submit.sealed_tokens[0]);
+    let (coordinator, submit, responder, batch) =
+        found.context("no captured batch holds the query")?;
+    let coordinator = file.find_node(get_organization_name(file, coordinator))?;
+    let messages = read_messages(coordinator, Direction::Received)?;
+    let (name, sealed_token) = (&coordinator.name, submit.sealed_tokens[0]);
     println!(
         "     {name} coordinated, and got the sealed token {}",
         hex::encode(sealed_token.0)
@@ -126,6 +114,29 @@ pub async fn print_views(
     print_querier_view(file, gateway, query_id)
 }
 
+/// Prints the last blinded identifier that `gateway` sent. An identifier goes to a majority of the
+/// aggregators, which distinguishes it from a check of one aggregator's key share.
+fn print_blinded_identifier(file: &ClusterFile, gateway: &NodeInfo) -> anyhow::Result<()> {
+    let mut recipients = BTreeMap::<Element, Vec<&str>>::new();
+    let mut latest = None;
+    for (peer, message) in read_messages(gateway, Direction::Sent)? {
+        if let Message::Member(MemberMessage::Evaluate(request)) = message {
+            let names = recipients.entry(request.elements[0]).or_default();
+            names.push(get_organization_name(file, peer));
+            if names.len() > file.aggregators.len() / 2 {
+                latest = Some(request.elements[0]);
+            }
+        }
+    }
+    let element = latest.context("no blinded identifier was captured")?;
+    println!(
+        "     {} got the blinded identifier {}...",
+        recipients[&element].join(" and "),
+        hex::encode(&element[..16])
+    );
+    Ok(())
+}
+
 /// Returns a reporting member's node that got a batch with the token of `submit`, and that batch.
 fn find_batch(
     file: &ClusterFile,
@@ -134,7 +145,7 @@ fn find_batch(
 ) -> anyhow::Result<Option<(NodeId, Batch)>> {
     let (reporter_index, ..) = super::REPORTS[0];
     for node in &file.members[reporter_index].nodes {
-        for (sender, message) in read_received_messages(node)? {
+        for (sender, message) in read_messages(node, Direction::Received)? {
             if let Message::Aggregator(AggregatorMessage::Batch(batch)) = message
                 && sender == coordinator
                 && batch.sealed_tokens.contains(&submit.sealed_tokens[0])
@@ -181,7 +192,7 @@ fn print_querier_view(
     query_id: Uuid,
 ) -> anyhow::Result<()> {
     let mut shares = BTreeMap::new();
-    for (sender, message) in read_received_messages(gateway)? {
+    for (sender, message) in read_messages(gateway, Direction::Received)? {
         if let Message::Aggregator(AggregatorMessage::Shares(entries)) = message
             && let Some(entry) = entries
                 .iter()
@@ -207,7 +218,7 @@ fn print_querier_view(
 pub fn print_plaintext_search(file: &ClusterFile, plaintext: &str) -> anyhow::Result<()> {
     let (mut internal_matches, mut external_matches) = (Vec::new(), Vec::new());
     for node in file.iter_nodes() {
-        for frame in read_received_frames(node)? {
+        for frame in read_frames(node, Direction::Received)? {
             let is_internal = Organization::from(frame.peer) == node.node_id.into();
             let matches = if is_internal {
                 &mut internal_matches
