@@ -21,6 +21,8 @@ mod status;
 mod storage;
 mod store;
 mod supervisor;
+#[cfg(test)]
+mod test_data;
 mod writer;
 
 pub use config::{StoreConfig, StoreOptions};

@@ -91,7 +91,7 @@ impl fmt::Debug for Command {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Save(StoredReport),
     Retract { report_id: String },

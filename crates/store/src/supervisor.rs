@@ -42,7 +42,8 @@ pub(crate) enum Control {
 /// Keeps the node running. After a disk error it stops answering at once, and starts again as if
 /// the process had restarted.
 pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Control>) {
-    let mut reopen_delay = MIN_REOPEN_DELAY;
+    metrics::counter!("nilhaven_store_storage_failures_total").increment(0);
+ let mut reopen_delay = MIN_REOPEN_DELAY;
     loop {
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
         let Err(error) = run_on_storage(node, disk.clone(), &mut controls).await;

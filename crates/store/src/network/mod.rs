@@ -4,4 +4,6 @@ pub(crate) mod links;
 pub(crate) mod messages;
 pub(crate) mod raft_client;
 pub(crate) mod service;
+#[cfg(test)]
+mod tests;
 pub(crate) mod transfer;

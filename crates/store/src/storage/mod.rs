@@ -11,6 +11,8 @@ mod schema;
 pub(crate) mod snapshot;
 pub(crate) mod state;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod transaction;
 
 use std::io;

@@ -1,0 +1,150 @@
+//! Pins the disk and snapshot formats, and checks their parsers on malformed input.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use nilhaven_crypto::Token;
+use openraft::RaftLogReader;
+use openraft::storage::RaftStateMachine;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::{apply_entries, open_storage};
+use crate::codec::{decode, encode};
+use crate::config::StoreOptions;
+use crate::raft_types::{Entry, Operation, SnapshotMeta};
+use crate::report::ReportState;
+use crate::storage::Storage;
+use crate::storage::directory::DataDirectory;
+use crate::storage::schema::{ExpiryEntry, Record};
+use crate::storage::snapshot::{SnapshotData, receive_state};
+use crate::test_data::{create_entry, create_report, mutate_bytes};
+
+/// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
+/// relative path to the file's contents, or to `None` for a directory.
+const DIRECTORY_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
+/// The chunks of a snapshot of that directory.
+const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v1.postcard");
+
+fn create_fixture_entries() -> Vec<Entry> {
+    let save = |report_id, token_numbers| Operation::Save(create_report(report_id, token_numbers));
+    vec![
+        create_entry(0, Some(1), vec![save("case-1", &[1, 2]), save("case-2", &[2]), save("case-3", &[3])]),
+        create_entry(1, Some(2), vec![Operation::Retract { report_id: "case-3".to_owned() }]),
+    ]
+}
+
+fn unpack_directory(path: &Path) {
+    for (name, contents) in decode::<BTreeMap<&str, Option<&[u8]>>>(DIRECTORY_FIXTURE).unwrap() {
+        match contents {
+            Some(contents) => fs::write(path.join(name), contents).unwrap(),
+            None => fs::create_dir(path.join(name)).unwrap(),
+        }
+    }
+}
+
+async fn assert_fixture_state(storage: &mut Storage) {
+    let state = storage.machine.get_current().state;
+    let count_reports = |number| state.index.get(&Token([number; 16])).map(|features| features.report_count());
+    assert_eq!([1, 2, 3].map(count_reports), [Some(1), Some(2), None]);
+    assert_eq!(state.read_report("case-1".to_owned()).unwrap().unwrap().report, Some(create_report("case-1", &[1, 2])));
+    assert_eq!(state.read_report("case-3".to_owned()).unwrap().unwrap().state, ReportState::Retracted);
+    // Expiring the rest reads the stored tally and expiry entries.
+    apply_entries(&mut storage.machine, vec![create_entry(2, Some(i64::MAX), Vec::new())]).await.unwrap();
+    assert!(state.index.is_empty());
+}
+
+#[tokio::test]
+async fn version_1_data_directory_opens() {
+    let directory = TempDir::new().unwrap();
+    unpack_directory(directory.path());
+    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+    storage.settle().await.unwrap();
+    assert_eq!(encode(&storage.log.try_get_log_entries(..).await.unwrap()), encode(&create_fixture_entries()));
+    assert_fixture_state(&mut storage).await;
+}
+
+#[tokio::test]
+async fn version_1_snapshot_installs() {
+    let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
+    let incoming = receive_state(&DataDirectory::open(staging.path()).unwrap(), chunks.into_iter()).unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+    storage.machine.install_snapshot(&SnapshotMeta::default(), SnapshotData::Received(incoming)).await.unwrap();
+    assert_fixture_state(&mut storage).await;
+}
+
+#[test]
+fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
+    let path = TempDir::new().unwrap();
+    let directory = DataDirectory::open(path.path()).unwrap();
+    let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
+    for position in 0..chunks.len() {
+        let mut truncated_chunk = chunks.clone();
+        truncated_chunk[position].truncate(chunks[position].len() - 1);
+        let mut repeated_chunk = chunks.clone();
+        repeated_chunk.insert(position, chunks[0].clone());
+        for stream in [chunks[..position].to_vec(), truncated_chunk, repeated_chunk] {
+            assert!(receive_state(&directory, stream.into_iter()).is_err(), "position {position}");
+        }
+    }
+    assert_eq!(fs::read_dir(path.path()).unwrap().count(), ["FORMAT", "LOCK"].len());
+}
+
+/// Opens the fixture with one byte flipped. It may fail, or open at an earlier log position as an
+/// old disk would, but what it holds must be the true state at that position.
+async fn open_corrupt_directory(file: prop::sample::Index, position: prop::sample::Index, mask: u8) {
+    let directory = TempDir::new().unwrap();
+    unpack_directory(directory.path());
+    let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
+    let files: Vec<_> = files.into_iter().filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?))).collect();
+    let (name, contents) = file.get(&files);
+    let mut contents = contents.to_vec();
+    *position.get_mut(&mut contents) ^= mask;
+    fs::write(directory.path().join(name), contents).unwrap();
+
+    let Ok(mut storage) = open_storage(directory.path(), &StoreOptions::default()).await else { return };
+    let Ok(()) = storage.settle().await else { return };
+    let current = storage.machine.get_current();
+    let (token_count, record_count) = match current.progress.applied.map(|log_id| log_id.index) {
+        None => (0, 0),
+        Some(0) => (3, 3),
+        Some(_) => (2, 3),
+    };
+    assert_eq!(current.state.index.len(), token_count, "{name}");
+    if let Ok(records) = current.state.read_reports(None, 10, usize::MAX) {
+        assert_eq!(records.len(), record_count, "{name}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(64, |count| count.parse().unwrap())))]
+
+    #[test]
+    fn corrupt_byte_on_disk_never_yields_a_wrong_state(file: prop::sample::Index, position: prop::sample::Index, mask in 1..=u8::MAX) {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(open_corrupt_directory(file, position, mask));
+    }
+}
+
+fn encode_sample_record() -> Vec<u8> {
+    encode(&Record { state: ReportState::Live, saved_at_s: 9, report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))) })
+}
+
+proptest! {
+    #[test]
+    fn mutated_record_is_refused_or_round_trips(bytes in mutate_bytes(encode_sample_record())) {
+        if let Ok(record) = decode::<Record>(&bytes) {
+            prop_assert_eq!(decode::<Record>(&encode(&record)).unwrap().report, record.report);
+        }
+    }
+
+    #[test]
+    fn expiry_keys_round_trip_in_order(first: (i64, String), second: (i64, String)) {
+        let [first, second] = [first, second].map(|(expires_at_ms, report_id)| ExpiryEntry { expires_at_ms, report_id });
+        prop_assert_eq!(first.to_key().cmp(&second.to_key()), first.cmp(&second));
+        prop_assert_eq!(ExpiryEntry::from_key(&first.to_key()).unwrap(), first);
+    }
+}
+
