@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | `idle` | groups of 5 | CPU, threads and memory with no traffic |
 //! | `writes` | reports/s | acknowledgement latency and CPU, on distinct tokens and on one token |
+//! | `burst` | commit interval, ms | CPU for 20,000 reports/s spread over 40 groups of 3 |
 //! | `import` | reports | import rate, and the latency of live reports and lookups meanwhile |
 //! | `failover` | repetitions | election time, the oldest lease on survivors, and a group restart |
 //! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use harness::{Group, create_report, create_reports, look_up, save_with_retries, wait_until};
 use nilhaven_store::{SaveOutcome, Store, StoredReport, build_initial_state};
+use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
@@ -35,11 +37,14 @@ async fn main() {
     match arguments.first().map(String::as_str) {
         Some("idle") => measure_idle(get_size(40)).await,
         Some("writes") => measure_writes(get_size(20_000)).await,
+        Some("burst") => measure_burst(get_size(40)).await,
         Some("import") => measure_import(get_size(2_000_000)).await,
         Some("failover") => measure_failover(get_size(10)).await,
         Some("recovery") => measure_recovery(get_size(50_000_000)).await,
         Some("build") => measure_build(get_size(20_000_000)),
-        _ => eprintln!("usage: measure_store idle|writes|import|failover|recovery|build [SIZE]"),
+        _ => eprintln!(
+            "usage: measure_store idle|writes|burst|import|failover|recovery|build [SIZE]"
+        ),
     }
 }
 
@@ -171,8 +176,26 @@ async fn measure_writes(rate: u64) {
     );
 }
 
+async fn measure_burst(commit_interval_ms: u64) {
+    const RATE: u64 = 20_000;
+    let mut groups: Vec<_> = (0..40).map(|_| Group::new(3)).collect();
+    groups
+        .iter_mut()
+        .for_each(|group| group.options.commit_interval_ms = commit_interval_ms);
+    join_all(groups.iter_mut().map(Group::start_all)).await;
+    let mut stores: Vec<_> = groups.iter().flat_map(clone_stores).collect();
+    stores.shuffle(&mut rand::rng());
+    let cpu_time_s = get_cpu_time_s();
+    let latencies = send_reports(stores, 0..5 * RATE, RATE, None).await;
+    let cpu_us = (get_cpu_time_s() - cpu_time_s) * 1e6 / latencies.len() as f64;
+    println!(
+        "{}; {cpu_us:.0} us of CPU per report",
+        describe_latencies(latencies)
+    );
+}
+
 async fn measure_import(report_count: u64) {
-    const REPORTS_PER_CALL: u64 = 4_000;
+    const REPORTS_PER_CALL: u64 = 20_000;
     let group = Group::start(5).await;
     let store = group.get_store((group.find_leader().await + 1) % 5).clone();
     let importer = std::thread::spawn(move || {

@@ -35,6 +35,9 @@ pub struct StoreConfig {
 pub struct StoreOptions {
     /// Time after which an unconfirmed write or read fails with `Unavailable`.
     pub request_timeout_ms: u64,
+    /// Shortest time between commits of small concurrent writes. It trades acknowledgement latency
+    /// for CPU time and disk syncs; 0 commits each write at once (journal/store-throughput.md).
+    pub commit_interval_ms: u64,
     /// Size of the block cache for report records. Lookups do not use it.
     pub cache_bytes: u64,
     /// Size of the applied log that is kept. A node further behind receives a full snapshot.
@@ -47,6 +50,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             request_timeout_ms: 3_000,
+            commit_interval_ms: 40,
             cache_bytes: 32 << 20,
             retained_log_bytes: 128 << 20,
             checkpoint_interval_changes: 500_000,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use tokio::time::Instant;
 
 use crate::clock::get_boot_time_ms;
 use crate::error::{Stale, Unavailability};
@@ -14,7 +15,12 @@ use crate::storage::state::State;
 
 /// A lookup includes every write that was acknowledged at least this long before it.
 pub const LEASE_DURATION: Duration = Duration::from_secs(3);
-pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A follower renews on the first leader message after this time, so that the request shares a
+/// wake-up and a packet with its response to that message.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(450);
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
+/// A younger lease can wait for the leader's periodic heartbeat round instead of causing one.
+const URGENT_LEASE_AGE_MS: u64 = 1_100;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -87,23 +93,27 @@ pub(crate) async fn read_current_state(
         .map_err(|_| Unavailability::Recovering)
 }
 
-/// Tries to renew the lease, and returns the time to wait before the next attempt.
-pub(crate) async fn renew_lease(node: &Node, replica: &Replica) -> Duration {
-    let requested_at_ms = get_boot_time_ms();
-    // A healthy renewal shares the leader's periodic heartbeat round, which halves idle traffic.
-    let is_urgent = node
-        .lease
-        .get_age_ms()
-        .is_none_or(|age_ms| age_ms > 2 * RENEWAL_INTERVAL.as_millis() as u64);
-    match read_current_state(node, replica, is_urgent).await {
-        Ok(state) => {
-            node.lease.extend(Grant {
-                state,
-                requested_at_ms,
-            });
-            RENEWAL_INTERVAL
-                .saturating_sub(Duration::from_millis(get_boot_time_ms() - requested_at_ms))
-        }
-        Err(_) => RETRY_INTERVAL,
+pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
+    loop {
+        let (requested_at, requested_at_ms) = (Instant::now(), get_boot_time_ms());
+        let is_urgent = node
+            .lease
+            .get_age_ms()
+            .is_none_or(|age_ms| age_ms > URGENT_LEASE_AGE_MS);
+        let Ok(state) = read_current_state(node, replica, is_urgent).await else {
+            node.renewal_failures.notify_one();
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            continue;
+        };
+        node.lease.extend(Grant {
+            state,
+            requested_at_ms,
+        });
+        let next_occasion = async {
+            while requested_at.elapsed() < MIN_RENEWAL_INTERVAL {
+                replica.leader_messages.notified().await;
+            }
+        };
+        let _ = tokio::time::timeout_at(requested_at + MAX_RENEWAL_INTERVAL, next_occasion).await;
     }
 }

@@ -13,6 +13,7 @@ mod lease;
 mod maintenance;
 mod network;
 mod node;
+mod pacing;
 mod raft_types;
 mod recovery;
 mod replica;

@@ -5,24 +5,18 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 
-use crate::lease::renew_lease;
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
 use crate::replica::Replica;
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const LEADER_INTERVAL: Duration = Duration::from_secs(1);
+const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
 /// An idle leader logs its store time this often, which bounds what a group restart rewinds.
 const CLOCK_ENTRY_INTERVAL_MS: u64 = 60_000;
 /// While a learner catches up, the log may grow to this multiple of `retained_log_bytes`, so that
 /// the entries after its snapshot are still there when it has installed it.
 const CATCH_UP_RETENTION_FACTOR: u64 = 16;
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
-
-pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
-    loop {
-        tokio::time::sleep(renew_lease(node, replica).await).await;
-    }
-}
 
 /// Every step is retried on the next pass, so errors and timeouts are ignored.
 pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
@@ -40,7 +34,13 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
             }
         };
         let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;
-        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        let is_following = replica.is_voter() && !replica.raft.is_leader();
+        tokio::time::sleep(if is_following {
+            FOLLOWER_INTERVAL
+        } else {
+            LEADER_INTERVAL
+        })
+        .await;
     }
 }
 

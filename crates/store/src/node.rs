@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
 use parking_lot::RwLock;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::clock::StoreClock;
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub directory: Arc<DataDirectory>,
     pub links: Arc<Links>,
     pub lease: Lease,
+    /// Notified when the lease could not be renewed.
+    pub renewal_failures: Notify,
     pub clock: StoreClock,
     pub unix_clock: RwLock<UnixClock>,
     /// `None` while storage is closed or frozen.

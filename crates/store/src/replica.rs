@@ -7,28 +7,33 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, RaftMetrics, SnapshotPolicy};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
-use crate::lease::{LEASE_DURATION, RENEWAL_INTERVAL};
+use crate::lease::LEASE_DURATION;
 use crate::network::messages::ReadIndex;
 use crate::network::raft_client::RaftClient;
 use crate::network::transfer::SnapshotReceiver;
 use crate::node::Node;
+use crate::pacing::CommitPacer;
 use crate::raft_types::{Command, Membership, Operation, Outcome, Raft, RaftId, Types};
 use crate::recovery::rules;
 use crate::storage::Storage;
 
-const HEARTBEAT_INTERVAL_MS: u64 = 200;
+const HEARTBEAT_INTERVAL_MS: u64 = 300;
 /// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
-const ELECTION_TIMEOUT_MIN_MS: u64 = 300;
-const ELECTION_TIMEOUT_MAX_MS: u64 = 650;
+const ELECTION_TIMEOUT_MIN_MS: u64 = 320;
+const ELECTION_TIMEOUT_MAX_MS: u64 = 600;
 
-// A lease can be one renewal and one heartbeat old when the leader fails. It must outlast the
-// election and one split vote.
+/// A larger write amortizes its own commit.
+const MAX_PACED_WRITE_BYTES: usize = 64 << 10;
+
+// A follower asks for a lease on every second heartbeat and gets it on the next, so its lease is up
+// to two intervals old at the leader's last heartbeat. It must outlast an election and a split vote.
 const _: () = assert!(
-    RENEWAL_INTERVAL.as_millis() as u64 + HEARTBEAT_INTERVAL_MS + 3 * ELECTION_TIMEOUT_MAX_MS
-        < LEASE_DURATION.as_millis() as u64
+    2 * HEARTBEAT_INTERVAL_MS + 3 * ELECTION_TIMEOUT_MAX_MS < LEASE_DURATION.as_millis() as u64
 );
 
 pub(crate) struct Replica {
@@ -38,6 +43,9 @@ pub(crate) struct Replica {
     pub snapshots: SnapshotReceiver,
     /// Held for the duration of a membership change.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// Notified on each heartbeat or append from a leader.
+    pub leader_messages: Notify,
+    pacer: CommitPacer,
     last_leader_contact_ms: AtomicU64,
 }
 
@@ -74,6 +82,11 @@ impl Replica {
             storage,
             snapshots: SnapshotReceiver::default(),
             membership_lock: tokio::sync::Mutex::default(),
+            leader_messages: Notify::new(),
+            pacer: CommitPacer::new(
+                Duration::from_millis(node.options.commit_interval_ms),
+                Instant::now(),
+            ),
             last_leader_contact_ms: AtomicU64::new(get_boot_time_ms()),
         })
     }
@@ -177,6 +190,18 @@ impl Replica {
             return Err(too_few_copies);
         }
         let write = async {
+            let is_small = operations
+                .iter()
+                .map(Operation::estimate_bytes)
+                .sum::<usize>()
+                < MAX_PACED_WRITE_BYTES;
+            let paced = is_small.then(|| self.pacer.schedule_write(Instant::now()));
+            if let Some(paced) = paced
+                .as_ref()
+                .filter(|paced| paced.start_at > Instant::now())
+            {
+                tokio::time::sleep_until(paced.start_at).await;
+            }
             let response = self
                 .raft
                 .client_write(self.create_command(node, operations))

@@ -13,7 +13,7 @@ use nilhaven_manifest::NodeId;
 use nilhaven_transport::Trust;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{self, Handle};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::clock::{StoreClock, convert_to_seconds};
@@ -59,7 +59,7 @@ struct Inner {
     runtime: Handle,
     live_writes: WriteQueue,
     imports: WriteQueue,
-    read_permits: tokio::sync::Semaphore,
+    read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
 }
@@ -125,6 +125,7 @@ impl Store {
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
+            renewal_failures: Notify::new(),
             clock: StoreClock::new(),
             unix_clock: RwLock::new(Arc::new(read_system_clock)),
             replica: RwLock::default(),
@@ -153,7 +154,7 @@ impl Store {
             .name("store".to_owned())
             .spawn(move || run_thread(runtime, &thread_node, stop_receiver));
         let thread = Mutex::new(Some((stop_sender, thread.map_err(StoreError::Thread)?)));
-        let read_permits = tokio::sync::Semaphore::new(MAX_CONCURRENT_READS);
+        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
         Ok(Self {
             inner: Arc::new(Inner {
                 node,

@@ -9,7 +9,8 @@ use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::maintenance::{run_lease_renewal, run_maintenance};
+use crate::lease::run_lease_renewal;
+use crate::maintenance::run_maintenance;
 use crate::node::Node;
 use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
@@ -43,7 +44,7 @@ pub(crate) enum Control {
 /// the process had restarted.
 pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Control>) {
     metrics::counter!("nilhaven_store_storage_failures_total").increment(0);
- let mut reopen_delay = MIN_REOPEN_DELAY;
+    let mut reopen_delay = MIN_REOPEN_DELAY;
     loop {
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
         let Err(error) = run_on_storage(node, disk.clone(), &mut controls).await;

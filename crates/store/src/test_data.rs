@@ -12,11 +12,15 @@ use crate::raft_types::{Command, Entry, Operation, RaftId, create_log_id};
 use crate::report::StoredReport;
 
 pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredReport {
-    let create_identifier = |number| normalize(IdentifierType::Device, &format!("device-{number}"), None).unwrap();
+    let create_identifier =
+        |number| normalize(IdentifierType::Device, &format!("device-{number}"), None).unwrap();
     StoredReport {
         report_id: report_id.to_owned(),
         identifiers: token_numbers.iter().map(create_identifier).collect(),
-        tokens: token_numbers.iter().map(|&number| Token([number; 16])).collect(),
+        tokens: token_numbers
+            .iter()
+            .map(|&number| Token([number; 16]))
+            .collect(),
         category: Category::CardFraud,
         confirmed_at_ms: 1_799_000_000_000,
         amount_minor: Some(12_500),
@@ -26,9 +30,20 @@ pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredRepo
 }
 
 /// An entry whose store time in seconds equals its index.
-pub(crate) fn create_entry(index: u64, unix_time_ms: Option<i64>, operations: Vec<Operation>) -> Entry {
-    let command = Command { store_time_ms: index * 1000, unix_time_ms, operations: Arc::new(operations) };
-    Entry { log_id: create_log_id(1, RaftId::new(7, 0), index), payload: EntryPayload::Normal(command) }
+pub(crate) fn create_entry(
+    index: u64,
+    unix_time_ms: Option<i64>,
+    operations: Vec<Operation>,
+) -> Entry {
+    let command = Command {
+        store_time_ms: index * 1000,
+        unix_time_ms,
+        operations: Arc::new(operations),
+    };
+    Entry {
+        log_id: create_log_id(1, RaftId::new(7, 0), index),
+        payload: EntryPayload::Normal(command),
+    }
 }
 
 /// `bytes` with a few bytes replaced, and sometimes truncated.
@@ -36,7 +51,9 @@ pub(crate) fn mutate_bytes(bytes: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
     let edits = prop::collection::vec((0..bytes.len(), any::<u8>()), 0..4);
     (edits, prop::option::weighted(0.2, 0..bytes.len())).prop_map(move |(edits, length)| {
         let mut bytes = bytes.clone();
-        edits.into_iter().for_each(|(position, byte)| bytes[position] = byte);
+        edits
+            .into_iter()
+            .for_each(|(position, byte)| bytes[position] = byte);
         bytes.truncate(length.unwrap_or(usize::MAX));
         bytes
     })

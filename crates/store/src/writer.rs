@@ -16,10 +16,10 @@ use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
 use crate::replica::Replica;
 
-/// A batch is closed once it reaches this size, about 700 single-identifier reports.
-const BATCH_BYTES: usize = 64 << 10;
-/// One batch is applied while the next is replicated.
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
+const BATCH_BYTES: usize = 256 << 10;
+/// One batch is applied while the next is replicated and a third is forwarded.
+const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// Parts of one large call that are queued at a time.
 const MAX_QUEUED_PARTS_PER_CALL: usize = MAX_BATCHES_IN_FLIGHT + 1;

@@ -18,20 +18,41 @@ async fn failed_disk_write_is_never_acknowledged_and_the_group_recovers() {
     save_with_retries(group.get_store(0), create_reports(0..BATCH_SIZE)).await;
 
     let original_limit = getrlimit(Resource::Fsize);
-    setrlimit(Resource::Fsize, Rlimit { current: Some(200_000), ..original_limit }).unwrap();
+    setrlimit(
+        Resource::Fsize,
+        Rlimit {
+            current: Some(200_000),
+            ..original_limit
+        },
+    )
+    .unwrap();
     let mut saved_count = BATCH_SIZE;
-    while saved_count < 100_000 && group.get_store(0).save_reports(create_reports(saved_count..saved_count + BATCH_SIZE)).await.is_ok() {
+    while saved_count < 100_000
+        && group
+            .get_store(0)
+            .save_reports(create_reports(saved_count..saved_count + BATCH_SIZE))
+            .await
+            .is_ok()
+    {
         saved_count += BATCH_SIZE;
     }
     setrlimit(Resource::Fsize, original_limit).unwrap();
     assert!(saved_count < 100_000, "no write failed");
 
     // The nodes recover by themselves, and the result is on disk.
-    save_with_retries(group.get_store(1), create_reports(saved_count..saved_count + 1)).await;
+    save_with_retries(
+        group.get_store(1),
+        create_reports(saved_count..saved_count + 1),
+    )
+    .await;
     group.kill_all();
     group.start_all().await;
     for (node, store) in group.list_running() {
-        assert!((0..=saved_count).all(|number| look_up(store, number).unwrap().is_some_and(|features| features.report_count() == 1)));
+        assert!((0..=saved_count).all(|number| {
+            look_up(store, number)
+                .unwrap()
+                .is_some_and(|features| features.report_count() == 1)
+        }));
         assert!(!group.get_data_directory(node).join("quarantine").exists());
     }
 }

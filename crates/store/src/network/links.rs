@@ -18,8 +18,8 @@ use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
 
 const MAX_QUEUED_REQUESTS: usize = 256;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A request that awaits [`Links::send_reply`].
 pub(crate) struct IncomingRequest {

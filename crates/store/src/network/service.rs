@@ -93,7 +93,9 @@ async fn handle_raft_message(node: &Node, replica: &Replica, message: RaftMessag
     let raft = &replica.raft;
     match message {
         RaftMessage::Append(request) => {
-            encode_raft_reply(raft.append_entries(request).await.map(AppendResponse::from))
+            let response = raft.append_entries(request).await;
+            replica.leader_messages.notify_waiters();
+            encode_raft_reply(response.map(AppendResponse::from))
         }
         RaftMessage::Vote(request) => encode_raft_reply(raft.vote(request).await),
         RaftMessage::PreVote(request) => encode_raft_reply(raft.pre_vote(request).await),

@@ -10,7 +10,10 @@ use proptest::prelude::*;
 use super::messages::{AppendResponse, Frame, RaftMessage, ReadIndex, Request};
 use crate::codec::{decode, encode};
 use crate::error::Unavailability;
-use crate::raft_types::{Membership, Operation, Outcome, RaftId, SnapshotMeta, StoredMembership, Types, Vote, create_log_id};
+use crate::raft_types::{
+    Membership, Operation, Outcome, RaftId, SnapshotMeta, StoredMembership, Types, Vote,
+    create_log_id,
+};
 use crate::recovery::admission::JoinOutcome;
 use crate::recovery::rules::{FrozenReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
@@ -18,27 +21,66 @@ use crate::test_data::{create_entry, create_report, mutate_bytes};
 
 fn encode_sample_frames() -> Vec<Vec<u8>> {
     let raft_id = RaftId::new(7, 2);
-    let (vote, log_id) = (Vote::new_committed(3 << 32, raft_id), create_log_id(3 << 32, raft_id, 9));
-    let operations = vec![Operation::Save(create_report("case-1", &[1])), Operation::Retract { report_id: "case-2".to_owned() }];
+    let (vote, log_id) = (
+        Vote::new_committed(3 << 32, raft_id),
+        create_log_id(3 << 32, raft_id, 9),
+    );
+    let operations = vec![
+        Operation::Save(create_report("case-1", &[1])),
+        Operation::Retract {
+            report_id: "case-2".to_owned(),
+        },
+    ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
-    let meta = SnapshotMeta { last_log_id: Some(log_id), last_membership: StoredMembership::new(Some(log_id), membership) };
+    let meta = SnapshotMeta {
+        last_log_id: Some(log_id),
+        last_membership: StoredMembership::new(Some(log_id), membership),
+    };
     let entries = vec![create_entry(10, Some(5), operations.clone())];
     let raft_messages = [
-        RaftMessage::Append(AppendEntriesRequest { vote, prev_log_id: Some(log_id), entries, leader_commit: Some(log_id) }),
+        RaftMessage::Append(AppendEntriesRequest {
+            vote,
+            prev_log_id: Some(log_id),
+            entries,
+            leader_commit: Some(log_id),
+        }),
         RaftMessage::Vote(VoteRequest::new(vote, Some(log_id))),
         RaftMessage::PreVote(VoteRequest::new(vote, None)),
-        RaftMessage::SnapshotChunk { transfer_id: 4, sequence: 5, chunk: Bytes::from_static(b"chunk") },
-        RaftMessage::InstallSnapshot { transfer_id: 4, vote, meta },
+        RaftMessage::SnapshotChunk {
+            transfer_id: 4,
+            sequence: 5,
+            chunk: Bytes::from_static(b"chunk"),
+        },
+        RaftMessage::InstallSnapshot {
+            transfer_id: 4,
+            vote,
+            meta,
+        },
     ];
-    let requests = raft_messages.into_iter().map(|message| Request::Raft { target: raft_id, message: Box::new(message) }).chain([
-        Request::Write(Arc::new(operations)),
-        Request::ReadIndex { is_urgent: true },
-        Request::Join { raft_id, applied: Some(log_id) },
-        Request::Probe,
-        Request::Freeze,
-        Request::Prepare { raft_id, generation: 4 },
-        Request::Resume { raft_id, founder: raft_id },
-    ]);
+    let requests = raft_messages
+        .into_iter()
+        .map(|message| Request::Raft {
+            target: raft_id,
+            message: Box::new(message),
+        })
+        .chain([
+            Request::Write(Arc::new(operations)),
+            Request::ReadIndex { is_urgent: true },
+            Request::Join {
+                raft_id,
+                applied: Some(log_id),
+            },
+            Request::Probe,
+            Request::Freeze,
+            Request::Prepare {
+                raft_id,
+                generation: 4,
+            },
+            Request::Resume {
+                raft_id,
+                founder: raft_id,
+            },
+        ]);
     let node_report = NodeReport {
         raft_id,
         group: BTreeSet::from([0, 1, 2]),
@@ -49,23 +91,52 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
         is_empty: false,
     };
     let responses = [
-        encode(&AppendResponse::Conflict { log_id, hint: Some(vec![log_id]) }),
+        encode(&AppendResponse::Conflict {
+            log_id,
+            hint: Some(vec![log_id]),
+        }),
         encode(&VoteResponse::<Types>::new(vote, Some(log_id), true)),
-        encode(&[Outcome::Save(SaveOutcome::Conflict), Outcome::Retract(RetractOutcome::Unknown)][..]),
-        encode(&ReadIndex { log_id, store_time_ms: 6 }),
+        encode(
+            &[
+                Outcome::Save(SaveOutcome::Conflict),
+                Outcome::Retract(RetractOutcome::Unknown),
+            ][..],
+        ),
+        encode(&ReadIndex {
+            log_id,
+            store_time_ms: 6,
+        }),
         encode(&JoinOutcome::Diverged),
         encode(&node_report),
-        encode(&FrozenReport { raft_id, generation: 3, last_log_id: Some(log_id) }),
+        encode(&FrozenReport {
+            raft_id,
+            generation: 3,
+            last_log_id: Some(log_id),
+        }),
     ];
-    let replies = responses.into_iter().map(|response| Ok(response.into())).chain([Err(Unavailability::TooFewCopies { required: 3 })]);
-    let frames = requests.map(|request| Frame::Request { call_id: 1, request }).chain(replies.map(|reply| Frame::Response { call_id: 1, reply }));
-    frames.chain([Frame::KeepAlive]).map(|frame| encode(&frame)).collect()
+    let replies = responses
+        .into_iter()
+        .map(|response| Ok(response.into()))
+        .chain([Err(Unavailability::TooFewCopies { required: 3 })]);
+    let frames = requests
+        .map(|request| Frame::Request {
+            call_id: 1,
+            request,
+        })
+        .chain(replies.map(|reply| Frame::Response { call_id: 1, reply }));
+    frames
+        .chain([Frame::KeepAlive])
+        .map(|frame| encode(&frame))
+        .collect()
 }
 
 #[test]
 fn frames_match_the_version_1_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
-    assert_eq!(lines.join("\n"), include_str!("../../tests/fixtures/wire-v1.hex").trim_end());
+    assert_eq!(
+        lines.join("\n"),
+        include_str!("../../tests/fixtures/wire-v1.hex").trim_end()
+    );
     for frame in encode_sample_frames() {
         assert_eq!(encode(&decode::<Frame>(&frame).unwrap()), frame);
     }
@@ -73,7 +144,10 @@ fn frames_match_the_version_1_fixture() {
 
 #[test]
 fn frame_that_declares_a_huge_batch_is_refused() {
-    let mut frame = encode(&Frame::Request { call_id: 1, request: Request::Write(Arc::default()) });
+    let mut frame = encode(&Frame::Request {
+        call_id: 1,
+        request: Request::Write(Arc::default()),
+    });
     frame.pop();
     frame.extend(encode(&(u64::MAX >> 8)));
     assert!(decode::<Frame>(&frame).is_err());

@@ -15,9 +15,10 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Covers a sync on a slow disk.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A lease older than this suggests that the leader is gone.
-const SUSPECT_LEASE_AGE_MS: u64 = 1_200;
-const HEALTHY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A leader that has not confirmed its quorum for this long is probably deposed.
+const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
+/// Time for the founder of a generation to elect itself.
+const FOUNDING_DELAY: Duration = Duration::from_millis(500);
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
@@ -33,7 +34,7 @@ pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
         raft_id: replica.raft_id,
         group: node.group.iter().copied().chain(member_nodes).collect(),
         voter_sets: membership.get_joint_config().clone(),
-        is_leader: replica.raft.is_leader() && leaderless_ms < SUSPECT_LEASE_AGE_MS,
+        is_leader: replica.raft.is_leader() && leaderless_ms < MAX_UNCONFIRMED_LEADER_MS,
         leaderless_ms,
         is_damaged: node.directory.is_damaged(),
         is_empty: replica
@@ -47,18 +48,11 @@ pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
 /// additional point of failure.
 pub(crate) async fn run_coordinator(node: &Node) {
     loop {
-        let delay = if node
-            .lease
-            .get_age_ms()
-            .is_some_and(|age_ms| age_ms < SUSPECT_LEASE_AGE_MS)
-        {
-            HEALTHY_CHECK_INTERVAL
-        } else {
-            recover_group(node).await.unwrap_or_else(|cause| {
-                tracing::debug!(%cause, "cannot check or recover the store group yet");
-                RETRY_INTERVAL
-            })
-        };
+        node.renewal_failures.notified().await;
+        let delay = recover_group(node).await.unwrap_or_else(|cause| {
+            tracing::debug!(%cause, "cannot check or recover the store group yet");
+            RETRY_INTERVAL
+        });
         tokio::time::sleep(delay).await;
     }
 }
@@ -127,5 +121,5 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         "started a new generation of the store group"
     );
     metrics::counter!("nilhaven_store_generations_total").increment(1);
-    Ok(HEALTHY_CHECK_INTERVAL)
+    Ok(FOUNDING_DELAY)
 }

@@ -125,7 +125,7 @@ impl Machine {
             Role::Candidate { votes }
                 if self.disk.get_last_log_id() >= peer.disk.get_last_log_id() =>
             {
-                drop(votes.insert(peer.raft_id))
+                votes.insert(peer.raft_id);
             }
             Role::Leader {
                 matched,

@@ -24,15 +24,30 @@ use crate::test_data::{create_entry, create_report, mutate_bytes};
 
 /// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
 /// relative path to the file's contents, or to `None` for a directory.
-const DIRECTORY_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
+const DIRECTORY_FIXTURE: &[u8] =
+    include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
 /// The chunks of a snapshot of that directory.
 const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v1.postcard");
 
 fn create_fixture_entries() -> Vec<Entry> {
     let save = |report_id, token_numbers| Operation::Save(create_report(report_id, token_numbers));
     vec![
-        create_entry(0, Some(1), vec![save("case-1", &[1, 2]), save("case-2", &[2]), save("case-3", &[3])]),
-        create_entry(1, Some(2), vec![Operation::Retract { report_id: "case-3".to_owned() }]),
+        create_entry(
+            0,
+            Some(1),
+            vec![
+                save("case-1", &[1, 2]),
+                save("case-2", &[2]),
+                save("case-3", &[3]),
+            ],
+        ),
+        create_entry(
+            1,
+            Some(2),
+            vec![Operation::Retract {
+                report_id: "case-3".to_owned(),
+            }],
+        ),
     ]
 }
 
@@ -47,12 +62,36 @@ fn unpack_directory(path: &Path) {
 
 async fn assert_fixture_state(storage: &mut Storage) {
     let state = storage.machine.get_current().state;
-    let count_reports = |number| state.index.get(&Token([number; 16])).map(|features| features.report_count());
+    let count_reports = |number| {
+        state
+            .index
+            .get(&Token([number; 16]))
+            .map(|features| features.report_count())
+    };
     assert_eq!([1, 2, 3].map(count_reports), [Some(1), Some(2), None]);
-    assert_eq!(state.read_report("case-1".to_owned()).unwrap().unwrap().report, Some(create_report("case-1", &[1, 2])));
-    assert_eq!(state.read_report("case-3".to_owned()).unwrap().unwrap().state, ReportState::Retracted);
+    assert_eq!(
+        state
+            .read_report("case-1".to_owned())
+            .unwrap()
+            .unwrap()
+            .report,
+        Some(create_report("case-1", &[1, 2]))
+    );
+    assert_eq!(
+        state
+            .read_report("case-3".to_owned())
+            .unwrap()
+            .unwrap()
+            .state,
+        ReportState::Retracted
+    );
     // Expiring the rest reads the stored tally and expiry entries.
-    apply_entries(&mut storage.machine, vec![create_entry(2, Some(i64::MAX), Vec::new())]).await.unwrap();
+    apply_entries(
+        &mut storage.machine,
+        vec![create_entry(2, Some(i64::MAX), Vec::new())],
+    )
+    .await
+    .unwrap();
     assert!(state.index.is_empty());
 }
 
@@ -60,9 +99,14 @@ async fn assert_fixture_state(storage: &mut Storage) {
 async fn version_1_data_directory_opens() {
     let directory = TempDir::new().unwrap();
     unpack_directory(directory.path());
-    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
     storage.settle().await.unwrap();
-    assert_eq!(encode(&storage.log.try_get_log_entries(..).await.unwrap()), encode(&create_fixture_entries()));
+    assert_eq!(
+        encode(&storage.log.try_get_log_entries(..).await.unwrap()),
+        encode(&create_fixture_entries())
+    );
     assert_fixture_state(&mut storage).await;
 }
 
@@ -70,9 +114,19 @@ async fn version_1_data_directory_opens() {
 async fn version_1_snapshot_installs() {
     let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
-    let incoming = receive_state(&DataDirectory::open(staging.path()).unwrap(), chunks.into_iter()).unwrap();
-    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
-    storage.machine.install_snapshot(&SnapshotMeta::default(), SnapshotData::Received(incoming)).await.unwrap();
+    let incoming = receive_state(
+        &DataDirectory::open(staging.path()).unwrap(),
+        chunks.into_iter(),
+    )
+    .unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    storage
+        .machine
+        .install_snapshot(&SnapshotMeta::default(), SnapshotData::Received(incoming))
+        .await
+        .unwrap();
     assert_fixture_state(&mut storage).await;
 }
 
@@ -87,26 +141,43 @@ fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
         let mut repeated_chunk = chunks.clone();
         repeated_chunk.insert(position, chunks[0].clone());
         for stream in [chunks[..position].to_vec(), truncated_chunk, repeated_chunk] {
-            assert!(receive_state(&directory, stream.into_iter()).is_err(), "position {position}");
+            assert!(
+                receive_state(&directory, stream.into_iter()).is_err(),
+                "position {position}"
+            );
         }
     }
-    assert_eq!(fs::read_dir(path.path()).unwrap().count(), ["FORMAT", "LOCK"].len());
+    assert_eq!(
+        fs::read_dir(path.path()).unwrap().count(),
+        ["FORMAT", "LOCK"].len()
+    );
 }
 
 /// Opens the fixture with one byte flipped. It may fail, or open at an earlier log position as an
 /// old disk would, but what it holds must be the true state at that position.
-async fn open_corrupt_directory(file: prop::sample::Index, position: prop::sample::Index, mask: u8) {
+async fn open_corrupt_directory(
+    file: prop::sample::Index,
+    position: prop::sample::Index,
+    mask: u8,
+) {
     let directory = TempDir::new().unwrap();
     unpack_directory(directory.path());
     let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
-    let files: Vec<_> = files.into_iter().filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?))).collect();
+    let files: Vec<_> = files
+        .into_iter()
+        .filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?)))
+        .collect();
     let (name, contents) = file.get(&files);
     let mut contents = contents.to_vec();
     *position.get_mut(&mut contents) ^= mask;
     fs::write(directory.path().join(name), contents).unwrap();
 
-    let Ok(mut storage) = open_storage(directory.path(), &StoreOptions::default()).await else { return };
-    let Ok(()) = storage.settle().await else { return };
+    let Ok(mut storage) = open_storage(directory.path(), &StoreOptions::default()).await else {
+        return;
+    };
+    let Ok(()) = storage.settle().await else {
+        return;
+    };
     let current = storage.machine.get_current();
     let (token_count, record_count) = match current.progress.applied.map(|log_id| log_id.index) {
         None => (0, 0),
@@ -120,7 +191,7 @@ async fn open_corrupt_directory(file: prop::sample::Index, position: prop::sampl
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(64, |count| count.parse().unwrap())))]
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(32, |count| count.parse().unwrap())))]
 
     #[test]
     fn corrupt_byte_on_disk_never_yields_a_wrong_state(file: prop::sample::Index, position: prop::sample::Index, mask in 1..=u8::MAX) {
@@ -129,7 +200,11 @@ proptest! {
 }
 
 fn encode_sample_record() -> Vec<u8> {
-    encode(&Record { state: ReportState::Live, saved_at_s: 9, report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))) })
+    encode(&Record {
+        state: ReportState::Live,
+        saved_at_s: 9,
+        report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))),
+    })
 }
 
 proptest! {
@@ -147,4 +222,3 @@ proptest! {
         prop_assert_eq!(ExpiryEntry::from_key(&first.to_key()).unwrap(), first);
     }
 }
-

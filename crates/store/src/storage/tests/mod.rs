@@ -21,11 +21,20 @@ use crate::raft_types::{Entry, RaftId, Types, create_log_id};
 use crate::test_data::create_entry;
 
 async fn open_storage(path: &Path, options: &StoreOptions) -> io::Result<Storage> {
-    Storage::open(Arc::new(DataDirectory::open(path)?), options, DiskExecutor::default()).await
+    Storage::open(
+        Arc::new(DataDirectory::open(path)?),
+        options,
+        DiskExecutor::default(),
+    )
+    .await
 }
 
 async fn apply_entries(machine: &mut StateMachine, entries: Vec<Entry>) -> io::Result<()> {
-    machine.apply(futures::stream::iter(entries.into_iter().map(|entry| Ok((entry, None))))).await
+    machine
+        .apply(futures::stream::iter(
+            entries.into_iter().map(|entry| Ok((entry, None))),
+        ))
+        .await
 }
 
 struct Builder;
@@ -33,7 +42,9 @@ struct Builder;
 impl StoreBuilder<Types, LogStore, StateMachine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<Types>> {
         let directory = TempDir::new().unwrap();
-        let storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+        let storage = open_storage(directory.path(), &StoreOptions::default())
+            .await
+            .unwrap();
         Ok((directory, storage.log, storage.machine))
     }
 }
@@ -46,23 +57,46 @@ async fn storage_passes_the_openraft_conformance_suite() {
 #[tokio::test]
 async fn log_that_conflicts_with_the_applied_state_is_restarted() {
     let directory = TempDir::new().unwrap();
-    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
     for index in 0..5 {
-        storage.log.append_and_sync(create_entry(index, None, Vec::new())).await.unwrap();
+        storage
+            .log
+            .append_and_sync(create_entry(index, None, Vec::new()))
+            .await
+            .unwrap();
     }
     // The state survived a power loss, but the log's replacement of entry 2 did not.
     let applied = create_log_id(2, RaftId::new(8, 1), 2);
-    apply_entries(&mut storage.machine, vec![Entry { log_id: applied, ..create_entry(2, None, Vec::new()) }]).await.unwrap();
+    apply_entries(
+        &mut storage.machine,
+        vec![Entry {
+            log_id: applied,
+            ..create_entry(2, None, Vec::new())
+        }],
+    )
+    .await
+    .unwrap();
     storage.settle().await.unwrap();
     let log_state = storage.log.get_log_state().await.unwrap();
-    assert_eq!((log_state.last_purged_log_id, log_state.last_log_id), (Some(applied), Some(applied)));
+    assert_eq!(
+        (log_state.last_purged_log_id, log_state.last_log_id),
+        (Some(applied), Some(applied))
+    );
 }
 
 #[tokio::test]
 async fn state_behind_the_purged_log_is_corrupt() {
     let directory = TempDir::new().unwrap();
-    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
-    storage.log.purge(create_entry(3, None, Vec::new()).log_id).await.unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    storage
+        .log
+        .purge(create_entry(3, None, Vec::new()).log_id)
+        .await
+        .unwrap();
     assert!(storage.settle().await.is_err());
     assert_eq!(storage.disk.get_failure(), Some(Failure::Corrupt));
 }
@@ -70,10 +104,16 @@ async fn state_behind_the_purged_log_is_corrupt() {
 #[tokio::test]
 async fn previous_run_cannot_apply_after_a_freeze() {
     let directory = TempDir::new().unwrap();
-    let mut storage = open_storage(directory.path(), &StoreOptions::default()).await.unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
     let mut previous = storage.machine.clone();
     storage.settle().await.unwrap();
-    assert!(apply_entries(&mut previous, vec![create_entry(0, None, Vec::new())]).await.is_err());
+    assert!(
+        apply_entries(&mut previous, vec![create_entry(0, None, Vec::new())])
+            .await
+            .is_err()
+    );
     assert_eq!(storage.machine.get_current().progress.applied, None);
     assert_eq!(storage.disk.get_failure(), None);
 }

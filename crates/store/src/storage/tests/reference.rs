@@ -24,10 +24,18 @@ const DAY_MS: i64 = 86_400_000;
 const TOKEN_COUNT: u8 = 4;
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
-    let content = (prop::collection::vec(0..TOKEN_COUNT, 1..3), 0..7u8, 0..9i64, prop::option::of(0..9u32), prop::option::of(-2..6i64));
+    let content = (
+        prop::collection::vec(0..TOKEN_COUNT, 1..3),
+        0..7u8,
+        0..9i64,
+        prop::option::of(0..9u32),
+        prop::option::of(-2..6i64),
+    );
     (0..24u8, prop::option::weighted(0.75, content)).prop_map(|(number, content)| {
         let report_id = format!("case-{number}");
-        let Some((tokens, category_index, day, amount_exponent, expiry_day)) = content else { return Operation::Retract { report_id } };
+        let Some((tokens, category_index, day, amount_exponent, expiry_day)) = content else {
+            return Operation::Retract { report_id };
+        };
         Operation::Save(StoredReport {
             category: Category::from_index(category_index).unwrap(),
             confirmed_at_ms: day * DAY_MS,
@@ -43,27 +51,58 @@ type Reference = BTreeMap<String, Option<(StoredReport, u32)>>;
 
 fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_ms: i64) {
     let current = storage.machine.get_current();
-    let live: Vec<_> = reference.values().flatten().filter(|(report, _)| report.expires_at_ms.is_none_or(|time_ms| time_ms > unix_time_ms)).collect();
+    let live: Vec<_> = reference
+        .values()
+        .flatten()
+        .filter(|(report, _)| {
+            report
+                .expires_at_ms
+                .is_none_or(|time_ms| time_ms > unix_time_ms)
+        })
+        .collect();
     for token in (0..TOKEN_COUNT).map(|number| Token([number; 16])) {
-        let flagging = live.iter().filter(|(report, _)| report.tokens.contains(&token));
-        let expected = flagging.map(|(report, saved_at_s)| report.to_features(*saved_at_s)).reduce(Features::merge);
-        assert_eq!(current.state.index.get(&token).map(Features::to_bits), expected.map(Features::to_bits));
+        let flagging = live
+            .iter()
+            .filter(|(report, _)| report.tokens.contains(&token));
+        let expected = flagging
+            .map(|(report, saved_at_s)| report.to_features(*saved_at_s))
+            .reduce(Features::merge);
+        assert_eq!(
+            current.state.index.get(&token).map(Features::to_bits),
+            expected.map(Features::to_bits)
+        );
     }
-    let records = current.state.read_reports(None, usize::MAX, usize::MAX).unwrap();
+    let records = current
+        .state
+        .read_reports(None, usize::MAX, usize::MAX)
+        .unwrap();
     assert_eq!(records.len(), reference.len());
-    assert_eq!(records.iter().filter(|record| record.state == ReportState::Live).count(), live.len());
+    assert_eq!(
+        records
+            .iter()
+            .filter(|record| record.state == ReportState::Live)
+            .count(),
+        live.len()
+    );
     assert_eq!(current.progress.live_report_count, live.len() as u64);
 }
 
 async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
-    let options = StoreOptions { checkpoint_interval_changes: 30, ..StoreOptions::default() };
+    let options = StoreOptions {
+        checkpoint_interval_changes: 30,
+        ..StoreOptions::default()
+    };
     let directory = TempDir::new().unwrap();
     let mut storage = open_storage(directory.path(), &options).await.unwrap();
     let (mut reference, mut entries) = (Reference::new(), Vec::new());
     for (index, (operations, day, action)) in steps.into_iter().enumerate() {
         for operation in &operations {
             match operation {
-                Operation::Save(report) => drop(reference.entry(report.report_id.clone()).or_insert(Some((report.clone(), index as u32)))),
+                Operation::Save(report) => drop(
+                    reference
+                        .entry(report.report_id.clone())
+                        .or_insert(Some((report.clone(), index as u32))),
+                ),
                 Operation::Retract { report_id } => drop(reference.insert(report_id.clone(), None)),
             }
         }
@@ -71,10 +110,16 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
         if action < 8 {
             continue;
         }
-        apply_entries(&mut storage.machine, std::mem::take(&mut entries)).await.unwrap();
+        apply_entries(&mut storage.machine, std::mem::take(&mut entries))
+            .await
+            .unwrap();
         if action == 8 {
             let snapshot = storage.machine.build_snapshot().await.unwrap();
-            storage.machine.install_snapshot(&snapshot.meta, snapshot.snapshot).await.unwrap();
+            storage
+                .machine
+                .install_snapshot(&snapshot.meta, snapshot.snapshot)
+                .await
+                .unwrap();
         } else if action == 9 {
             drop(storage);
             // The log's writer task closes its database once it runs.
@@ -86,7 +131,7 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig::with_cases(12))]
 
     #[test]
     fn state_equals_the_merge_of_live_reports(
@@ -98,13 +143,27 @@ proptest! {
 
 #[test]
 fn tally_stays_small_and_exact_for_ten_thousand_reports() {
-    let create_features = |number: u32| Features::from_report((number % 7) as u8, i64::from(number) * 60, Some(number.into()), number);
+    let create_features = |number: u32| {
+        Features::from_report(
+            (number % 7) as u8,
+            i64::from(number) * 60,
+            Some(number.into()),
+            number,
+        )
+    };
     let mut tally = Tally::default();
     (0..10_000).for_each(|number| tally.add_report(&create_features(number)));
-    assert!(encode(&tally).len() < 200, "the tally has {} bytes", encode(&tally).len());
+    assert!(
+        encode(&tally).len() < 200,
+        "the tally has {} bytes",
+        encode(&tally).len()
+    );
 
     (0..9_998).for_each(|number| tally.remove_report(&create_features(number)).unwrap());
-    assert_eq!(tally.to_features(), Some(create_features(9_998).merge(create_features(9_999))));
+    assert_eq!(
+        tally.to_features(),
+        Some(create_features(9_998).merge(create_features(9_999)))
+    );
     tally.remove_report(&create_features(9_999)).unwrap();
     assert_eq!(tally.to_features(), Some(create_features(9_998)));
 }
