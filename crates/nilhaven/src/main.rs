@@ -1,7 +1,9 @@
 //! The `nilhaven` executable.
 
 mod commands;
+mod connection;
 mod logging;
+mod output;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

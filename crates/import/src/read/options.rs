@@ -9,11 +9,12 @@ use nilhaven_api::{Category, IdentifierType};
 use super::ColumnMapping;
 
 /// The format of an input or export file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// Delimited text with a header row.
     Csv,
     /// One JSON object per line.
+    #[value(name = "jsonl")]
     JsonLines,
 }
 
@@ -29,16 +30,18 @@ impl Format {
 }
 
 /// The order of the parts of a numeric date that does not start with a four-digit year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DateOrder {
     /// `01/02/2024` is 1 February.
+    #[value(name = "dmy")]
     DayMonthYear,
     /// `01/02/2024` is 2 January.
+    #[value(name = "mdy")]
     MonthDayYear,
 }
 
 /// The character between the integer and fractional parts of an amount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DecimalSeparator {
     /// `1,250.00`
     Point,

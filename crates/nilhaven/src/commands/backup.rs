@@ -1,0 +1,71 @@
+//! `nilhaven backup` and `nilhaven restore`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use nilhaven_import::{BackupSummary, create_backup, restore_backup};
+
+use super::import::{UploadArgs, format_outcomes};
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::{create_progress_bar, print_result};
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// The file to write. It contains plaintext identifiers.
+    file: PathBuf,
+    /// Print the totals as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A file from `nilhaven backup`.
+    file: PathBuf,
+    #[command(flatten)]
+    upload: UploadArgs,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
+    let client = args.connection.create_client()?;
+    let progress = create_progress_bar("{spinner} {human_pos} reports");
+    let on_progress = move |count| progress.set_position(count);
+    let summary = block_on(async { Ok(create_backup(&client, &args.file, on_progress).await?) })?;
+    let BackupSummary {
+        reports,
+        retractions,
+    } = summary;
+    let path = args.file.display();
+    let text = format!("wrote {reports} reports and {retractions} retractions to {path}");
+    print_result(args.json, &summary, &text)
+}
+
+pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let client = args.connection.create_client()?;
+    let progress = create_progress_bar("{wide_bar} {human_pos}/{human_len}  ETA {eta}");
+    let on_progress = move |completed_count, entry_count| {
+        progress.set_length(entry_count);
+        progress.set_position(completed_count);
+    };
+    let concurrency = args.upload.concurrency.into();
+    let summary = block_on(async {
+        Ok(restore_backup(&client, &args.file, concurrency, on_progress).await?)
+    })?;
+    let text = format!(
+        "{}\nretractions: {}",
+        format_outcomes(&summary.reports),
+        summary.retractions
+    );
+    print_result(args.upload.json, &summary, &text)?;
+    ensure!(
+        summary.reports.conflicts == 0,
+        "the member has other content under {} report IDs, and keeps it; they include {:?}",
+        summary.reports.conflicts,
+        summary.first_conflicts
+    );
+    Ok(())
+}

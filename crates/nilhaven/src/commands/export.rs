@@ -1,0 +1,44 @@
+//! `nilhaven export`: writes a member's reports in a format that import reads.
+
+use std::io::BufWriter;
+use std::path::PathBuf;
+
+use nilhaven_import::{AtomicFile, Format, export_reports};
+use serde_json::json;
+
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::{create_progress_bar, print_result};
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// The file to write. [default: standard output]
+    file: Option<PathBuf>,
+    /// [default: from the file's extension, or else jsonl]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Print the number of reports in FILE as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
+    let client = args.connection.create_client()?;
+    let by_extension = args.file.as_deref().and_then(Format::from_path);
+    let format = args.format.or(by_extension).unwrap_or(Format::JsonLines);
+    block_on(async {
+        let Some(path) = &args.file else {
+            let mut stdout = BufWriter::new(std::io::stdout().lock());
+            export_reports(&client, format, &mut stdout, |_| {}).await?;
+            return Ok(());
+        };
+        let mut file = AtomicFile::create(path)?;
+        let progress = create_progress_bar("{spinner} {human_pos} reports");
+        let on_progress = move |count| progress.set_position(count);
+        let count = export_reports(&client, format, &mut file, on_progress).await?;
+        file.commit()?;
+        let text = format!("exported {count} reports to {}", path.display());
+        print_result(args.json, &json!({"reports": count}), &text)
+    })
+}

@@ -1,0 +1,242 @@
+//! `nilhaven import`: loads reports from a CSV or JSON Lines file.
+
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use encoding_rs::Encoding;
+use jiff::{Timestamp, tz::TimeZone};
+use nilhaven_client::Client;
+use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
+use nilhaven_import::{
+    ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, Format, ImportJob,
+    ImportSummary, OutcomeCounts, ReadOptions, ReportReader, import_file, parse_category,
+};
+use serde::Serialize;
+
+use super::report::parse_time;
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::{create_progress_bar, print_result};
+
+#[derive(clap::Args)]
+pub struct ImportArgs {
+    /// A CSV file with a header row, or a JSON Lines file.
+    file: PathBuf,
+    /// Print the parsed reports as JSON Lines and the rejected rows, and send nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// Where to write rejected rows. [default: FILE.rejected.csv]
+    #[arg(long, value_name = "FILE")]
+    rejected: Option<PathBuf>,
+    /// Where to keep the position of an unfinished import. [default: FILE.checkpoint]
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    #[command(flatten)]
+    upload: UploadArgs,
+    #[command(flatten)]
+    input: InputArgs,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+/// The options that import shares with restore.
+#[derive(clap::Args)]
+pub struct UploadArgs {
+    /// Batches of 1,000 identifiers in flight.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_CONCURRENCY as u8, value_parser = clap::value_parser!(u8).range(1..))]
+    pub concurrency: u8,
+    /// Print the totals as JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Input")]
+struct InputArgs {
+    /// Read the column or JSON key NAME as FIELD, such as report_id=Case or iban=Payee. The field
+    /// `ignore` skips a column. May be repeated.
+    #[arg(long = "column", visible_alias = "map", value_name = "FIELD=NAME")]
+    columns: Vec<ColumnMapping>,
+    /// [default: from the file's extension or content]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Encoding of a file without a byte-order mark, such as windows-1252.
+    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static Encoding,
+    /// CSV delimiter. [default: whichever of comma, semicolon, tab and | yields a header]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<u8>,
+    /// How to read a date such as 01/02/2024, which is otherwise rejected.
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<DateOrder>,
+    /// Time zone of dates without an offset, such as Europe/London.
+    #[arg(long, value_name = "ZONE", default_value = "UTC", value_parser = TimeZone::get)]
+    time_zone: TimeZone,
+    /// How to read an amount such as 1.250, which is otherwise rejected.
+    #[arg(long, value_name = "SEPARATOR")]
+    decimal_separator: Option<DecimalSeparator>,
+    /// Identifier type of rows that have none.
+    #[arg(long = "type", value_name = "TYPE")]
+    identifier_type: Option<IdentifierType>,
+    /// Country of phone numbers that have none.
+    #[arg(long, value_name = "CODE")]
+    country: Option<String>,
+    /// Category of rows that have none.
+    #[arg(long, value_parser = parse_category)]
+    category: Option<Category>,
+    /// Confirmation time of rows that have none.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    confirmed_at: Option<Timestamp>,
+    /// Currency of amounts that have none.
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+}
+
+impl From<InputArgs> for ReadOptions {
+    fn from(args: InputArgs) -> Self {
+        Self {
+            format: args.format,
+            encoding: args.encoding,
+            delimiter: args.delimiter,
+            columns: args.columns,
+            date_order: args.date_order,
+            time_zone: args.time_zone,
+            decimal_separator: args.decimal_separator,
+            identifier_type: args.identifier_type,
+            country: args.country,
+            category: args.category,
+            confirmed_at: args.confirmed_at,
+            currency: args.currency,
+        }
+    }
+}
+
+fn parse_encoding(label: &str) -> anyhow::Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("expected an encoding such as utf-8, utf-16le or windows-1252")
+}
+
+fn parse_delimiter(text: &str) -> anyhow::Result<u8> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
+        _ => anyhow::bail!("expected `tab`, or one ASCII character that is not a quote or newline"),
+    }
+}
+
+#[derive(Serialize)]
+struct ImportOutput<'a> {
+    #[serde(flatten)]
+    summary: &'a ImportSummary,
+    rejected_file: Option<&'a Path>,
+    elapsed_s: f64,
+}
+
+pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
+    let reader = ReportReader::open(&args.file, args.input.into())?;
+    if let Some(columns) = reader.column_summary() {
+        eprintln!("columns: {columns}");
+    }
+    if args.dry_run {
+        return print_reports(reader);
+    }
+    let config = args.connection.load_config()?;
+    let mut job = ImportJob::new(&args.file, format!("{:?} {}", config.urls, config.token));
+    job.rejected_path = args.rejected.unwrap_or(job.rejected_path);
+    job.checkpoint_path = args.checkpoint.unwrap_or(job.checkpoint_path);
+    job.concurrency = args.upload.concurrency.into();
+    let client = Client::new(config)?;
+
+    let start = Instant::now();
+    let progress = create_progress_bar("{wide_bar} {percent}%  {msg}  ETA {eta}");
+    let result = block_on(async {
+        let on_progress = |summary: &ImportSummary, completed_bytes, total_bytes| {
+            progress.set_length(total_bytes);
+            progress.set_position(completed_bytes);
+            progress.set_message(format!(
+                "{} rows, {} rejected",
+                summary.rows, summary.rejected_rows
+            ));
+        };
+        Ok(import_file(&client, reader, &job, on_progress).await?)
+    });
+    drop(progress);
+    let summary = match result {
+        Err(error) if job.checkpoint_path.exists() => {
+            return Err(error.context("the import stopped; the same command resumes it"));
+        }
+        result => result?,
+    };
+    let output = ImportOutput {
+        summary: &summary,
+        rejected_file: (summary.rejected_rows > 0).then_some(&job.rejected_path),
+        elapsed_s: start.elapsed().as_secs_f64(),
+    };
+    print_result(args.upload.json, &output, &format_output(&output))?;
+    let (count, path) = (summary.rejected_rows, job.rejected_path.display());
+    ensure!(
+        count == 0,
+        "rejected rows: {count}, listed in {path}; all other rows are imported"
+    );
+    Ok(())
+}
+
+fn format_output(
+    ImportOutput {
+        summary, elapsed_s, ..
+    }: &ImportOutput,
+) -> String {
+    let mut lines = Vec::from_iter(
+        summary
+            .resumed_after_line
+            .map(|line| format!("resumed after line {line}")),
+    );
+    lines.push(format!(
+        "{} rows, {} identifiers, {elapsed_s:.1} s",
+        summary.rows, summary.identifiers
+    ));
+    lines.push(format_outcomes(&summary.reports));
+    lines.extend(
+        summary
+            .first_rejections
+            .iter()
+            .map(|rejection| format!("rejected {rejection}")),
+    );
+    lines.join("\n")
+}
+
+pub fn format_outcomes(counts: &OutcomeCounts) -> String {
+    let OutcomeCounts {
+        created,
+        duplicates,
+        retracted,
+        conflicts,
+    } = counts;
+    format!(
+        "reports: {created} saved, {duplicates} already saved, {retracted} already retracted, {conflicts} in conflict"
+    )
+}
+
+fn print_reports(reader: ReportReader) -> anyhow::Result<()> {
+    let mut stdout = BufWriter::new(std::io::stdout().lock());
+    let mut rejected_count = 0;
+    for result in reader {
+        match result? {
+            Ok(report) => writeln!(
+                stdout,
+                "{}",
+                serde_json::to_string(&ReportRequest::from(report))?
+            )?,
+            Err(rejections) => {
+                for rejection in rejections {
+                    writeln!(std::io::stderr(), "{rejection}")?;
+                    rejected_count += 1;
+                }
+            }
+        }
+    }
+    stdout.flush()?;
+    ensure!(rejected_count == 0, "rejected rows: {rejected_count}");
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! `nilhaven query`: asks the consortium about identifiers.
+
+use std::fmt::Write;
+
+use anyhow::Context;
+use jiff::Timestamp;
+use nilhaven_client::api::{Identifier, IdentifierType, QueryRequest, QueryResponse, Verdict};
+use uuid::Uuid;
+
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::print_result;
+
+/// The identifiers of a query or a report.
+#[derive(clap::Args)]
+pub struct IdentifierArgs {
+    /// Identifiers, such as iban:GB82WEST12345698765432. The types are iban, uk_account,
+    /// us_account, card, phone, email, device and ip.
+    #[arg(required = true, value_name = "TYPE:VALUE", value_parser = parse_identifier)]
+    identifiers: Vec<Identifier>,
+    /// Country of phone numbers in national format, such as GB.
+    #[arg(long, value_name = "CODE")]
+    country: Option<String>,
+}
+
+impl IdentifierArgs {
+    pub fn into_identifiers(mut self) -> Vec<Identifier> {
+        for identifier in &mut self.identifiers {
+            if identifier.identifier_type == IdentifierType::Phone {
+                identifier.country.clone_from(&self.country);
+            }
+        }
+        self.identifiers
+    }
+}
+
+fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {
+    let (name, value) = text.split_once([':', '=']).context("expected TYPE:VALUE")?;
+    Ok(Identifier::new(name.parse()?, value))
+}
+
+#[derive(clap::Args)]
+pub struct QueryArgs {
+    #[command(flatten)]
+    identifiers: IdentifierArgs,
+    /// A UUIDv7. Repeating a query under its ID returns the same answer. [default: a new ID]
+    #[arg(long, value_name = "UUID", conflicts_with = "payment_id")]
+    query_id: Option<Uuid>,
+    /// Payment reference from which the node derives the query ID.
+    #[arg(long, value_name = "ID", requires = "created_at")]
+    payment_id: Option<String>,
+    /// When the payment was created, in RFC 3339 format.
+    #[arg(long, value_name = "TIME", requires = "payment_id")]
+    created_at: Option<Timestamp>,
+    /// Shortens the time for which the node waits.
+    #[arg(long, value_name = "MS")]
+    deadline_ms: Option<u32>,
+    /// Print the response of the HTTP API.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {
+    let client = args.connection.create_client()?;
+    let request = QueryRequest {
+        query_id: args.query_id,
+        payment_id: args.payment_id,
+        created_at: args.created_at,
+        identifiers: args.identifiers.into_identifiers(),
+        deadline_ms: args.deadline_ms,
+    };
+    let response = block_on(async { Ok(client.query(&request).await?) })?;
+    print_result(args.json, &response, &format_response(&request, &response)?)
+}
+
+fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::Result<String> {
+    let mut text = String::new();
+    match response {
+        QueryResponse::Verdict(verdict) => {
+            let (responders, minimum) = (verdict.responders, verdict.min_responders);
+            let name = get_verdict_name(verdict.verdict);
+            writeln!(text, "{name} ({responders} responders, minimum {minimum})")?;
+            for (identifier, result) in request.identifiers.iter().zip(&verdict.identifiers) {
+                writeln!(
+                    text,
+                    "  {}:{}  {}  flagged_by {}  score_sum {}",
+                    identifier.identifier_type,
+                    identifier.value,
+                    get_verdict_name(result.verdict),
+                    result.flagged_by,
+                    result.score_sum,
+                )?;
+            }
+        }
+        QueryResponse::NotEnoughMembers(refusal) => {
+            let (cause, minimum) = (refusal.cause.as_str(), refusal.min_responders);
+            let finality = if refusal.is_final {
+                "final"
+            } else {
+                "not final, so a retry is safe"
+            };
+            writeln!(
+                text,
+                "not_enough_members ({cause}, minimum {minimum}; {finality})"
+            )?;
+        }
+    }
+    write!(text, "query_id {}", response.get_query_id())?;
+    Ok(text)
+}
+
+fn get_verdict_name(verdict: Verdict) -> &'static str {
+    match verdict {
+        Verdict::Clear => "clear",
+        Verdict::Suspicious => "suspicious",
+        Verdict::KnownFraud => "known_fraud",
+    }
+}

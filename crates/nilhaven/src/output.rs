@@ -1,0 +1,26 @@
+//! Results on standard output, and progress on standard error.
+
+use std::io::Write;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+/// Prints `value` as one line of JSON, or else `text`. A closed pipe is an error, not a panic.
+pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> anyhow::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    if is_json {
+        writeln!(stdout, "{}", serde_json::to_string(value)?)?;
+    } else {
+        writeln!(stdout, "{text}")?;
+    }
+    Ok(())
+}
+
+/// Creates a progress display with an `indicatif` template. It is hidden unless standard error is
+/// a terminal, and is erased when dropped.
+pub fn create_progress_bar(template: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is a valid constant");
+    ProgressBar::no_length()
+        .with_style(style)
+        .with_finish(ProgressFinish::AndClear)
+}
