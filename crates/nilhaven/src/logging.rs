@@ -21,7 +21,7 @@ pub struct LogOptions {
     log_filter: String,
 }
 
-const DEFAULT_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=warn";
+const DEFAULT_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=error";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {

@@ -314,7 +314,18 @@ async fn measure_recovery(identifier_count: u64) {
         index_bytes / 1_000_000,
         describe_process()
     );
-    save_with_retries(group.get_store(0), create_reports(0..100_000)).await;
+    let started_at = Instant::now();
+    let reports = (identifier_count..identifier_count + 200_000)
+        .map(|number| create_scattered_report(number, &[number]));
+    group
+        .get_store(0)
+        .import_reports(reports.collect())
+        .await
+        .unwrap();
+    println!(
+        "then imported {:.0} identifiers/s",
+        200_000.0 / started_at.elapsed().as_secs_f64()
+    );
     for is_empty in [false, true] {
         let follower = (group.find_leader().await + 1) % 3;
         group.kill_node(follower);

@@ -122,6 +122,14 @@ async fn run_batcher(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<QueuedW
             byte_count += write.reservation.num_permits();
             writes.push(write);
         }
+        // Under overload, a write that is about to time out would only waste the leader's time.
+        let earliest_deadline = Instant::now() + node.get_request_timeout() / 3;
+        for late in writes.extract_if(.., |write| write.deadline < earliest_deadline) {
+            let _ = late.caller.send(Err(Unavailability::Timeout));
+        }
+        if writes.is_empty() {
+            continue;
+        }
         let node = node.clone();
         tokio::spawn(async move {
             write_batch(&node, writes).await;

@@ -24,14 +24,15 @@ pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Databas
 }
 
 /// Opens a keyspace whose filters and block indexes are paged through the cache, so that its
-/// memory does not grow with its size.
+/// memory does not grow with its size. `lsm_tree`'s warning about small cache shards concerns
+/// unpartitioned filters, so it does not apply.
 pub(super) fn open_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
     let create_options = || {
         KeyspaceCreateOptions::default()
             .max_memtable_size(MAX_MEMTABLE_BYTES)
-            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .filter_block_pinning_policy(PinningPolicy::all(false))
             .index_block_pinning_policy(PinningPolicy::all(false))
     };
     database
