@@ -4,4 +4,5 @@ mod bad_input;
 mod bench;
 mod harness;
 mod launcher;
+mod scoring_service;
 mod verdicts;
