@@ -40,10 +40,12 @@ fn multiply_generator(scalar: &Scalar) -> Element {
     RistrettoPoint::mul_base(scalar).compress().to_bytes()
 }
 
+fn decompress(element: &Element) -> RistrettoPoint {
+    CompressedRistretto(*element).decompress().unwrap()
+}
+
 fn add_point(element: &mut Element, point: RistrettoPoint) {
-    *element = (CompressedRistretto(*element).decompress().unwrap() + point)
-        .compress()
-        .to_bytes();
+    *element = (decompress(element) + point).compress().to_bytes();
 }
 
 /// Shamir-shares `key` with a majority threshold.
@@ -115,7 +117,14 @@ fn evaluation_matches_the_rfc_elements() {
     let evaluated = share
         .evaluate(&RFC_BLINDED_ELEMENTS.map(decode_hex))
         .unwrap();
-    assert_eq!(evaluated, RFC_EVALUATED_ELEMENTS.map(decode_hex));
+    // The only server of a committee of 1 evaluates with a quarter of the key.
+    let unscaled = evaluated
+        .iter()
+        .map(|element| (decompress(element) * Scalar::from(4u8)).compress().0);
+    assert_eq!(
+        unscaled.collect::<Vec<_>>(),
+        RFC_EVALUATED_ELEMENTS.map(decode_hex)
+    );
 }
 
 #[test]
@@ -231,6 +240,25 @@ fn checked_request_detects_errors_that_sum_to_zero_and_reordered_elements() {
         let result = client.finalize(&blinds, &INPUTS, &borrow_partials(&evaluations));
         assert_eq!(result, Err(OprfError::WrongKeyShare { aggregator: 3 }));
     }
+}
+
+#[test]
+fn evaluations_that_combine_to_the_identity_do_not_affect_other_tokens() {
+    let rng = &mut create_rng(13);
+    let (client, shares) = create_committee(rng);
+    let (blinds, elements) = client.blind(&INPUTS, Verification::Unchecked, rng);
+    let mut evaluations = evaluate_at(&shares, &[0, 1, 2], &elements);
+    let expected = client
+        .finalize(&blinds, &INPUTS, &borrow_partials(&evaluations))
+        .unwrap();
+    for (scalar, (_, evaluated)) in [1u8, 2, 3].into_iter().zip(&mut evaluations) {
+        evaluated[1] = multiply_generator(&Scalar::from(scalar));
+    }
+    let tokens = client
+        .finalize(&blinds, &INPUTS, &borrow_partials(&evaluations))
+        .unwrap();
+    assert_eq!([tokens[0], tokens[2]], [expected[0], expected[2]]);
+    assert_ne!(tokens[1], expected[1]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The RFC 9497 ristretto255-SHA512 suite, and Lagrange interpolation over its scalars.
+//! The RFC 9497 ristretto255-SHA512 suite.
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
@@ -61,14 +61,24 @@ pub(super) fn hash_to_group(input: &[u8]) -> RistrettoPoint {
     RistrettoPoint::from_uniform_bytes(&uniform_bytes.into())
 }
 
+/// Returns the token of each of `inputs`, given half of its evaluation under the whole key.
+pub(super) fn derive_tokens(inputs: &[&[u8]], halved_evaluations: &[RistrettoPoint]) -> Vec<Token> {
+    let elements = encode_doubled(halved_evaluations);
+    inputs
+        .iter()
+        .zip(&elements)
+        .map(|(input, element)| hash_to_token(input, element))
+        .collect()
+}
+
 /// The hash of `Finalize` (RFC 9497, section 3.3.1), truncated to a token.
-pub(super) fn hash_to_token(input: &[u8], unblinded: &CompressedRistretto) -> Token {
+fn hash_to_token(input: &[u8], unblinded: &Element) -> Token {
     let input_length = u16::try_from(input.len()).expect("input length exceeds MAX_INPUT_LENGTH");
     let output = Sha512::new()
         .chain_update(input_length.to_be_bytes())
         .chain_update(input)
         .chain_update(32u16.to_be_bytes())
-        .chain_update(unblinded.as_bytes())
+        .chain_update(unblinded)
         .chain_update(b"Finalize")
         .finalize();
     Token(output.as_chunks().0[0])
@@ -88,21 +98,9 @@ pub(super) fn generate_scalar(rng: &mut impl CryptoRng) -> Scalar {
     Scalar::from_bytes_mod_order_wide(&bytes)
 }
 
-/// Returns the coefficients that interpolate the shares of the distinct `aggregators` at 0.
-pub(super) fn compute_lagrange_coefficients(aggregators: &[u8]) -> Vec<Scalar> {
-    let to_point = |aggregator: u8| Scalar::from(u16::from(aggregator) + 1);
-    aggregators
-        .iter()
-        .map(|&aggregator| {
-            let others = || {
-                aggregators
-                    .iter()
-                    .copied()
-                    .filter(|&other| other != aggregator)
-                    .map(to_point)
-            };
-            let denominator: Scalar = others().map(|other| other - to_point(aggregator)).product();
-            others().product::<Scalar>() * denominator.invert()
-        })
-        .collect()
+/// Encodes twice each of `points`. This takes one field inversion in total, whereas encoding a
+/// point itself takes one inverse square root each.
+pub(super) fn encode_doubled(points: &[RistrettoPoint]) -> Vec<Element> {
+    let elements = RistrettoPoint::double_and_compress_batch(points);
+    elements.into_iter().map(|element| element.0).collect()
 }

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
-use super::group::{compute_lagrange_coefficients, decode_element, hash_to_group, hash_to_token};
+use super::group::{decode_element, derive_tokens, encode_doubled, hash_to_group};
+use super::interpolation::{Interpolator, compute_common_denominator, compute_evaluation_scale};
 use super::{Element, OprfError};
 use crate::encoding::{PublicBytes, SecretBytes};
 use crate::{MAX_AGGREGATORS, Token};
@@ -59,16 +59,14 @@ impl PublicKeys {
             .iter()
             .map(decode)
             .collect::<Result<_, _>>()?;
-        // The group key and the first t - 1 shares fix the polynomial, so each other share is checked with them.
+        let expected = group_point * Scalar::from(compute_common_denominator(aggregator_count));
+        // The group key and the first t - 1 shares fix the polynomial, so each other share is
+        // checked together with them.
         for last in threshold - 1..aggregator_count {
             let subset: Vec<u8> = (0..threshold - 1).chain([last]).collect();
-            let interpolated = RistrettoPoint::vartime_multiscalar_mul(
-                compute_lagrange_coefficients(&subset),
-                subset
-                    .iter()
-                    .map(|&aggregator| points[usize::from(aggregator)]),
-            );
-            if interpolated != group_point {
+            let interpolator = Interpolator::new(&subset, aggregator_count);
+            if interpolator.combine_points(|index| &points[usize::from(subset[index])]) != expected
+            {
                 return Err(OprfError::InvalidPublicKeys);
             }
         }
@@ -134,6 +132,8 @@ pub struct KeyShare {
     aggregator: u8,
     aggregator_count: u8,
     scalar: Scalar,
+    /// Half of what an evaluation multiplies by, since encoding doubles the result.
+    multiplier: Scalar,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,6 +184,7 @@ impl KeyShare {
                 aggregator,
                 aggregator_count,
                 scalar,
+                multiplier: (scalar * compute_evaluation_scale(aggregator_count)).div_by_2(),
             })
             .ok_or(OprfError::InvalidKeyShare)
     }
@@ -205,17 +206,18 @@ impl KeyShare {
                 == Some(verification_share.as_bytes())
     }
 
-    /// Multiplies each of `blinded_elements` by the share, in constant time.
+    /// Multiplies each of `blinded_elements` by the scaled share, in constant time.
     pub fn evaluate(&self, blinded_elements: &[Element]) -> Result<Vec<Element>, OprfError> {
-        blinded_elements
+        let points = blinded_elements
             .iter()
             .enumerate()
             .map(|(index, element)| {
                 let point =
                     decode_element(element).ok_or(OprfError::InvalidBlindedElement { index })?;
-                Ok((point * self.scalar).compress().to_bytes())
+                Ok(point * self.multiplier)
             })
-            .collect()
+            .collect::<Result<Vec<_>, _>>()?;
+        Ok(encode_doubled(&points))
     }
 }
 
@@ -230,7 +232,9 @@ impl fmt::Debug for KeyShare {
 
 /// The whole OPRF key, for generating synthetic data. In a real consortium it never exists.
 #[derive(Clone, ZeroizeOnDrop)]
-pub struct CombinedKey(Scalar);
+pub struct CombinedKey {
+    half_key: Scalar,
+}
 
 impl CombinedKey {
     /// Interpolates the key from the first t of `shares`.
@@ -241,14 +245,13 @@ impl CombinedKey {
                 aggregator: share.aggregator,
             });
         }
-        let coefficients = compute_lagrange_coefficients(&quorum);
-        Ok(Self(
-            coefficients
-                .iter()
-                .zip(shares)
-                .map(|(coefficient, share)| coefficient * share.scalar)
-                .sum(),
-        ))
+        let aggregator_count = public_keys.aggregator_count();
+        let scaled_key = Interpolator::new(&quorum, aggregator_count)
+            .combine_scalars(|index| shares[index].scalar);
+        let denominator = Scalar::from(2 * compute_common_denominator(aggregator_count));
+        Ok(Self {
+            half_key: scaled_key * denominator.invert(),
+        })
     }
 
     /// Returns the token of each of `inputs`.
@@ -256,10 +259,11 @@ impl CombinedKey {
     /// # Panics
     /// If an input is longer than [`MAX_INPUT_LENGTH`](super::MAX_INPUT_LENGTH).
     pub fn tokenize(&self, inputs: &[&[u8]]) -> Vec<Token> {
-        inputs
+        let points: Vec<_> = inputs
             .iter()
-            .map(|input| hash_to_token(input, &(hash_to_group(input) * self.0).compress()))
-            .collect()
+            .map(|input| hash_to_group(input) * self.half_key)
+            .collect();
+        derive_tokens(inputs, &points)
     }
 }
 

@@ -2,10 +2,23 @@
 //!
 //! Aggregator i holds the key polynomial's value at i + 1. The client combines any t partial
 //! evaluations, and obtains the output of the unshared key.
+//!
+//! With H the hash of an input, k the key, k_i a share, K = kG and D = (n - 1)!:
+//!
+//! | step | value |
+//! |---|---|
+//! | the client sends | B = 2(H + rG), for a fresh random r |
+//! | server i returns | E_i = (k_i / 4D) B |
+//! | the client combines | C = sum of (D l_i) E_i = k(H + rG) / 2, for Lagrange coefficients l_i |
+//! | the client hashes | 2(C - rK / 2) = kH |
+//!
+//! The factor D makes every coefficient a small integer, and the factors of 2 allow batched point
+//! compression. `journal/oprf.md` has the gain of each.
 
 mod client;
 mod error;
 mod group;
+mod interpolation;
 mod keys;
 
 pub use client::{Blinds, Canary, Client, Verification};
