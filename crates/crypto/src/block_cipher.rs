@@ -2,11 +2,15 @@
 
 use std::fmt;
 
-use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use aes::cipher::consts::U16;
+use aes::cipher::{
+    BlockCipherEncBackend, BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit,
+};
 use aes::{Aes128Enc, Block};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use crate::Label;
 use crate::encoding::SecretBytes;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +34,45 @@ impl AesKey {
     pub fn encrypt_blocks(&self, blocks: &mut [[u8; 16]]) {
         self.cipher
             .encrypt_blocks(Block::cast_slice_from_core_mut(blocks));
+    }
+
+    /// Passes the index and the CBC-MAC of `prefix` followed by each of `labels` to `consume_output`.
+    /// CBC-MAC is a PRF here because every message has exactly two blocks.
+    pub fn compute_macs(
+        &self,
+        prefix: [u8; 16],
+        labels: &[Label],
+        consume_output: impl FnMut(usize, [u8; 16]),
+    ) {
+        self.cipher.encrypt_with_backend(MacBatch {
+            prefix,
+            labels,
+            consume_output,
+        });
+    }
+}
+
+/// Runs inside the cipher's backend dispatch, so that the round keys stay in registers.
+struct MacBatch<'a, F> {
+    prefix: [u8; 16],
+    labels: &'a [Label],
+    consume_output: F,
+}
+
+impl<F> BlockSizeUser for MacBatch<'_, F> {
+    type BlockSize = U16;
+}
+
+impl<F: FnMut(usize, [u8; 16])> BlockCipherEncClosure for MacBatch<'_, F> {
+    #[inline(always)]
+    fn call<B: BlockCipherEncBackend<BlockSize = U16>>(mut self, backend: &B) {
+        let mut chaining_value = Block::from(self.prefix);
+        backend.encrypt_block_inplace(&mut chaining_value);
+        for (index, label) in self.labels.iter().enumerate() {
+            let mut block = Block::from(xor_blocks(chaining_value.into(), label.0));
+            backend.encrypt_block_inplace(&mut block);
+            (self.consume_output)(index, block.into());
+        }
     }
 }
 
@@ -62,6 +105,7 @@ impl fmt::Debug for AesKey {
     }
 }
 
+#[inline]
 pub(crate) fn xor_blocks(left: [u8; 16], right: [u8; 16]) -> [u8; 16] {
-    (u128::from_ne_bytes(left) ^ u128::from_ne_bytes(right)).to_ne_bytes()
+    std::array::from_fn(|index| left[index] ^ right[index])
 }

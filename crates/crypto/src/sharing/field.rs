@@ -55,6 +55,12 @@ impl FieldElement {
         Self::reduce_once(((folded & modulus) + (folded >> 31)) as u32)
     }
 
+    /// Reduces an integer below 2^125, using 2^62 = 1.
+    #[inline]
+    pub(super) const fn from_u128(value: u128) -> Self {
+        Self::from_u64((value as u64 & ((1 << 62) - 1)) + (value >> 62) as u64)
+    }
+
     /// Returns the inverse by Fermat's little theorem, and 0 for 0.
     pub(super) const fn invert(self) -> Self {
         let mut result = Self::ONE;

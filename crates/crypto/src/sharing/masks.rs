@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::shamir::evaluate_vanishing_polynomial;
 use super::{FieldElement, Lanes};
 use crate::block_cipher::AesKey;
-use crate::encoding::SecretBytes;
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
+
+/// Labels whose unreduced sums are held on the stack at once.
+const CHUNK_LENGTH: usize = 64;
 
 /// A random value that a member chooses for each response, so that no mask is used twice.
 #[derive(
@@ -111,7 +113,8 @@ impl MemberSeeds {
         }
     }
 
-    /// Adds to each of `values` the mask of the label at the same index.
+    /// Adds to each of `values` the mask of the label at the same index. Equal labels get equal
+    /// masks, so `labels` must be distinct.
     ///
     /// # Panics
     /// If the slices differ in length.
@@ -232,8 +235,12 @@ fn compute_weights(aggregator_count: u8, aggregator: u8) -> Vec<FieldElement> {
         .collect()
 }
 
+/// Adds to `sums` the PRF outputs of each seed in `terms`, multiplied by that seed's weight.
+///
+/// The PRF is AES-CBC-MAC of two blocks: a hash of `digest` and `nonce`, then the label. Each half
+/// of its output is one lane.
 fn add_weighted_outputs<'a>(
-    terms: impl Iterator<Item = (&'a AesKey, FieldElement)>,
+    terms: impl Iterator<Item = (&'a AesKey, FieldElement)> + Clone,
     digest: &[u8; 32],
     nonce: Nonce,
     labels: &[Label],
@@ -246,14 +253,27 @@ fn add_weighted_outputs<'a>(
     );
     let hash = blake3::keyed_hash(digest, &nonce.0);
     let context = hash.as_bytes().as_chunks::<16>().0[0];
-    for (seed, weight) in terms {
-        let key = AesKey::from(SecretBytes(seed.encrypt_block(context)));
-        let mut blocks: Vec<[u8; 16]> = labels.iter().map(|label| label.0).collect();
-        key.encrypt_blocks(&mut blocks);
-        for (lanes, block) in sums.iter_mut().zip(&blocks) {
-            for (lane, bytes) in lanes.iter_mut().zip(block.as_chunks::<8>().0) {
-                *lane += weight * FieldElement::from_u64(u64::from_le_bytes(*bytes));
-            }
+    for (labels, sums) in labels
+        .chunks(CHUNK_LENGTH)
+        .zip(sums.chunks_mut(CHUNK_LENGTH))
+    {
+        // At most 126 products of 64 by 31 bits are added, so one reduction at the end suffices.
+        let mut wide_sums = [[0u128; 2]; CHUNK_LENGTH];
+        for (seed, weight) in terms.clone() {
+            let wide_sums = &mut wide_sums;
+            seed.compute_macs(context, labels, move |index, output| {
+                for (wide_sum, bytes) in wide_sums[index].iter_mut().zip(output.as_chunks().0) {
+                    *wide_sum +=
+                        u128::from(u64::from_le_bytes(*bytes)) * u128::from(weight.value());
+                }
+            });
+        }
+        for (sum, wide_sum) in sums
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(wide_sums.as_flattened())
+        {
+            *sum += FieldElement::from_u128(*wide_sum);
         }
     }
 }
