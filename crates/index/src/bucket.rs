@@ -12,6 +12,7 @@ use crate::entry::{Entry, Key};
 
 pub(crate) const SLOTS_PER_BUCKET: usize = 3;
 const PAGE_BYTES: usize = 4096;
+pub(crate) const BUCKETS_PER_PAGE: usize = PAGE_BYTES / size_of::<Bucket>();
 
 /// Three entries. One thread at a time may write; any number may read meanwhile.
 #[repr(C, align(64))]
@@ -37,6 +38,11 @@ impl Bucket {
         }
         #[cfg(not(target_arch = "x86_64"))]
         std::hint::black_box(self.version.load(Relaxed));
+    }
+
+    /// Makes the kernel allocate the bucket's page, without changing the bucket's entries.
+    pub fn populate_page(&self) {
+        self.version.fetch_add(2, Relaxed);
     }
 
     /// For the writer only: a concurrent write would tear the result.

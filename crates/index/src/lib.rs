@@ -10,6 +10,7 @@ mod entry;
 mod entry_file;
 mod error;
 mod features;
+mod resize;
 mod snapshot;
 mod table;
 mod tables;
@@ -191,7 +192,7 @@ impl Index {
         self.len() == 0
     }
 
-    /// Returns the size of the tables.
+    /// Returns the size of the tables. A resize in progress adds up to 2% to it.
     pub fn memory_bytes(&self) -> usize {
         self.tables.count_bytes()
     }
@@ -220,7 +221,7 @@ fn load_tables(directory: &Path, catalog: &Catalog, tables: &Tables) -> Result<(
             Ok(())
         })?;
         table.insert_entries(&changes);
-        tables.replace_shard(shard, table.shrink_if_sparse().unwrap_or(table));
+        tables.replace_shard(shard, table);
         Ok(())
     })?;
     Ok(())

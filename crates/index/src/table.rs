@@ -1,22 +1,31 @@
 //! One shard: a cuckoo hash table in which each key has two candidate buckets of three slots.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::bucket::{Bucket, BucketArray, SLOTS_PER_BUCKET, find_features};
+use crate::bucket::{BUCKETS_PER_PAGE, Bucket, BucketArray, SLOTS_PER_BUCKET, find_features};
 use crate::entry::{Entry, Key};
 
-// A slot is 64 / 3 bytes, so an entry costs 2133 / load bytes: 23.4 at most load, 31.4 at least.
-const MAX_LOAD_PERCENT: usize = 91;
+// A slot is 64 / 3 bytes, so an entry costs 2133 / load bytes: 22.9 at most load, 30.5 at least.
+/// Insertions fail above this load.
+const MAX_LOAD_PERCENT: usize = 93;
+/// A resize is due above this load, which leaves time to resize every shard incrementally.
+const GROWTH_LOAD_PERCENT: usize = 89;
 const LOAD_PERCENT_AFTER_OPEN: usize = 84;
-const LOAD_PERCENT_AFTER_RESIZE: usize = 75;
-const MIN_LOAD_PERCENT: usize = 68;
+const LOAD_PERCENT_AFTER_RESIZE: usize = 76;
+/// A resize is due below this load.
+const MIN_LOAD_PERCENT: usize = 70;
+/// A small table cannot shrink by less than a page, and must not alternate between two sizes.
+const SLACK_BUCKETS: usize = BUCKETS_PER_PAGE;
 const _: () = assert!(100 * size_of::<Bucket>() <= 32 * SLOTS_PER_BUCKET * MIN_LOAD_PERCENT);
 
 /// How many keys ahead of the current one buckets are prefetched.
 pub(crate) const PREFETCH_DISTANCE: usize = 32;
 /// Buckets that one insertion examines before the table is declared full.
 const MAX_SEARCH_BUCKETS: usize = 2048;
+
+const COPY_BLOCK_BUCKETS: usize = 1024;
 
 /// The table has no room for an entry. It is unchanged.
 pub(crate) struct TableFull;
@@ -48,24 +57,22 @@ impl Table {
         size_of_val::<[Bucket]>(&self.buckets)
     }
 
-    /// Returns the two buckets of `key`, and starts loading them.
+    /// Starts loading the two buckets of `key`.
     #[inline]
-    pub fn prefetch_buckets(&self, key: Key) -> [&Bucket; 2] {
-        let buckets = self.get_buckets(key);
-        buckets.into_iter().for_each(Bucket::prefetch);
-        buckets
+    pub fn prefetch_buckets(&self, key: Key) {
+        self.get_buckets(key).into_iter().for_each(Bucket::prefetch);
     }
 
-    /// Inserts, replaces or removes one entry.
+    /// Inserts, replaces or removes one entry. Calls `on_move` with each entry that it displaces.
     #[inline]
-    pub fn apply_entry(&self, entry: Entry) -> Result<(), TableFull> {
+    pub fn apply_entry(&self, entry: Entry, on_move: impl FnMut(Entry)) -> Result<(), TableFull> {
         let buckets = self.get_buckets(entry.key);
         let is_removal = entry.get_features().is_none();
         if find_features(buckets, entry.key).is_none() {
             return if is_removal {
                 Ok(())
             } else {
-                self.insert_new_entry(buckets, entry)
+                self.insert_new_entry(buckets, entry, on_move)
             };
         }
         // An empty slot has the zero key, which is a valid key too.
@@ -85,34 +92,52 @@ impl Table {
 
     /// Applies `entries` in order to a table that has no readers, growing it as needed.
     pub fn insert_entries(&mut self, entries: &[Entry]) {
+        for entry in entries.iter().take(PREFETCH_DISTANCE) {
+            self.prefetch_buckets(entry.key);
+        }
         for (index, entry) in entries.iter().enumerate() {
             if let Some(later) = entries.get(index + PREFETCH_DISTANCE) {
                 self.prefetch_buckets(later.key);
             }
-            while self.apply_entry(*entry).is_err() {
+            while self.apply_entry(*entry, drop).is_err() {
                 *self = self.grow();
             }
         }
     }
 
-    /// Returns a larger copy.
+    /// Returns a larger copy, in time proportional to the table's size.
     pub fn grow(&self) -> Self {
         let min_bucket_count = count_buckets(self.count_entries(), LOAD_PERCENT_AFTER_RESIZE);
-        self.copy_with_buckets(min_bucket_count.max(self.buckets.len() + 1))
+        let mut copy = Self::with_buckets(min_bucket_count.max(self.buckets.len() + 1));
+        self.copy_entries(0..self.buckets.len(), &mut copy);
+        copy
     }
 
-    /// Returns a smaller copy if the load is below [`MIN_LOAD_PERCENT`].
-    pub fn shrink_if_sparse(&self) -> Option<Self> {
-        // A small table cannot shrink by less than a page, and must not alternate between sizes.
-        const SLACK_BUCKETS: usize = 64;
-        let is_sparse = self.buckets.len()
-            > count_buckets(self.count_entries(), MIN_LOAD_PERCENT) + SLACK_BUCKETS;
-        is_sparse.then(|| {
-            self.copy_with_buckets(count_buckets(
-                self.count_entries(),
-                LOAD_PERCENT_AFTER_RESIZE,
-            ))
-        })
+    /// Returns an empty table of the right size for this one's entries, if a resize is due.
+    pub fn create_resize_target(&self) -> Option<Self> {
+        let entry_count = self.count_entries();
+        let bucket_counts = count_buckets(entry_count, GROWTH_LOAD_PERCENT)
+            ..=count_buckets(entry_count, MIN_LOAD_PERCENT) + SLACK_BUCKETS;
+        let is_due = !bucket_counts.contains(&self.buckets.len());
+        is_due.then(|| Self::with_buckets(count_buckets(entry_count, LOAD_PERCENT_AFTER_RESIZE)))
+    }
+
+    /// Inserts the entries of the buckets in `range` into `target`.
+    pub fn copy_entries(&self, range: Range<usize>, target: &mut Self) {
+        let mut entries =
+            Vec::with_capacity(range.len().min(COPY_BLOCK_BUCKETS) * SLOTS_PER_BUCKET);
+        for buckets in self.buckets[range].chunks(COPY_BLOCK_BUCKETS) {
+            let slots = buckets
+                .iter()
+                .flat_map(|bucket| (0..SLOTS_PER_BUCKET).map(|slot| bucket.read_slot(slot)));
+            entries.clear();
+            entries.extend(slots.filter(|entry| entry.get_features().is_some()));
+            target.insert_entries(&entries);
+        }
+    }
+
+    pub fn get_bucket_array(&self) -> &[Bucket] {
+        &self.buckets
     }
 
     fn with_buckets(min_bucket_count: usize) -> Self {
@@ -122,20 +147,6 @@ impl Table {
         }
     }
 
-    fn copy_with_buckets(&self, min_bucket_count: usize) -> Self {
-        let mut copy = Self::with_buckets(min_bucket_count);
-        let mut entries = Vec::new();
-        for buckets in self.buckets.chunks(1024) {
-            let slots = buckets
-                .iter()
-                .flat_map(|bucket| (0..SLOTS_PER_BUCKET).map(|slot| bucket.read_slot(slot)));
-            entries.clear();
-            entries.extend(slots.filter(|entry| entry.get_features().is_some()));
-            copy.insert_entries(&entries);
-        }
-        copy
-    }
-
     #[inline]
     pub fn get_buckets(&self, key: Key) -> [&Bucket; 2] {
         let [first, second] = key.select_buckets(self.buckets.len());
@@ -143,7 +154,12 @@ impl Table {
     }
 
     #[inline]
-    fn insert_new_entry(&self, buckets: [&Bucket; 2], entry: Entry) -> Result<(), TableFull> {
+    fn insert_new_entry(
+        &self,
+        buckets: [&Bucket; 2],
+        entry: Entry,
+        on_move: impl FnMut(Entry),
+    ) -> Result<(), TableFull> {
         let entry_count = self.count_entries() + 1;
         if entry_count * 100 > self.buckets.len() * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT {
             return Err(TableFull);
@@ -152,7 +168,7 @@ impl Table {
         let masks = buckets.map(Bucket::find_empty_slots);
         let choice = usize::from(masks[1].count_ones() > masks[0].count_ones());
         let (bucket, slot) = match masks[choice] {
-            0 => self.vacate_slot(entry.key)?,
+            0 => self.vacate_slot(entry.key, on_move)?,
             mask => (buckets[choice], mask.trailing_zeros() as usize),
         };
         bucket.write_slot(slot, entry);
@@ -162,7 +178,11 @@ impl Table {
 
     /// Moves entries along the shortest path to an empty slot, last one first. Returns a slot in
     /// one of the buckets of `key` whose entry now has a copy in its other bucket.
-    fn vacate_slot(&self, key: Key) -> Result<(&Bucket, usize), TableFull> {
+    fn vacate_slot(
+        &self,
+        key: Key,
+        mut on_move: impl FnMut(Entry),
+    ) -> Result<(&Bucket, usize), TableFull> {
         let mut nodes = Vec::with_capacity(32);
         nodes.extend(
             key.select_buckets(self.buckets.len())
@@ -179,8 +199,9 @@ impl Table {
                 let mut slot = empty_slots.trailing_zeros() as usize;
                 while let Some((source_index, source_slot)) = node.source {
                     let source = nodes[source_index];
-                    self.buckets[node.bucket]
-                        .write_slot(slot, self.buckets[source.bucket].read_slot(source_slot));
+                    let moved = self.buckets[source.bucket].read_slot(source_slot);
+                    self.buckets[node.bucket].write_slot(slot, moved);
+                    on_move(moved);
                     (node, slot) = (source, source_slot);
                 }
                 return Ok((&self.buckets[node.bucket], slot));

@@ -5,65 +5,61 @@ use std::thread;
 
 use arc_swap::ArcSwap;
 use nilhaven_crypto::Token;
+use parking_lot::Mutex;
 
 use crate::Features;
 use crate::bucket::find_features;
 use crate::entry::{Entry, Key, SHARD_COUNT};
+use crate::resize::Resize;
 use crate::table::{PREFETCH_DISTANCE, Table};
 
 /// Lookups whose buckets are loaded together.
 const LOOKUP_GROUP_SIZE: usize = 32;
 
-/// One thread at a time may modify a given shard; any number may read meanwhile.
-pub(crate) struct Tables(ArcSwap<[Arc<Table>; SHARD_COUNT]>);
+/// Any number of threads may read while one writes. Readers take no lock.
+pub(crate) struct Tables {
+    shards: ArcSwap<[Arc<Table>; SHARD_COUNT]>,
+    /// At most one resize runs, which bounds its extra memory. The lock serializes writers.
+    resize: Mutex<Option<Resize>>,
+}
 
 impl Tables {
     pub fn new() -> Self {
-        Self(ArcSwap::from_pointee(std::array::from_fn(|_| {
-            Arc::new(Table::with_capacity(0))
-        })))
-    }
-
-    pub fn replace_shard(&self, shard: usize, table: Table) {
-        let table = Arc::new(table);
-        let previous = Arc::clone(&self.0.load()[shard]);
-        self.0.rcu(|shards| {
-            let mut shards = <[_; SHARD_COUNT]>::clone(shards);
-            shards[shard] = Arc::clone(&table);
-            shards
-        });
-        // Outlive the lookups in progress, so that no reader pays for unmapping the old table.
-        while Arc::strong_count(&previous) > 1 {
-            thread::yield_now();
+        let shards = std::array::from_fn(|_| Arc::new(Table::with_capacity(0)));
+        Self {
+            shards: ArcSwap::from_pointee(shards),
+            resize: Mutex::default(),
         }
     }
 
+    /// Replaces a shard's contents by a newly loaded table.
+    pub fn replace_shard(&self, shard: usize, mut table: Table) {
+        if let Some(mut resize) = Resize::start_if_due(shard, &table) {
+            while !resize.advance(&table) {}
+            table = resize.target;
+        }
+        let mut resize = self.resize.lock();
+        *resize = None;
+        self.publish_table(shard, table);
+    }
+
     pub fn apply_entries(&self, entries: &[Entry]) {
-        let mut shards = self.0.load();
+        let mut resize = self.resize.lock();
+        let mut shards = self.shards.load();
         for (index, entry) in entries.iter().enumerate() {
             if let Some(later) = entries.get(index + PREFETCH_DISTANCE) {
                 shards[later.key.get_shard()].prefetch_buckets(later.key);
             }
-            let shard = entry.key.get_shard();
-            let table = &shards[shard];
-            let replacement = match table.apply_entry(*entry) {
-                Ok(()) => table.shrink_if_sparse(),
-                Err(_) => {
-                    let mut larger = table.grow();
-                    larger.insert_entries(&[*entry]);
-                    Some(larger)
-                }
-            };
-            if let Some(replacement) = replacement {
+            if let Some((shard, table)) = apply_entry(&shards, &mut resize, *entry) {
                 drop(shards);
-                self.replace_shard(shard, replacement);
-                shards = self.0.load();
+                self.publish_table(shard, table);
+                shards = self.shards.load();
             }
         }
     }
 
     pub fn lookup_all(&self, tokens: &[Token], output: &mut [Option<Features>]) {
-        let shards = self.0.load();
+        let shards = self.shards.load();
         for (tokens, output) in tokens
             .chunks(LOOKUP_GROUP_SIZE)
             .zip(output.chunks_mut(LOOKUP_GROUP_SIZE))
@@ -85,7 +81,7 @@ impl Tables {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.0
+        self.shards
             .load()
             .iter()
             .map(|table| table.count_entries())
@@ -93,6 +89,48 @@ impl Tables {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.0.load().iter().map(|table| table.count_bytes()).sum()
+        self.shards
+            .load()
+            .iter()
+            .map(|table| table.count_bytes())
+            .sum()
     }
+
+    /// The caller holds the `resize` lock.
+    fn publish_table(&self, shard: usize, table: Table) {
+        let mut shards = <[_; SHARD_COUNT]>::clone(&self.shards.load());
+        let previous = std::mem::replace(&mut shards[shard], Arc::new(table));
+        self.shards.store(Arc::new(shards));
+        // Outlive the lookups in progress, so that no reader pays for unmapping the old table.
+        while Arc::strong_count(&previous) > 1 {
+            thread::yield_now();
+        }
+    }
+}
+
+/// Applies `entry` and advances any resize. Returns a shard and a table to replace it, if one is ready.
+fn apply_entry(
+    shards: &[Arc<Table>; SHARD_COUNT],
+    resize: &mut Option<Resize>,
+    entry: Entry,
+) -> Option<(usize, Table)> {
+    let shard = entry.key.get_shard();
+    let mut mirror_write = |written| {
+        if let Some(resize) = resize.as_mut().filter(|resize| resize.shard == shard) {
+            resize.mirror_write(written);
+        }
+    };
+    if shards[shard].apply_entry(entry, &mut mirror_write).is_err() {
+        // Only a small table fills before its incremental resize, so this copy is short.
+        resize.take_if(|resize| resize.shard == shard);
+        let mut larger = shards[shard].grow();
+        larger.insert_entries(&[entry]);
+        return Some((shard, larger));
+    }
+    mirror_write(entry);
+    if resize.is_none() {
+        *resize = Resize::start_if_due(shard, &shards[shard]);
+    }
+    let finished = resize.take_if(|resize| resize.advance(&shards[resize.shard]))?;
+    Some((finished.shard, finished.target))
 }
