@@ -46,6 +46,7 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.node.authorize(&request)?;
                 self.reports.save_batch(request.into_body()).await
             }
+            // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 self.node.authorize(&request)?;
                 self.reports.get_report(&decode_report_id(segment)?).await
@@ -65,8 +66,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             (_, "/v1/verdicts", _) => Ok(reject_method("POST")),
             (_, "/v1/traffic", _) => Ok(reject_method("GET, HEAD")),
             (_, "/v1/reports", _) => Ok(reject_method("GET, HEAD, POST")),
-            // "batch" is also a valid report ID.
-            (_, "/v1/reports/batch", _) => Ok(reject_method("DELETE, GET, HEAD, POST")),
+            (_, "/v1/reports/batch", _) => Ok(reject_method("POST")),
             (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD")),
             _ => self.node.route_request(request).await,
         }
