@@ -16,6 +16,7 @@ use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rustix::fs::{Advice, fadvise};
+use rustix::time::{ClockId, clock_gettime};
 
 const START_MS: u64 = 1_800_000_000_000;
 const RESPONDER_COUNT: usize = 37;
@@ -91,6 +92,12 @@ impl Arguments {
     }
 }
 
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("CPU time is not negative")
+}
+
 fn measure_call<T>(samples: &mut Vec<Duration>, call: impl FnOnce() -> T) -> T {
     let started_at = Instant::now();
     let result = call();
@@ -130,15 +137,10 @@ fn measure_commits(
 ) -> io::Result<()> {
     let (sender, receiver) = mpsc::channel();
     let mut store = DiskStore::open(directory, options, move |result| {
-        let statistics = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-        let cpu_ns = statistics
-            .split(' ')
-            .next()
-            .and_then(|field| field.parse().ok());
         let _ = sender.send((
             result.expect("the commit failed"),
             Instant::now(),
-            cpu_ns.unwrap_or(0_u64),
+            read_thread_cpu_time(),
         ));
     })?;
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
@@ -157,7 +159,7 @@ fn measure_commits(
         commits[commits.partition_point(|commit| commit.0 < sequence)].1 - appended_at
     });
     print_percentiles("append to sync", latencies.collect());
-    let cpu_us = commits.last().map_or(0, |commit| commit.2) as f64 / 1e3;
+    let cpu_us = commits.last().map_or(0, |commit| commit.2.as_micros()) as f64;
     println!(
         "{} commits/s, sync thread CPU {:.2} us per query",
         commits.len() as u64 / arguments.seconds,
@@ -186,11 +188,14 @@ fn measure_capacity(
         },
         drop,
     )?;
-    let mut samples = Vec::new();
+    let (mut samples, mut cpu_samples) = (Vec::new(), Vec::new());
     for proposal in (0..arguments.count_proposals()).map(|round| arguments.create_proposal(round)) {
+        let cpu_time = read_thread_cpu_time();
         measure_call(&mut samples, || store.append(&proposal))?;
+        cpu_samples.push(read_thread_cpu_time() - cpu_time);
     }
     print_percentiles("append", samples);
+    print_percentiles("append, CPU time", cpu_samples);
     print_usage(&store);
     let digests = store.get_bucket_digests();
 
