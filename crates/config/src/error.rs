@@ -73,7 +73,8 @@ impl ConfigError {
         }
     }
 
-    pub(crate) fn describe_setting(key: &'static str, reason: impl ToString) -> Self {
+    /// Reports that the value of the setting `key` is unacceptable.
+    pub fn describe_setting(key: &'static str, reason: impl ToString) -> Self {
         Self::InvalidSetting {
             key,
             reason: reason.to_string(),

@@ -70,6 +70,11 @@ impl ManifestDirectory {
         Ok(chain)
     }
 
+    /// Verifies the whole chain, and returns its highest version.
+    pub fn load_latest(&self) -> Result<SignedManifest, ConfigError> {
+        Ok(self.load_chain()?.pop().expect("a chain is never empty"))
+    }
+
     /// Reads the highest version, which [`Self::install`] verified, without verifying it again.
     pub fn read_latest(&self) -> Result<Option<SignedManifest>, ConfigError> {
         match self.find_latest_version()? {

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use nilhaven_manifest::NodeId;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -33,6 +34,30 @@ impl NodeConfig {
         } else {
             Self::Member(Box::new(MemberConfig::load(path)?))
         })
+    }
+
+    /// Checks the settings without reading any file.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        match self {
+            Self::Member(config) => config.validate(),
+            Self::Aggregator(config) => config.validate(),
+        }
+    }
+
+    /// Validates the configuration and writes it to `path` with mode 0600.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        match self {
+            Self::Member(config) => config.save(path),
+            Self::Aggregator(config) => config.save(path),
+        }
+    }
+
+    /// Returns the node's ID.
+    pub fn node_id(&self) -> NodeId {
+        match self {
+            Self::Member(config) => config.node_id(),
+            Self::Aggregator(config) => config.node_id(),
+        }
     }
 
     /// Returns the `[http]` section.

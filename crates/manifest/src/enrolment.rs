@@ -40,6 +40,13 @@ pub struct OrganizationKeys {
     pub encryption: EncryptionPublicKey,
 }
 
+impl OrganizationKeys {
+    /// Returns 128 bits of a hash of both keys in hexadecimal, for operators to compare.
+    pub fn format_fingerprint(&self) -> String {
+        hex::encode(&crate::hash_value("nilhaven v1 key fingerprint", self)[..16])
+    }
+}
+
 /// The private counterparts of [`OrganizationKeys`].
 #[derive(Clone, Debug)]
 pub struct SecretKeys {

@@ -112,6 +112,29 @@ pub enum SetupError {
     /// The manifest does not list the node's committee.
     #[error("{0} has no address in the manifest")]
     UnknownCommittee(NodeId),
+    /// A node's certificate or configuration belongs to another node.
+    #[error("expected the files of {expected}, found those of {found}")]
+    WrongNode {
+        /// The node that the operator named.
+        expected: NodeId,
+        /// The node in the file.
+        found: NodeId,
+    },
+    /// The manifest needs another release.
+    #[error(
+        "the manifest uses normalization version {0}, and this release implements {version}",
+        version = nilhaven_identifier::NORMALIZATION_VERSION
+    )]
+    UnsupportedNormalization(u16),
+    /// Nodes might not receive a routing entry before it applies.
+    #[error(
+        "the new routing entry starts at {from_ms} ms, less than {seconds} s from now",
+        seconds = crate::review::MIN_ROUTING_NOTICE_MS / 1000
+    )]
+    RoutingTooEarly {
+        /// The entry's start, in Unix milliseconds.
+        from_ms: u64,
+    },
 }
 
 /// A state that a step requires.

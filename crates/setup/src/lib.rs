@@ -5,6 +5,7 @@
 
 pub mod ceremony;
 mod changes;
+mod check;
 mod error;
 mod exchange;
 pub mod local;
@@ -13,8 +14,11 @@ mod organization;
 pub mod proposal;
 mod provision;
 pub mod repair;
+pub mod review;
 
 pub use changes::{ManifestChanges, QuotaChange};
+pub use check::{CheckReport, check_node};
 pub use error::{Prerequisite, SetupError};
 pub use exchange::Exchange;
 pub use organization::{Organization, Profile};
+pub use provision::NodeOptions;

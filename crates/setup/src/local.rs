@@ -92,7 +92,7 @@ impl LocalConsortium {
             .pop();
         Ok(Self {
             directory: directory.to_owned(),
-            latest: latest.expect("a chain is never empty"),
+            latest,
         })
     }
 

@@ -300,7 +300,7 @@ fn locate_proposal(exchange: &Exchange) -> Result<(Option<SignedManifest>, PathB
     let latest_version = manifests.find_latest_version()?;
     let previous = match latest_version {
         0 => None,
-        _ => manifests.load_chain()?.pop(),
+        _ => Some(manifests.load_latest()?),
     };
     let directory = exchange.open_section(format!("proposals/{:06}", latest_version + 1))?;
     Ok((previous, directory))

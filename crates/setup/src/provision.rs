@@ -1,9 +1,9 @@
-//! Writing of a node's keys into its directory.
+//! Generation of a node directory: configuration, keys and manifests.
 
-use std::path::Path;
+use std::{net::{Ipv4Addr, SocketAddr}, path::{Path, PathBuf}};
 
 use nilhaven_config::{
-    AggregatorKeyFiles, MemberKeyFiles,
+    AggregatorConfig, AggregatorKeyFiles, CONFIG_FILE_NAME, ConfigError, HttpSection, MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig, StoreSection, TlsFiles,
     files::{Access, Document, create_private_directory, replace_file},
 };
 use nilhaven_manifest::{Manifest, NodeId, Role};
@@ -11,7 +11,102 @@ use nilhaven_transport::certificates::issue_node_certificate;
 
 use crate::{Organization, SetupError};
 
+/// What an operator chooses for one node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// A member's node number, or an aggregator's committee.
+    pub number: u8,
+    /// See [`MemberConfig::data_dir`].
+    pub data_dir: PathBuf,
+    /// See [`HttpSection::listen`].
+    pub http_listen: SocketAddr,
+    /// See [`HttpSection::tls`].
+    pub http_tls: Option<TlsFiles>,
+    /// The local address for links. By default it is the node's published address if that is an IP
+    /// address, and otherwise its port on all interfaces.
+    pub listen: Option<SocketAddr>,
+    /// The store address of each of a member's nodes, by node number. Empty for an aggregator.
+    pub store_peers: Vec<String>,
+}
+
+impl NodeOptions {
+    /// Selects the listen address of the node among its organization's `published_addresses`.
+    fn select_listen_address(&self, published_addresses: &[String]) -> Result<SocketAddr, ConfigError> {
+        let address = published_addresses.get(usize::from(self.number));
+        let derive_address = |address: &String| {
+            let port = address.rsplit_once(':')?.1.parse().ok()?;
+            Some(address.parse().unwrap_or(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port))))
+        };
+        self.listen.or_else(|| address.and_then(derive_address)).ok_or_else(|| {
+            ConfigError::describe_setting("store.peers", format!("node {} has no host:port", self.number))
+        })
+    }
+}
+
 impl Organization {
+    /// Writes a self-contained node directory from the latest accepted manifest. An existing
+    /// configuration is not overwritten.
+    pub fn generate_node(&self, node_directory: &Path, options: &NodeOptions) -> Result<NodeId, SetupError> {
+        let config_path = node_directory.join(CONFIG_FILE_NAME);
+        if config_path.exists() {
+            return Err(SetupError::AlreadyExists(config_path));
+        }
+        let accepted = self.read_accepted_manifest()?;
+        let config = self.build_config(accepted.manifest(), options)?;
+        config.validate()?;
+        let node = self.write_node_files(options.number, node_directory)?;
+        config.save(&config_path)?;
+        Ok(node)
+    }
+
+    /// Gives a generated node directory a new certificate, the current keys and all accepted
+    /// manifests. Its configuration is kept.
+    pub fn renew_node(&self, node_directory: &Path) -> Result<NodeId, SetupError> {
+        let found = NodeConfig::load(&node_directory.join(CONFIG_FILE_NAME))?.node_id();
+        let (NodeId::Member { node: number, .. } | NodeId::Aggregator { committee: number, .. }) = found;
+        let expected = self.find_node_id(self.read_accepted_manifest()?.manifest(), number)?;
+        if expected != found {
+            return Err(SetupError::WrongNode { expected, found });
+        }
+        self.write_node_files(number, node_directory)
+    }
+
+    fn build_config(&self, manifest: &Manifest, options: &NodeOptions) -> Result<NodeConfig, SetupError> {
+        let data_dir = options.data_dir.clone();
+        let http = HttpSection {
+            listen: options.http_listen,
+            api_token: self.read_api_token()?,
+            tls: options.http_tls.clone(),
+        };
+        Ok(match self.find_node_id(manifest, options.number)? {
+            NodeId::Member { member, node } => {
+                let listen = options.select_listen_address(&options.store_peers)?;
+                let store = StoreSection::new(listen, options.store_peers.iter().cloned());
+                NodeConfig::Member(Box::new(MemberConfig::new(member, node, data_dir, http, store)))
+            }
+            NodeId::Aggregator { .. } if !options.store_peers.is_empty() => {
+                return Err(ConfigError::describe_setting("store.peers", "an aggregator has no store").into());
+            }
+            NodeId::Aggregator { aggregator, committee } => {
+                let addresses = &manifest.aggregators[usize::from(aggregator)].addresses;
+                let listen = options.select_listen_address(addresses)?;
+                NodeConfig::Aggregator(Box::new(AggregatorConfig::new(aggregator, committee, data_dir, http, listen)))
+            }
+        })
+    }
+
+    /// Manifests come first: they fail on a directory of another consortium before a key is replaced.
+    fn write_node_files(&self, number: u8, node_directory: &Path) -> Result<NodeId, SetupError> {
+        let chain = self.open_manifests()?.load_chain()?;
+        let destination = ManifestDirectory::open(&node_directory.join(MANIFEST_DIRECTORY_NAME))?;
+        for manifest in &chain {
+            destination.install(manifest)?;
+        }
+        // A running node may have received versions that the organization has not accepted yet.
+        let latest = destination.load_latest()?;
+        self.write_node_keys(latest.manifest(), number, node_directory)
+    }
+
     /// Returns the ID of this organization's node `number`: a member's node number, or an
     /// aggregator's committee.
     pub fn find_node_id(&self, manifest: &Manifest, number: u8) -> Result<NodeId, SetupError> {

@@ -1,0 +1,131 @@
+//! An offline check of everything that a node reads when it starts.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+
+use nilhaven_config::{
+    AggregatorConfig, ConfigError, ManifestDirectory, MemberConfig, NodeConfig, TlsIdentity,
+};
+use nilhaven_identifier::NORMALIZATION_VERSION;
+use nilhaven_manifest::{NodeId, SignedManifest};
+use nilhaven_transport::{Trust, get_crypto_provider};
+
+use crate::SetupError;
+
+/// Reports are acknowledged at three durable copies, so fewer nodes cannot keep that guarantee.
+const MIN_DURABLE_NODE_COUNT: usize = 3;
+
+/// The result of a successful [`check_node`].
+#[derive(Clone, Debug)]
+pub struct CheckReport {
+    /// The node.
+    pub node: NodeId,
+    /// The node's latest manifest.
+    pub manifest: SignedManifest,
+    /// Conditions that do not prevent a start but need the operator's attention.
+    pub warnings: Vec<String>,
+}
+
+/// Checks the configuration at `path`, the key files and their modes, the manifest chain, and that
+/// the keys and the certificate are the ones that the latest manifest lists. It opens no socket.
+pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
+    let config = NodeConfig::load(path)?;
+    check_private_mode(path)?;
+    let http = config.get_http();
+    if let (Some(files), Some(identity)) = (&http.tls, http.load_tls()?) {
+        check_key_pair(&files.private_key, identity)?;
+    }
+    let mut report = match &config {
+        NodeConfig::Member(config) => check_member(config)?,
+        NodeConfig::Aggregator(config) => check_aggregator(config)?,
+    };
+    let manifest = report.manifest.manifest();
+    if manifest.normalization_version != NORMALIZATION_VERSION {
+        return Err(SetupError::UnsupportedNormalization(manifest.normalization_version));
+    }
+    report.warnings.extend(crate::review::list_warnings(manifest));
+    Ok(report)
+}
+
+fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
+    let identity = config.load_identity()?;
+    check_private_mode(&config.keys.encryption_key)?;
+    check_private_mode(&config.keys.fingerprint_key)?;
+    let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
+    latest.manifest().open_member_secrets(config.member, &identity.encryption_key)?;
+    let mut report = check_certificate(config.node_id(), &config.keys.node_certificate, identity.tls, latest)?;
+    let node_count = config.store.peers.len();
+    if node_count < MIN_DURABLE_NODE_COUNT {
+        report.warnings.push(format!(
+            "store.peers lists {node_count} nodes; a report survives two disk losses only with \
+             {MIN_DURABLE_NODE_COUNT} or more"
+        ));
+    }
+    Ok(report)
+}
+
+fn check_aggregator(config: &AggregatorConfig) -> Result<CheckReport, SetupError> {
+    let identity = config.load_identity()?;
+    check_private_mode(&config.keys.encryption_key)?;
+    check_private_mode(&config.keys.key_share)?;
+    let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
+    let manifest = latest.manifest();
+    manifest.open_aggregator_secrets(config.aggregator, &identity.encryption_key)?;
+    let share = &identity.key_share;
+    if share.aggregator() != config.aggregator || !share.matches(&manifest.oprf.public_keys) {
+        return Err(SetupError::WrongKeyShare);
+    }
+    let addresses = &manifest.aggregators[usize::from(config.aggregator)].addresses;
+    let address = addresses.get(usize::from(config.committee)).cloned();
+    let address = address.ok_or(SetupError::UnknownCommittee(config.node_id()))?;
+    let mut report = check_certificate(config.node_id(), &config.keys.node_certificate, identity.tls, latest)?;
+    if !address.ends_with(&format!(":{}", config.listen.port())) {
+        let listen = config.listen;
+        report.warnings.push(format!("the node listens on {listen}, but its peers dial {address}"));
+    }
+    Ok(report)
+}
+
+fn check_certificate(
+    node: NodeId,
+    path: &Path,
+    identity: TlsIdentity,
+    manifest: SignedManifest,
+) -> Result<CheckReport, SetupError> {
+    let leaf = identity.certificate_chain[0].clone();
+    check_key_pair(path, identity)?;
+    let found = Trust::from_manifest(manifest.manifest()).verify_certificate(&leaf)?;
+    if found != node {
+        return Err(SetupError::WrongNode { expected: node, found });
+    }
+    let mut after_rotation = manifest.manifest().clone();
+    let members = after_rotation.members.iter_mut().map(|entry| &mut entry.ca_certificates);
+    let aggregators = after_rotation.aggregators.iter_mut().map(|entry| &mut entry.ca_certificates);
+    for certificates in members.chain(aggregators) {
+        certificates.drain(..certificates.len() - 1);
+    }
+    let mut warnings = Vec::new();
+    if Trust::from_manifest(&after_rotation).verify_certificate(&leaf).is_err() {
+        warnings.push("the certificate is from the old CA; renew it before that CA is retired".to_owned());
+    }
+    Ok(CheckReport { node, manifest, warnings })
+}
+
+fn check_key_pair(key_path: &Path, identity: TlsIdentity) -> Result<(), ConfigError> {
+    check_private_mode(key_path)?;
+    let provider = get_crypto_provider();
+    rustls::sign::CertifiedKey::from_der(identity.certificate_chain, identity.private_key, &provider)
+        .map(drop)
+        .map_err(|error| {
+            ConfigError::describe_malformed(key_path, format!("the private key does not fit its certificate: {error}"))
+        })
+}
+
+fn check_private_mode(path: &Path) -> Result<(), ConfigError> {
+    let metadata = fs::metadata(path).map_err(ConfigError::wrap_io("inspect", path))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o007 != 0 {
+        let reason = format!("it holds a secret, and mode {mode:04o} gives every user access; use 0600");
+        return Err(ConfigError::describe_malformed(path, reason));
+    }
+    Ok(())
+}
