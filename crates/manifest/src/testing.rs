@@ -121,11 +121,11 @@ pub fn fill_missing_secrets(
 }
 
 impl Consortium {
-    /// Signs `manifest` as a majority of the aggregators, without checking it.
+    /// Signs `manifest` as every aggregator, without checking it.
     pub fn sign_manifest(&self, manifest: Manifest) -> SignedManifest {
-        let threshold = manifest.threshold();
+        let aggregator_count = manifest.aggregator_count();
         let mut signed = SignedManifest::new(manifest);
-        for (aggregator, keys) in (0..threshold).zip(&self.aggregator_keys) {
+        for (aggregator, keys) in (0..aggregator_count).zip(&self.aggregator_keys) {
             let signature = signed.create_signature(aggregator, &keys.signing);
             signed
                 .add_signature(signature)

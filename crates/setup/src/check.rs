@@ -40,9 +40,13 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
     };
     let manifest = report.manifest.manifest();
     if manifest.normalization_version != NORMALIZATION_VERSION {
-        return Err(SetupError::UnsupportedNormalization(manifest.normalization_version));
+        return Err(SetupError::UnsupportedNormalization(
+            manifest.normalization_version,
+        ));
     }
-    report.warnings.extend(crate::review::list_warnings(manifest));
+    report
+        .warnings
+        .extend(crate::review::list_warnings(manifest));
     Ok(report)
 }
 
@@ -51,8 +55,15 @@ fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
     check_private_mode(&config.keys.encryption_key)?;
     check_private_mode(&config.keys.fingerprint_key)?;
     let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
-    latest.manifest().open_member_secrets(config.member, &identity.encryption_key)?;
-    let mut report = check_certificate(config.node_id(), &config.keys.node_certificate, identity.tls, latest)?;
+    latest
+        .manifest()
+        .open_member_secrets(config.member, &identity.encryption_key)?;
+    let mut report = check_certificate(
+        config.node_id(),
+        &config.keys.node_certificate,
+        identity.tls,
+        latest,
+    )?;
     let node_count = config.store.peers.len();
     if node_count < MIN_DURABLE_NODE_COUNT {
         report.warnings.push(format!(
@@ -77,10 +88,17 @@ fn check_aggregator(config: &AggregatorConfig) -> Result<CheckReport, SetupError
     let addresses = &manifest.aggregators[usize::from(config.aggregator)].addresses;
     let address = addresses.get(usize::from(config.committee)).cloned();
     let address = address.ok_or(SetupError::UnknownCommittee(config.node_id()))?;
-    let mut report = check_certificate(config.node_id(), &config.keys.node_certificate, identity.tls, latest)?;
+    let mut report = check_certificate(
+        config.node_id(),
+        &config.keys.node_certificate,
+        identity.tls,
+        latest,
+    )?;
     if !address.ends_with(&format!(":{}", config.listen.port())) {
         let listen = config.listen;
-        report.warnings.push(format!("the node listens on {listen}, but its peers dial {address}"));
+        report.warnings.push(format!(
+            "the node listens on {listen}, but its peers dial {address}"
+        ));
     }
     Ok(report)
 }
@@ -95,36 +113,62 @@ fn check_certificate(
     check_key_pair(path, identity)?;
     let found = Trust::from_manifest(manifest.manifest()).verify_certificate(&leaf)?;
     if found != node {
-        return Err(SetupError::WrongNode { expected: node, found });
+        return Err(SetupError::WrongNode {
+            expected: node,
+            found,
+        });
     }
     let mut after_rotation = manifest.manifest().clone();
-    let members = after_rotation.members.iter_mut().map(|entry| &mut entry.ca_certificates);
-    let aggregators = after_rotation.aggregators.iter_mut().map(|entry| &mut entry.ca_certificates);
+    let members = after_rotation
+        .members
+        .iter_mut()
+        .map(|entry| &mut entry.ca_certificates);
+    let aggregators = after_rotation
+        .aggregators
+        .iter_mut()
+        .map(|entry| &mut entry.ca_certificates);
     for certificates in members.chain(aggregators) {
         certificates.drain(..certificates.len() - 1);
     }
     let mut warnings = Vec::new();
-    if Trust::from_manifest(&after_rotation).verify_certificate(&leaf).is_err() {
-        warnings.push("the certificate is from the old CA; renew it before that CA is retired".to_owned());
+    if Trust::from_manifest(&after_rotation)
+        .verify_certificate(&leaf)
+        .is_err()
+    {
+        warnings.push(
+            "the certificate is from the old CA; renew it before that CA is retired".to_owned(),
+        );
     }
-    Ok(CheckReport { node, manifest, warnings })
+    Ok(CheckReport {
+        node,
+        manifest,
+        warnings,
+    })
 }
 
 fn check_key_pair(key_path: &Path, identity: TlsIdentity) -> Result<(), ConfigError> {
     check_private_mode(key_path)?;
     let provider = get_crypto_provider();
-    rustls::sign::CertifiedKey::from_der(identity.certificate_chain, identity.private_key, &provider)
-        .map(drop)
-        .map_err(|error| {
-            ConfigError::describe_malformed(key_path, format!("the private key does not fit its certificate: {error}"))
-        })
+    rustls::sign::CertifiedKey::from_der(
+        identity.certificate_chain,
+        identity.private_key,
+        &provider,
+    )
+    .map(drop)
+    .map_err(|error| {
+        ConfigError::describe_malformed(
+            key_path,
+            format!("the private key does not fit its certificate: {error}"),
+        )
+    })
 }
 
 fn check_private_mode(path: &Path) -> Result<(), ConfigError> {
     let metadata = fs::metadata(path).map_err(ConfigError::wrap_io("inspect", path))?;
     let mode = metadata.permissions().mode() & 0o777;
     if mode & 0o007 != 0 {
-        let reason = format!("it holds a secret, and mode {mode:04o} gives every user access; use 0600");
+        let reason =
+            format!("it holds a secret, and mode {mode:04o} gives every user access; use 0600");
         return Err(ConfigError::describe_malformed(path, reason));
     }
     Ok(())

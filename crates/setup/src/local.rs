@@ -86,10 +86,7 @@ impl LocalConsortium {
 
     /// Opens a directory that [`Self::create`] wrote.
     pub fn open(directory: &Path) -> Result<Self, SetupError> {
-        let latest = get_exchange(directory)
-            .open_manifests()?
-            .load_chain()?
-            .pop();
+        let latest = get_exchange(directory).open_manifests()?.load_latest()?;
         Ok(Self {
             directory: directory.to_owned(),
             latest,

@@ -1,9 +1,14 @@
 //! Generation of a node directory: configuration, keys and manifests.
 
-use std::{net::{Ipv4Addr, SocketAddr}, path::{Path, PathBuf}};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
 
 use nilhaven_config::{
-    AggregatorConfig, AggregatorKeyFiles, CONFIG_FILE_NAME, ConfigError, HttpSection, MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig, StoreSection, TlsFiles,
+    AggregatorConfig, AggregatorKeyFiles, CONFIG_FILE_NAME, ConfigError, HttpSection,
+    MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig,
+    StoreSection, TlsFiles,
     files::{Access, Document, create_private_directory, replace_file},
 };
 use nilhaven_manifest::{Manifest, NodeId, Role};
@@ -31,22 +36,38 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     /// Selects the listen address of the node among its organization's `published_addresses`.
-    fn select_listen_address(&self, published_addresses: &[String]) -> Result<SocketAddr, ConfigError> {
+    fn select_listen_address(
+        &self,
+        published_addresses: &[String],
+    ) -> Result<SocketAddr, ConfigError> {
         let address = published_addresses.get(usize::from(self.number));
         let derive_address = |address: &String| {
             let port = address.rsplit_once(':')?.1.parse().ok()?;
-            Some(address.parse().unwrap_or(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port))))
+            Some(
+                address
+                    .parse()
+                    .unwrap_or(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port))),
+            )
         };
-        self.listen.or_else(|| address.and_then(derive_address)).ok_or_else(|| {
-            ConfigError::describe_setting("store.peers", format!("node {} has no host:port", self.number))
-        })
+        self.listen
+            .or_else(|| address.and_then(derive_address))
+            .ok_or_else(|| {
+                ConfigError::describe_setting(
+                    "store.peers",
+                    format!("node {} has no host:port", self.number),
+                )
+            })
     }
 }
 
 impl Organization {
     /// Writes a self-contained node directory from the latest accepted manifest. An existing
     /// configuration is not overwritten.
-    pub fn generate_node(&self, node_directory: &Path, options: &NodeOptions) -> Result<NodeId, SetupError> {
+    pub fn generate_node(
+        &self,
+        node_directory: &Path,
+        options: &NodeOptions,
+    ) -> Result<NodeId, SetupError> {
         let config_path = node_directory.join(CONFIG_FILE_NAME);
         if config_path.exists() {
             return Err(SetupError::AlreadyExists(config_path));
@@ -63,7 +84,10 @@ impl Organization {
     /// manifests. Its configuration is kept.
     pub fn renew_node(&self, node_directory: &Path) -> Result<NodeId, SetupError> {
         let found = NodeConfig::load(&node_directory.join(CONFIG_FILE_NAME))?.node_id();
-        let (NodeId::Member { node: number, .. } | NodeId::Aggregator { committee: number, .. }) = found;
+        let (NodeId::Member { node: number, .. }
+        | NodeId::Aggregator {
+            committee: number, ..
+        }) = found;
         let expected = self.find_node_id(self.read_accepted_manifest()?.manifest(), number)?;
         if expected != found {
             return Err(SetupError::WrongNode { expected, found });
@@ -71,7 +95,11 @@ impl Organization {
         self.write_node_files(number, node_directory)
     }
 
-    fn build_config(&self, manifest: &Manifest, options: &NodeOptions) -> Result<NodeConfig, SetupError> {
+    fn build_config(
+        &self,
+        manifest: &Manifest,
+        options: &NodeOptions,
+    ) -> Result<NodeConfig, SetupError> {
         let data_dir = options.data_dir.clone();
         let http = HttpSection {
             listen: options.http_listen,
@@ -82,15 +110,26 @@ impl Organization {
             NodeId::Member { member, node } => {
                 let listen = options.select_listen_address(&options.store_peers)?;
                 let store = StoreSection::new(listen, options.store_peers.iter().cloned());
-                NodeConfig::Member(Box::new(MemberConfig::new(member, node, data_dir, http, store)))
+                NodeConfig::Member(Box::new(MemberConfig::new(
+                    member, node, data_dir, http, store,
+                )))
             }
             NodeId::Aggregator { .. } if !options.store_peers.is_empty() => {
-                return Err(ConfigError::describe_setting("store.peers", "an aggregator has no store").into());
+                return Err(ConfigError::describe_setting(
+                    "store.peers",
+                    "an aggregator has no store",
+                )
+                .into());
             }
-            NodeId::Aggregator { aggregator, committee } => {
+            NodeId::Aggregator {
+                aggregator,
+                committee,
+            } => {
                 let addresses = &manifest.aggregators[usize::from(aggregator)].addresses;
                 let listen = options.select_listen_address(addresses)?;
-                NodeConfig::Aggregator(Box::new(AggregatorConfig::new(aggregator, committee, data_dir, http, listen)))
+                NodeConfig::Aggregator(Box::new(AggregatorConfig::new(
+                    aggregator, committee, data_dir, http, listen,
+                )))
             }
         })
     }

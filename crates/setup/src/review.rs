@@ -13,10 +13,16 @@ use crate::SetupError;
 pub const MIN_ROUTING_NOTICE_MS: u64 = 60_000;
 
 /// Checks that each routing entry that `manifest` adds to `previous` starts late enough.
-pub fn check_routing_notice(manifest: &Manifest, previous: &Manifest, now_ms: u64) -> Result<(), SetupError> {
+pub fn check_routing_notice(
+    manifest: &Manifest,
+    previous: &Manifest,
+    now_ms: u64,
+) -> Result<(), SetupError> {
     match manifest.routing.get(previous.routing.len()) {
         Some(entry) if entry.from_ms < now_ms.saturating_add(MIN_ROUTING_NOTICE_MS) => {
-            Err(SetupError::RoutingTooEarly { from_ms: entry.from_ms })
+            Err(SetupError::RoutingTooEarly {
+                from_ms: entry.from_ms,
+            })
         }
         _ => Ok(()),
     }
@@ -29,7 +35,10 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
             manifest.cohort_size == 1,
             "with cohort_size 1, a querier can compute a member's score from two answers",
         ),
-        (manifest.members.len() < 3, "with fewer than 3 members, a sum reveals the other member's score"),
+        (
+            manifest.members.len() < 3,
+            "with fewer than 3 members, a sum reveals the other member's score",
+        ),
         (
             count_tolerated_absences(&manifest.cohorts, manifest.min_responders) == Some(0),
             "one absent member can be enough to refuse queries; consider a lower min_responders",
@@ -46,31 +55,60 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
         [
             ("min_responders", u32::from(version.min_responders)),
             ("cohort_size", u32::from(version.cohort_size)),
-            ("known_fraud_score_sum", version.policy.known_fraud_score_sum),
-            ("known_fraud_flagged_by", version.policy.known_fraud_flagged_by),
+            (
+                "known_fraud_score_sum",
+                version.policy.known_fraud_score_sum,
+            ),
+            (
+                "known_fraud_flagged_by",
+                version.policy.known_fraud_flagged_by,
+            ),
             ("retention_s", version.retention_s),
         ]
     };
-    for ((name, new), (_, old)) in list_settings(manifest).into_iter().zip(list_settings(previous)) {
+    for ((name, new), (_, old)) in list_settings(manifest)
+        .into_iter()
+        .zip(list_settings(previous))
+    {
         if new != old {
             changes.push(format!("{name}: {old} -> {new}"));
         }
     }
     list_member_changes(manifest, previous, &mut changes);
 
-    let old_enrolments: Vec<_> = previous.list_enrolments().map(|signed| signed.statement).collect();
+    let old_enrolments: Vec<_> = previous
+        .list_enrolments()
+        .map(|signed| signed.statement)
+        .collect();
     for new in manifest.list_enrolments().map(|signed| signed.statement) {
-        if let Some(old) = old_enrolments.iter().find(|old| old.keys == new.keys && **old != new) {
-            changes.push(format!("update {}: {} -> {}", new.name, format_enrolment(old), format_enrolment(&new)));
+        if let Some(old) = old_enrolments
+            .iter()
+            .find(|old| old.keys == new.keys && **old != new)
+        {
+            changes.push(format!(
+                "update {}: {} -> {}",
+                new.name,
+                format_enrolment(old),
+                format_enrolment(&new)
+            ));
         }
     }
     if manifest.sealing_key != previous.sealing_key {
         changes.push("new sealing key".to_owned());
     }
-    let new_cohorts = manifest.cohorts.iter().filter(|cohort| !previous.cohorts.contains(cohort));
-    changes.extend(new_cohorts.map(|cohort| format!("new cohort {}", format_cohort(manifest, cohort))));
+    let new_cohorts = manifest
+        .cohorts
+        .iter()
+        .filter(|cohort| !previous.cohorts.contains(cohort));
+    changes.extend(
+        new_cohorts.map(|cohort| format!("new cohort {}", format_cohort(manifest, cohort))),
+    );
     let list_common = |own: &Manifest, other: &Manifest| -> Vec<Vec<MemberId>> {
-        own.cohorts.iter().filter(|cohort| other.cohorts.contains(cohort)).cloned().collect()
+        own.cohorts
+            .iter()
+            .filter(|cohort| other.cohorts.contains(cohort))
+            .cloned()
+            .collect()
     };
     if list_common(manifest, previous) != list_common(previous, manifest) {
         changes.push("cohorts reordered".to_owned());
@@ -81,16 +119,25 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
 }
 
 fn list_member_changes(manifest: &Manifest, previous: &Manifest, changes: &mut Vec<String>) {
-    let removed = previous.members.iter().filter(|old| manifest.get_member(old.id).is_none());
+    let removed = previous
+        .members
+        .iter()
+        .filter(|old| manifest.get_member(old.id).is_none());
     changes.extend(removed.map(|old| format!("remove member {}", old.name)));
     for new in &manifest.members {
         let (name, quotas) = (&new.name, format_quotas(new.quotas));
         let Some(old) = previous.get_member(new.id) else {
-            changes.push(format!("add member {name}: fingerprint {}, quotas {quotas}", new.keys.format_fingerprint()));
+            changes.push(format!(
+                "add member {name}: fingerprint {}, quotas {quotas}",
+                new.keys.format_fingerprint()
+            ));
             continue;
         };
         if new.quotas != old.quotas {
-            changes.push(format!("quotas of {name}: {} -> {quotas}", format_quotas(old.quotas)));
+            changes.push(format!(
+                "quotas of {name}: {} -> {quotas}",
+                format_quotas(old.quotas)
+            ));
         }
         if new.seeds != old.seeds {
             changes.push(format!("new mask seeds of {name}"));
@@ -99,22 +146,35 @@ fn list_member_changes(manifest: &Manifest, previous: &Manifest, changes: &mut V
 }
 
 fn format_enrolment(enrolment: &Enrolment) -> String {
-    let mut fields = vec![format!("serial {}", enrolment.serial), format!("{} CA", enrolment.ca_certificates.len())];
+    let mut fields = vec![
+        format!("serial {}", enrolment.serial),
+        format!("{} CA", enrolment.ca_certificates.len()),
+    ];
     fields.extend(enrolment.addresses.iter().cloned());
     format!("[{}]", fields.join(", "))
 }
 
 fn format_quotas(quotas: Quotas) -> String {
-    format!("{}/{}/{}", quotas.queries_per_s, quotas.oprf_per_s, quotas.import_per_s)
+    format!(
+        "{}/{}/{}",
+        quotas.queries_per_s, quotas.oprf_per_s, quotas.import_per_s
+    )
 }
 
 fn format_cohort(manifest: &Manifest, cohort: &[MemberId]) -> String {
-    let members = cohort.iter().filter_map(|&member| manifest.get_member(member));
-    members.map(|entry| entry.name.as_str()).collect::<Vec<_>>().join("+")
+    let members = cohort
+        .iter()
+        .filter_map(|&member| manifest.get_member(member));
+    members
+        .map(|entry| entry.name.as_str())
+        .collect::<Vec<_>>()
+        .join("+")
 }
 
 fn format_routing(entry: &RoutingEntry) -> String {
-    let start = i64::try_from(entry.from_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    let start = i64::try_from(entry.from_ms)
+        .ok()
+        .and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     let start = start.map_or_else(|| format!("{} ms", entry.from_ms), |time| time.to_string());
     format!("{} committee(s) from {start}", entry.committee_count)
 }
@@ -126,10 +186,15 @@ impl Display for Summary<'_> {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let manifest = self.0;
         let (member_count, policy) = (manifest.members.len(), manifest.policy);
-        let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders).unwrap_or(0);
+        let absences =
+            count_tolerated_absences(&manifest.cohorts, manifest.min_responders).unwrap_or(0);
         writeln!(output, "consortium: {}", manifest.consortium)?;
         writeln!(output, "version: {}", manifest.version)?;
-        writeln!(output, "min_responders: {} of {member_count} members", manifest.min_responders)?;
+        writeln!(
+            output,
+            "min_responders: {} of {member_count} members",
+            manifest.min_responders
+        )?;
         writeln!(output, "tolerated absences: any {absences} members")?;
         writeln!(
             output,
@@ -142,19 +207,40 @@ impl Display for Summary<'_> {
         }
         if let Some(key) = &manifest.sealing_key {
             let issuer = format_cohort(manifest, &[key.issuer]);
-            writeln!(output, "sealing key: issued by {issuer} for version {}", key.manifest_version)?;
+            writeln!(
+                output,
+                "sealing key: issued by {issuer} for version {}",
+                key.manifest_version
+            )?;
         }
-        let cohorts: Vec<_> = manifest.cohorts.iter().map(|cohort| format_cohort(manifest, cohort)).collect();
+        let cohorts: Vec<_> = manifest
+            .cohorts
+            .iter()
+            .map(|cohort| format_cohort(manifest, cohort))
+            .collect();
         writeln!(output, "cohorts: {}", cohorts.join(" "))?;
         writeln!(output, "aggregators (index, name, fingerprint, addresses):")?;
         for (index, entry) in manifest.aggregators.iter().enumerate() {
-            let (fingerprint, addresses) = (entry.keys.format_fingerprint(), entry.addresses.join(" "));
-            writeln!(output, "{index:>5}  {:<20}  {fingerprint}  {addresses}", entry.name)?;
+            let (fingerprint, addresses) =
+                (entry.keys.format_fingerprint(), entry.addresses.join(" "));
+            writeln!(
+                output,
+                "{index:>5}  {:<20}  {fingerprint}  {addresses}",
+                entry.name
+            )?;
         }
-        writeln!(output, "members (ID, name, fingerprint, query/OPRF/import quotas per second):")?;
+        writeln!(
+            output,
+            "members (ID, name, fingerprint, query/OPRF/import quotas per second):"
+        )?;
         for entry in &manifest.members {
-            let (fingerprint, quotas) = (entry.keys.format_fingerprint(), format_quotas(entry.quotas));
-            writeln!(output, "{:>5}  {:<20}  {fingerprint}  {quotas}", entry.id, entry.name)?;
+            let (fingerprint, quotas) =
+                (entry.keys.format_fingerprint(), format_quotas(entry.quotas));
+            writeln!(
+                output,
+                "{:>5}  {:<20}  {fingerprint}  {quotas}",
+                entry.id, entry.name
+            )?;
         }
         Ok(())
     }

@@ -1,0 +1,60 @@
+//! The stored form of manifests.
+
+use nilhaven_manifest::{MAX_MANIFEST_BYTES, ManifestError, SignedManifest};
+use proptest::prelude::*;
+
+const GENESIS: &[u8] = include_bytes!("fixtures/v1-genesis.json");
+const GENESIS_HASH: &str = "49ff96c057682e72c7edf9c9c6a0f434e52671bcee6bee7022860533ed489ac2";
+
+#[test]
+fn format_1_keeps_its_hash_signatures_and_bytes() {
+    let genesis = SignedManifest::from_bytes(GENESIS).unwrap();
+    assert_eq!(hex::encode(genesis.hash()), GENESIS_HASH);
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), GENESIS);
+}
+
+#[test]
+fn reformatting_the_json_keeps_the_hash() {
+    let json: serde_json::Value = serde_json::from_slice(GENESIS).unwrap();
+    let compact = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();
+    assert_eq!(hex::encode(compact.hash()), GENESIS_HASH);
+}
+
+#[test]
+fn unreadable_input_names_its_cause() {
+    let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
+    assert!(matches!(
+        parse(br#"{"format": 2, "other": 1}"#),
+        ManifestError::UnsupportedFormat(2)
+    ));
+    assert!(matches!(
+        parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),
+        ManifestError::TooLarge(_)
+    ));
+    assert!(matches!(
+        parse(&GENESIS[..GENESIS.len() / 2]),
+        ManifestError::Malformed(_)
+    ));
+    assert!(matches!(
+        parse(&[b'['; 100_000]),
+        ManifestError::Malformed(_)
+    ));
+    let misspelled = String::from_utf8_lossy(GENESIS).replace("retention_s", "retention");
+    assert!(
+        parse(misspelled.as_bytes())
+            .to_string()
+            .contains("unknown field `retention`")
+    );
+}
+
+proptest! {
+    #[test]
+    fn a_corrupt_byte_never_verifies_as_another_manifest(index in 0..GENESIS.len(), byte in b' '..=b'~') {
+        let mut bytes = GENESIS.to_vec();
+        bytes[index] = byte;
+        if let Ok(parsed) = SignedManifest::from_bytes(&bytes) && parsed.verify_genesis().is_ok() {
+            prop_assert_eq!(hex::encode(parsed.hash()), GENESIS_HASH);
+        }
+    }
+}

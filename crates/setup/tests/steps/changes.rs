@@ -1,0 +1,216 @@
+//! Successor manifests.
+
+use nilhaven_manifest::{ManifestError, MemberId, RoutingEntry};
+use nilhaven_setup::{
+    ManifestChanges, Prerequisite, QuotaChange, SetupError,
+    proposal::Proposal,
+    review::{MIN_ROUTING_NOTICE_MS, check_routing_notice, list_changes},
+};
+
+use crate::{create_consortium, list_names};
+
+#[test]
+fn a_review_lists_exactly_the_requested_changes() {
+    let (_root, mut consortium) = create_consortium(3);
+    let genesis = consortium.get_manifest().clone();
+    consortium
+        .open_organization("m04")
+        .unwrap()
+        .add_ca()
+        .unwrap();
+    let changes = ManifestChanges {
+        add_members: list_names(&["newcomer"]),
+        remove_members: list_names(&["m02"]),
+        update_enrolments: list_names(&["m04"]),
+        rotate_seeds: list_names(&["m01"]),
+        min_responders: Some(3),
+        known_fraud_score_sum: Some(7),
+        quotas: QuotaChange {
+            members: list_names(&["m00"]),
+            import_per_s: Some(0),
+            ..QuotaChange::default()
+        },
+        ..ManifestChanges::default()
+    };
+    let successor = consortium.sign_successor(&changes).unwrap();
+    successor.verify_successor(&genesis).unwrap();
+    let newcomer = successor.manifest().find_member("newcomer").unwrap();
+    assert_eq!(newcomer.id, MemberId(6));
+    let addition = format!(
+        "add member newcomer: fingerprint {}, quotas 12000/48000/100000",
+        newcomer.keys.format_fingerprint()
+    );
+    assert_eq!(
+        list_changes(successor.manifest(), genesis.manifest()),
+        [
+            "min_responders: 2 -> 3",
+            "known_fraud_score_sum: 5 -> 7",
+            "remove member m02",
+            "quotas of m00: 12000/48000/100000 -> 12000/48000/0",
+            "new mask seeds of m01",
+            &addition,
+            "update m04: [serial 1, 1 CA] -> [serial 2, 2 CA]",
+            "new sealing key",
+            "new cohort m03+newcomer",
+        ]
+    );
+    let removed = consortium.open_organization("m02").unwrap();
+    assert!(matches!(
+        removed.accept_manifests(&consortium.get_exchange(), None),
+        Err(SetupError::NotListed { .. })
+    ));
+}
+
+#[test]
+fn invalid_changes_leave_no_draft() {
+    let (_root, consortium) = create_consortium(3);
+    let exchange = consortium.get_exchange();
+    let default = ManifestChanges::default;
+    let cases = [
+        (
+            "\"m09\" is not listed",
+            ManifestChanges {
+                remove_members: list_names(&["m09"]),
+                ..default()
+            },
+        ),
+        (
+            "m00 is listed twice",
+            ManifestChanges {
+                add_members: list_names(&["m00"]),
+                ..default()
+            },
+        ),
+        (
+            "a0 does not have the role member",
+            ManifestChanges {
+                add_members: list_names(&["a0"]),
+                ..default()
+            },
+        ),
+        (
+            "invalid name",
+            ManifestChanges {
+                add_members: list_names(&["../m00"]),
+                ..default()
+            },
+        ),
+        (
+            "invalid min_responders",
+            ManifestChanges {
+                remove_members: list_names(&["m00"]),
+                min_responders: Some(6),
+                ..default()
+            },
+        ),
+        (
+            "invalid cohort_size",
+            ManifestChanges {
+                cohort_size: Some(0),
+                ..default()
+            },
+        ),
+        (
+            "invalid routing",
+            ManifestChanges {
+                add_routing: Some(RoutingEntry {
+                    from_ms: 1,
+                    committee_count: 2,
+                }),
+                ..default()
+            },
+        ),
+    ];
+    for (expected, changes) in cases {
+        let message = Proposal::create(&exchange, &changes, false)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+        assert!(matches!(
+            Proposal::open(&exchange),
+            Err(SetupError::OutOfOrder(Prerequisite::DraftCreated))
+        ));
+    }
+}
+
+#[test]
+fn an_aggregator_signs_one_manifest_per_version() {
+    let (_root, consortium) = create_consortium(3);
+    let (exchange, a0) = (
+        consortium.get_exchange(),
+        consortium.open_organization("a0").unwrap(),
+    );
+    let propose = |min_responders, replace| {
+        let changes = ManifestChanges {
+            min_responders: Some(min_responders),
+            ..ManifestChanges::default()
+        };
+        let proposal = Proposal::create(&exchange, &changes, replace)?;
+        Ok::<_, SetupError>((proposal.assemble_manifest()?.hash(), proposal))
+    };
+    let (first_hash, first) = propose(3, false).unwrap();
+    first.sign_manifest(&a0, first_hash, None).unwrap();
+    first.sign_manifest(&a0, first_hash, None).unwrap();
+    let result = first.finalize_manifest();
+    assert!(matches!(
+        result,
+        Err(SetupError::Manifest(ManifestError::TooFewSignatures {
+            found: 1,
+            required: 2
+        }))
+    ));
+
+    assert!(matches!(
+        propose(4, false),
+        Err(SetupError::AlreadyExists(_))
+    ));
+    let (second_hash, second) = propose(4, true).unwrap();
+    assert!(matches!(
+        second.sign_manifest(&a0, first_hash, None),
+        Err(SetupError::HashMismatch(_))
+    ));
+    assert!(matches!(
+        second.sign_manifest(&a0, second_hash, None),
+        Err(SetupError::AlreadySigned { version: 2, .. })
+    ));
+    second
+        .sign_manifest(&a0, second_hash, Some(first_hash))
+        .unwrap();
+}
+
+#[test]
+fn a_committee_needs_every_aggregators_address_and_advance_notice() {
+    let (_root, mut consortium) = create_consortium(3);
+    let genesis = consortium.get_manifest().clone();
+    let names = list_names(&["a0", "a1", "a2"]);
+    for name in &names {
+        let addresses = vec![
+            format!("{name}.example:7400"),
+            format!("{name}.example:7401"),
+        ];
+        consortium
+            .open_organization(name)
+            .unwrap()
+            .set_addresses(addresses)
+            .unwrap();
+    }
+    let from_ms = 1_800_000_000_000;
+    let mut changes = ManifestChanges {
+        update_enrolments: names[..2].to_vec(),
+        add_routing: Some(RoutingEntry {
+            from_ms,
+            committee_count: 2,
+        }),
+        ..ManifestChanges::default()
+    };
+    assert!(consortium.sign_successor(&changes).is_err());
+    changes.update_enrolments = names;
+    let successor = consortium.sign_successor(&changes).unwrap();
+    assert_eq!(successor.manifest().get_committee_count_at(from_ms), 2);
+    let check_at = |now_ms| check_routing_notice(successor.manifest(), genesis.manifest(), now_ms);
+    check_at(from_ms - MIN_ROUTING_NOTICE_MS).unwrap();
+    assert!(matches!(
+        check_at(from_ms - MIN_ROUTING_NOTICE_MS + 1),
+        Err(SetupError::RoutingTooEarly { .. })
+    ));
+}

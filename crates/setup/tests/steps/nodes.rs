@@ -1,0 +1,185 @@
+//! Node directories, their check, and certificate rotation.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use nilhaven_config::ManifestDirectory;
+use nilhaven_manifest::Role;
+use nilhaven_setup::{
+    ManifestChanges, NodeOptions, Prerequisite, SetupError, check_node, local::LocalConsortium,
+};
+
+use crate::{create_consortium, list_files, list_names};
+
+/// Generates node `number` of organization `name`, and returns its directory.
+fn generate_node(
+    root: &Path,
+    consortium: &LocalConsortium,
+    name: &str,
+    number: u8,
+) -> Result<PathBuf, SetupError> {
+    let organization = consortium.open_organization(name)?;
+    let options = NodeOptions {
+        number,
+        data_dir: "data".into(),
+        http_listen: "127.0.0.1:8400".parse().unwrap(),
+        http_tls: None,
+        listen: None,
+        store_peers: match organization.get_enrolment().role {
+            Role::Member => list_names(&["n0.example:7500", "n1.example:7500", "n2.example:7500"]),
+            Role::Aggregator => Vec::new(),
+        },
+    };
+    let directory = root.join(format!("{name}-{number}"));
+    organization
+        .generate_node(&directory, &options)
+        .map(|_| directory)
+}
+
+#[test]
+fn a_generated_node_passes_the_check_and_holds_no_signing_key() {
+    let (root, consortium) = create_consortium(3);
+    let generate = |name, number| generate_node(root.path(), &consortium, name, number);
+    for (name, number, expected) in [
+        ("m03", 2, "member-3-node-2"),
+        ("a1", 0, "aggregator-1-committee-0"),
+    ] {
+        let directory = generate(name, number).unwrap();
+        let report = check_node(&directory.join("node.toml")).unwrap();
+        assert_eq!(
+            (report.node.to_string().as_str(), report.warnings),
+            (expected, Vec::new())
+        );
+        let texts = list_files(&directory)
+            .into_iter()
+            .map(|path| fs::read_to_string(path).unwrap());
+        assert!(
+            !texts
+                .into_iter()
+                .any(|text| text.contains("signing_key") || text.contains("certificate_authority"))
+        );
+        assert!(matches!(
+            generate(name, number),
+            Err(SetupError::AlreadyExists(_))
+        ));
+    }
+    assert!(matches!(
+        generate("a1", 1),
+        Err(SetupError::UnknownCommittee(_))
+    ));
+    assert!(
+        generate("m03", 3)
+            .unwrap_err()
+            .to_string()
+            .contains("store.peers")
+    );
+    let result = consortium
+        .open_organization("m02")
+        .unwrap()
+        .renew_node(&root.path().join("m03-2"));
+    assert!(matches!(result, Err(SetupError::WrongNode { .. })));
+}
+
+#[test]
+fn the_check_finds_another_nodes_files_and_open_modes() {
+    let (root, consortium) = create_consortium(3);
+    let [m00, sibling, m01, a0, a1] = [("m00", 0), ("m00", 1), ("m01", 0), ("a0", 0), ("a1", 0)]
+        .map(|(name, number)| generate_node(root.path(), &consortium, name, number).unwrap());
+    let cases = [
+        (
+            &m00,
+            &sibling,
+            "keys/node.pem",
+            "found those of member-0-node-1",
+        ),
+        (&m00, &m01, "keys/encryption-key.json", "wrong key"),
+        (
+            &a0,
+            &a1,
+            "keys/key-share.json",
+            "the key share does not belong",
+        ),
+    ];
+    for (node, other, file, expected) in cases {
+        let (path, config_path) = (node.join(file), node.join("node.toml"));
+        let original = fs::read(&path).unwrap();
+        fs::copy(other.join(file), &path).unwrap();
+        let message = check_node(&config_path).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+        fs::write(&path, original).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        assert!(
+            check_node(&config_path)
+                .unwrap_err()
+                .to_string()
+                .contains("mode 0644")
+        );
+        fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        check_node(&config_path).unwrap();
+    }
+
+    let [own, other] =
+        [&m00, &sibling].map(|node| fs::read_to_string(node.join("keys/node.pem")).unwrap());
+    let find_key = |pem: &str| pem.find("-----BEGIN PRIVATE KEY").unwrap();
+    fs::write(
+        m00.join("keys/node.pem"),
+        [&own[..find_key(&own)], &other[find_key(&other)..]].concat(),
+    )
+    .unwrap();
+    assert!(
+        check_node(&m00.join("node.toml"))
+            .unwrap_err()
+            .to_string()
+            .contains("does not fit its certificate")
+    );
+}
+
+#[test]
+fn both_cas_are_trusted_during_a_rotation_and_only_the_new_one_afterwards() {
+    let (root, mut consortium) = create_consortium(3);
+    let [renewed, stale] =
+        [0, 1].map(|number| generate_node(root.path(), &consortium, "m00", number).unwrap());
+    let mut member = consortium.open_organization("m00").unwrap();
+    let mut publish_enrolment = || {
+        let changes = ManifestChanges {
+            update_enrolments: list_names(&["m00"]),
+            ..ManifestChanges::default()
+        };
+        let successor = consortium.sign_successor(&changes).unwrap();
+        for node in [&renewed, &stale] {
+            ManifestDirectory::open(&node.join("manifests"))
+                .unwrap()
+                .install(&successor)
+                .unwrap();
+        }
+    };
+    let count_warnings =
+        |node: &Path| check_node(&node.join("node.toml")).map(|report| report.warnings.len());
+
+    member.add_ca().unwrap();
+    assert!(matches!(
+        member.add_ca(),
+        Err(SetupError::OutOfOrder(Prerequisite::NoRotationInProgress))
+    ));
+    assert!(matches!(
+        member.retire_ca(),
+        Err(SetupError::OutOfOrder(Prerequisite::ReplacementPublished))
+    ));
+    publish_enrolment();
+    member.renew_node(&renewed).unwrap();
+    assert_eq!(
+        (
+            count_warnings(&renewed).unwrap(),
+            count_warnings(&stale).unwrap()
+        ),
+        (0, 1)
+    );
+
+    member.retire_ca().unwrap();
+    publish_enrolment();
+    assert_eq!(count_warnings(&renewed).unwrap(), 0);
+    assert!(matches!(count_warnings(&stale), Err(SetupError::Trust(_))));
+}
