@@ -2,13 +2,18 @@
 
 mod backup;
 mod bench;
+mod ceremony;
 mod cluster;
+mod config;
 mod demo;
 mod export;
 mod import;
 mod node;
 mod query;
 mod report;
+mod manifest;
+mod organization;
+mod repair;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,6 +40,21 @@ pub enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup file into a member.
     Restore(backup::RestoreArgs),
+    /// Create an organization's keys and enrolment, or revise the enrolment.
+    #[command(subcommand, name = "org")]
+    Organization(organization::OrganizationCommand),
+    /// Generate the OPRF key among the aggregators, without a dealer.
+    #[command(subcommand)]
+    Ceremony(ceremony::CeremonyCommand),
+    /// Draft, sign, verify and publish the consortium's manifest.
+    #[command(subcommand)]
+    Manifest(manifest::ManifestCommand),
+    /// Generate, renew or check a node's configuration and keys.
+    #[command(subcommand)]
+    Config(config::ConfigCommand),
+    /// Recover an aggregator's lost key share with the help of other aggregators.
+    #[command(subcommand)]
+    Repair(repair::RepairCommand),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -50,5 +70,10 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run_export(args),
         Command::Backup(args) => backup::run_backup(args),
         Command::Restore(args) => backup::run_restore(args),
+        Command::Organization(command) => organization::run_organization(command),
+        Command::Ceremony(command) => ceremony::run_ceremony(command),
+        Command::Manifest(command) => manifest::run_manifest(command),
+        Command::Config(command) => config::run_config(command),
+        Command::Repair(command) => repair::run_repair(command),
     }
 }

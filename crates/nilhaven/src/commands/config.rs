@@ -1,0 +1,111 @@
+//! `nilhaven config`: node directories.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use nilhaven_config::{CONFIG_FILE_NAME, TlsFiles};
+use nilhaven_setup::{NodeOptions, check_node};
+
+use super::organization::OrganizationOption;
+
+#[derive(clap::Args)]
+pub struct GenerateOptions {
+    #[command(flatten)]
+    organization: OrganizationOption,
+    /// The directory that receives node.toml, keys/ and manifests/
+    #[arg(long, value_name = "DIR")]
+    node_dir: PathBuf,
+    /// A member's node number, or an aggregator's committee
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    node: u8,
+    /// The store addresses of all of a member's nodes, in order of node number
+    #[arg(long, value_name = "HOST:PORT,..", value_delimiter = ',')]
+    store_peers: Vec<String>,
+    /// The local address for links [default: from the node's published address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The address of the HTTP API; any but loopback needs a certificate
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8400")]
+    http_listen: SocketAddr,
+    /// The PEM certificate chain of the HTTP API, on the node's machine
+    #[arg(long, value_name = "FILE", requires = "http_private_key")]
+    http_certificate: Option<PathBuf>,
+    /// The PEM private key of the HTTP API, on the node's machine
+    #[arg(long, value_name = "FILE", requires = "http_certificate")]
+    http_private_key: Option<PathBuf>,
+    /// The data directory; a relative path is inside the node directory
+    #[arg(long, value_name = "DIR", default_value = "data")]
+    data_dir: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum ConfigCommand {
+    /// Write a node's configuration, keys and manifests to a directory
+    Generate(GenerateOptions),
+    /// Replace a node directory's certificate and keys; they apply at the node's next start
+    Renew {
+        #[command(flatten)]
+        organization: OrganizationOption,
+        /// A directory that `config generate` wrote
+        #[arg(long, value_name = "DIR")]
+        node_dir: PathBuf,
+    },
+    /// Check a node's configuration, keys and manifests without starting it
+    Check {
+        /// The node's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
+    match command {
+        ConfigCommand::Generate(options) => generate_node(options)?,
+        ConfigCommand::Renew {
+            organization,
+            node_dir,
+        } => {
+            let node = organization.open()?.renew_node(&node_dir)?;
+            println!("renewed the keys of {node}; restart it to use them");
+        }
+        ConfigCommand::Check { config } => {
+            let report = check_node(&config)?;
+            for warning in &report.warnings {
+                eprintln!("warning: {warning}");
+            }
+            let (version, hash) = (
+                report.manifest.manifest().version,
+                hex::encode(report.manifest.hash()),
+            );
+            println!(
+                "{} is configured correctly for manifest version {version}",
+                report.node
+            );
+            println!("hash: {hash}");
+        }
+    }
+    Ok(())
+}
+
+fn generate_node(options: GenerateOptions) -> anyhow::Result<()> {
+    let tls_paths = options.http_certificate.zip(options.http_private_key);
+    let node_options = NodeOptions {
+        number: options.node,
+        data_dir: options.data_dir,
+        http_listen: options.http_listen,
+        http_tls: tls_paths.map(|(certificate, private_key)| TlsFiles {
+            certificate,
+            private_key,
+        }),
+        listen: options.listen,
+        store_peers: options.store_peers,
+    };
+    let node = options
+        .organization
+        .open()?
+        .generate_node(&options.node_dir, &node_options)?;
+    println!(
+        "wrote {} for {node}",
+        options.node_dir.join(CONFIG_FILE_NAME).display()
+    );
+    Ok(())
+}

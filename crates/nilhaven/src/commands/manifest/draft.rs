@@ -1,0 +1,110 @@
+//! `nilhaven manifest draft`: the changes of the next version.
+
+use anyhow::Context;
+use nilhaven_manifest::RoutingEntry;
+use nilhaven_setup::{ManifestChanges, QuotaChange, proposal::Proposal};
+
+use crate::commands::organization::ExchangeOption;
+
+#[derive(clap::Args)]
+pub struct DraftOptions {
+    #[command(flatten)]
+    exchange: ExchangeOption,
+    /// Discard an existing draft of this version, with its contributions and signatures
+    #[arg(long)]
+    replace: bool,
+    /// Add enrolled members [default for version 1: all, in order of name]
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    add: Vec<String>,
+    /// Remove members
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    remove: Vec<String>,
+    /// Take these organizations' revised enrolments (CAs, addresses) from the exchange
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    update: Vec<String>,
+    /// Require new mask seeds from these members
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    rotate_seeds: Vec<String>,
+    /// Require a new sealing key; --add and --remove imply it
+    #[arg(long)]
+    rotate_sealing_key: bool,
+    /// k, the fewest members in a verdict [default for version 1: half]
+    #[arg(long, value_name = "COUNT")]
+    min_responders: Option<u16>,
+    /// The smallest cohort [default for version 1: 2]
+    #[arg(long, value_name = "COUNT")]
+    cohort_size: Option<u16>,
+    /// The lowest score_sum that is known fraud [default for version 1: 5]
+    #[arg(long, value_name = "SUM")]
+    known_fraud_score_sum: Option<u32>,
+    /// The lowest flagged_by that is known fraud [default for version 1: 3]
+    #[arg(long, value_name = "COUNT")]
+    known_fraud_flagged_by: Option<u32>,
+    /// How long a query ID can be retried [default for version 1: 3600]
+    #[arg(long, value_name = "SECONDS")]
+    retention_s: Option<u32>,
+    /// The query quota
+    #[arg(long, value_name = "RATE")]
+    queries_per_s: Option<u32>,
+    /// The OPRF quota for queries and live reports
+    #[arg(long, value_name = "RATE")]
+    oprf_per_s: Option<u32>,
+    /// The OPRF quota for imports
+    #[arg(long, value_name = "RATE")]
+    import_per_s: Option<u32>,
+    /// Apply the quotas to these members only [default: all]
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
+    quotas_for: Vec<String>,
+    /// Spread query IDs over this many committees
+    #[arg(long, value_name = "COUNT", requires = "committees_from")]
+    committees: Option<u8>,
+    /// The first query ID timestamp that --committees applies to, in RFC 3339
+    #[arg(long, value_name = "TIME", requires = "committees")]
+    committees_from: Option<jiff::Timestamp>,
+}
+
+pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
+    let add_routing = match options.committees.zip(options.committees_from) {
+        Some((committee_count, start)) => Some(RoutingEntry {
+            from_ms: u64::try_from(start.as_millisecond())
+                .context("--committees-from is before 1970")?,
+            committee_count,
+        }),
+        None => None,
+    };
+    let changes = ManifestChanges {
+        add_members: options.add,
+        remove_members: options.remove,
+        update_enrolments: options.update,
+        rotate_seeds: options.rotate_seeds,
+        rotate_sealing_key: options.rotate_sealing_key,
+        min_responders: options.min_responders,
+        cohort_size: options.cohort_size,
+        known_fraud_score_sum: options.known_fraud_score_sum,
+        known_fraud_flagged_by: options.known_fraud_flagged_by,
+        retention_s: options.retention_s,
+        quotas: QuotaChange {
+            members: options.quotas_for,
+            queries_per_s: options.queries_per_s,
+            oprf_per_s: options.oprf_per_s,
+            import_per_s: options.import_per_s,
+        },
+        add_routing,
+    };
+    let proposal = Proposal::create(&options.exchange.open(), &changes, options.replace)?;
+    let draft = proposal.get_draft();
+    super::print_review(draft, proposal.get_previous());
+    let unseeded = draft.members.iter().filter(|entry| entry.seeds.is_none());
+    let contributors: Vec<&str> = unseeded.map(|entry| entry.name.as_str()).collect();
+    if !contributors.is_empty() {
+        println!(
+            "next, at {}: nilhaven manifest contribute",
+            contributors.join(", ")
+        );
+    } else if draft.sealing_key.is_none() {
+        println!("next, at any one member: nilhaven manifest contribute");
+    } else {
+        println!("next: nilhaven manifest assemble");
+    }
+    Ok(())
+}
