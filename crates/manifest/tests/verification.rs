@@ -192,7 +192,7 @@ fn changes_that_break_stored_data_or_decisions_are_refused() {
         draft.consortium.push('x')
     });
     assert_refused(consortium, IdentityChanged("a3".to_owned()), |draft| {
-        draft.aggregators.swap(3, 4)
+        draft.aggregators[3].name.push('x')
     });
     assert_refused(consortium, RoutingRewritten, |draft| {
         draft.routing[0].committee_count = 2
