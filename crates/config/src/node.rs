@@ -60,6 +60,14 @@ impl NodeConfig {
         }
     }
 
+    /// Returns the `[tuning]` table.
+    pub fn get_tuning(&self) -> &toml::Table {
+        match self {
+            Self::Member(config) => &config.tuning,
+            Self::Aggregator(config) => &config.tuning,
+        }
+    }
+
     /// Returns the `[http]` section.
     pub fn get_http(&self) -> &HttpSection {
         match self {

@@ -2,7 +2,8 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use nilhaven_config::{CONFIG_FILE_NAME, TlsFiles};
+use nilhaven_config::{CONFIG_FILE_NAME, NodeConfig, TlsFiles};
+use nilhaven_node::process::parse_tuning;
 use nilhaven_setup::{NodeOptions, check_node};
 
 use super::organization::OrganizationOption;
@@ -68,6 +69,7 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
             println!("renewed the keys of {node}; restart it to use them");
         }
         ConfigCommand::Check { config } => {
+            parse_tuning(NodeConfig::load(&config)?.get_tuning())?;
             let report = check_node(&config)?;
             for warning in &report.warnings {
                 eprintln!("warning: {warning}");

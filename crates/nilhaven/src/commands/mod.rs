@@ -8,12 +8,12 @@ mod config;
 mod demo;
 mod export;
 mod import;
-mod node;
-mod query;
-mod report;
 mod manifest;
+mod node;
 mod organization;
+mod query;
 mod repair;
+mod report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

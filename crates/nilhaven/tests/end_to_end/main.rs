@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench;
+mod consortium;
 mod harness;
 mod launcher;
 mod scoring_service;
