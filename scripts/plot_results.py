@@ -79,9 +79,7 @@ def plot_timeline(summary: Summary) -> Figure:
     timeline = summary["timeline"]
     times_s = [entry["time_s"] + 0.5 for entry in timeline]
     figure = Figure(figsize=(10, 9), layout="constrained")
-    outcomes, latency, responders, storage = (
-        figure.add_subplot(4, 1, row) for row in range(1, 5)
-    )
+    outcomes, latency, responders, storage = (figure.add_subplot(4, 1, row) for row in range(1, 5))
     for key, label in OUTCOMES:
         outcomes.plot(times_s, [entry[key] for entry in timeline], label=label)
     outcomes.set_yscale("symlog")

@@ -1,0 +1,42 @@
+"""Client for the HTTP API of Nilhaven member nodes, with query IDs, safe retries and failover."""
+
+from ._client import Client
+from ._errors import NilhavenError, ProblemError, UnavailableError, UnexpectedResponseError
+from ._failover import RetryPolicy
+from ._models import (
+    Category,
+    Identifier,
+    IdentifierResult,
+    IdentifierType,
+    Refusal,
+    RefusalCause,
+    Report,
+    ReportOutcome,
+    ReportState,
+    SavedReport,
+    Verdict,
+    VerdictResponse,
+)
+from ._query_id import create_query_id
+
+__all__ = [
+    "Category",
+    "Client",
+    "Identifier",
+    "IdentifierResult",
+    "IdentifierType",
+    "NilhavenError",
+    "ProblemError",
+    "Refusal",
+    "RefusalCause",
+    "Report",
+    "ReportOutcome",
+    "ReportState",
+    "RetryPolicy",
+    "SavedReport",
+    "UnavailableError",
+    "UnexpectedResponseError",
+    "Verdict",
+    "VerdictResponse",
+    "create_query_id",
+]

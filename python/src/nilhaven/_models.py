@@ -1,0 +1,156 @@
+"""Request and response types, and their JSON encoding."""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from datetime import datetime, timezone
+from typing import Any, Literal
+from uuid import UUID
+
+IdentifierType = Literal[
+    "iban", "uk_account", "us_account", "card", "phone", "email", "device", "ip"
+]
+Category = Literal[
+    "mule_account",
+    "authorized_push_payment",
+    "account_takeover",
+    "identity_fraud",
+    "card_fraud",
+    "first_party",
+    "other",
+]
+Verdict = Literal["clear", "suspicious", "known_fraud"]
+RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
+ReportOutcome = Literal["created", "duplicate", "conflict", "retracted"]
+ReportState = Literal["live", "expired", "retracted"]
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class Identifier:
+    """An identifier in any ordinary spelling. `country` is for national phone numbers."""
+
+    type: IdentifierType
+    value: str = field(repr=False)
+    country: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class IdentifierResult:
+    """The sum of the responders' levels, and the number of responders with a level above 0."""
+
+    verdict: Verdict
+    score_sum: int = field(repr=False)
+    flagged_by: int = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class VerdictResponse:
+    """A verdict. `verdict` is the worst in `identifiers`, which has the order of the request."""
+
+    query_id: UUID
+    verdict: Verdict
+    responders: int
+    min_responders: int
+    identifiers: tuple[IdentifierResult, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Refusal:
+    """No verdict. Unless `final`, a retry with `query_id` may still get one."""
+
+    query_id: UUID
+    final: bool
+    cause: RefusalCause
+    min_responders: int
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    """A fraud report. `report_id` is the caller's reference, and makes a retry count once."""
+
+    report_id: str
+    identifiers: Sequence[Identifier]
+    category: Category
+    confirmed_at: datetime
+    amount_minor: int | None = None
+    currency: str | None = None
+    expires_at: datetime | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SavedReport:
+    """A report as the member stores it, with its identifiers in canonical spelling."""
+
+    report: Report
+    state: ReportState
+
+
+def drop_none(fields: JsonObject) -> JsonObject:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def encode_time(name: str, time: datetime | None) -> str | None:
+    if time is None:
+        return None
+    if time.utcoffset() is None:
+        raise ValueError(f"{name} has no time zone; set tzinfo, for example to timezone.utc")
+    return time.astimezone(timezone.utc).isoformat()
+
+
+def decode_time(text: str) -> datetime:
+    # Python 3.10 accepts neither "Z" nor a fraction with 1 or 2 digits.
+    padded = re.sub(r"\.(\d+)", lambda match: f".{match[1]:0<6.6}", text)
+    return datetime.fromisoformat(padded.replace("Z", "+00:00"))
+
+
+def encode_identifiers(identifiers: Sequence[Identifier]) -> list[JsonObject]:
+    return [
+        drop_none({"type": item.type, "value": item.value, "country": item.country})
+        for item in identifiers
+    ]
+
+
+def encode_report(report: Report) -> JsonObject:
+    return drop_none(
+        {
+            "report_id": report.report_id,
+            "identifiers": encode_identifiers(report.identifiers),
+            "category": report.category,
+            "confirmed_at": encode_time("confirmed_at", report.confirmed_at),
+            "amount_minor": report.amount_minor,
+            "currency": report.currency,
+            "expires_at": encode_time("expires_at", report.expires_at),
+        }
+    )
+
+
+def decode_saved_report(body: JsonObject) -> SavedReport:
+    report = Report(
+        report_id=body["report_id"],
+        identifiers=[Identifier(item["type"], item["value"]) for item in body["identifiers"]],
+        category=body["category"],
+        confirmed_at=decode_time(body["confirmed_at"]),
+        amount_minor=body.get("amount_minor"),
+        currency=body.get("currency"),
+        expires_at=decode_time(body["expires_at"]) if body.get("expires_at") else None,
+    )
+    return SavedReport(report, body["state"])
+
+
+def decode_outcome(receipt: JsonObject) -> ReportOutcome:
+    outcome: ReportOutcome = receipt["outcome"]
+    return outcome
+
+
+def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:
+    query_id = UUID(body["query_id"])
+    if body["status"] != "verdict":
+        return Refusal(query_id, body["final"], body["cause"], body["min_responders"])
+    results = tuple(
+        IdentifierResult(item["verdict"], item["score_sum"], item["flagged_by"])
+        for item in body["identifiers"]
+    )
+    return VerdictResponse(
+        query_id, body["verdict"], body["responders"], body["min_responders"], results
+    )
