@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench;
+mod client_commands;
 mod consortium;
 mod harness;
 mod launcher;

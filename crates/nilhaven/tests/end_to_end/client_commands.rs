@@ -1,0 +1,146 @@
+//! `query`, `report`, `import`, `export`, `backup` and `restore`.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{
+    BackgroundProcess, TestCluster, TestDirectory, build_command, run_failing, wait_until,
+};
+
+const HISTORY: &str = include_str!("../../../import/tests/data/reports.csv");
+
+/// Runs commands as one member, with the URLs and the token in the environment.
+struct MemberCli<'a> {
+    cluster: &'a TestCluster,
+    member_index: usize,
+    directory: &'a TestDirectory,
+}
+
+impl MemberCli<'_> {
+    fn build_command(&self, arguments: &str) -> Command {
+        let member = &self.cluster.file.members[self.member_index];
+        let urls: Vec<&str> = member.nodes.iter().map(|node| &*node.url).collect();
+        let mut command = build_command(&arguments.split(' ').collect::<Vec<_>>());
+        command
+            .env("NILHAVEN_URL", urls.join(","))
+            .env("NILHAVEN_TOKEN", &member.api_token)
+            .current_dir(&**self.directory);
+        command
+    }
+
+    fn run_for_text(&self, arguments: &str) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn run_for_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_for_text(&format!("{arguments} --json"))).unwrap()
+    }
+
+    fn assert_failure(&self, arguments: &str, expected: &str) {
+        let stderr = run_failing(&mut self.build_command(arguments));
+        assert!(stderr.contains(expected), "{arguments}: {stderr}");
+    }
+
+    /// Waits for a verdict of all members with `score_sum`. A member's level is its report count.
+    fn wait_for_score(&self, identifier: &str, score_sum: u32) -> Value {
+        wait_until("the expected score_sum", || {
+            let output = self.build_command(&format!("query --json {identifier}")).output().unwrap();
+            let response: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let is_expected = response["responders"] == 6 && response["identifiers"][0]["score_sum"] == score_sum;
+            if is_expected { Ok(response) } else { Err(output) }
+        })
+    }
+}
+
+fn create_clis<'a>(cluster: &'a TestCluster, directory: &'a TestDirectory) -> [MemberCli<'a>; 3] {
+    [0, 2, 4].map(|member_index| MemberCli { cluster, member_index, directory })
+}
+
+#[test]
+fn a_report_is_saved_queried_and_retracted() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [reporter, querier, _] = create_clis(&cluster, &directory);
+    cluster.processes.kill_node("m02-0").unwrap();
+
+    let report = "report --id case/1 --category mule_account --country GB phone:020-7946-0123";
+    reporter.run_for_text(report);
+    assert_eq!(reporter.run_for_json(report), json!({"report_id": "case/1", "outcome": "duplicate"}));
+    reporter.assert_failure(&format!("{report} device:d-1"), "report_id_conflict");
+    assert_eq!(reporter.run_for_json("report get case/1")["identifiers"][0]["value"], "+442079460123");
+    let flagged = querier.wait_for_score("phone:+442079460123", 1);
+
+    reporter.run_for_text("report retract case/1");
+    querier.wait_for_score("phone:+442079460123", 0);
+    let retry = format!("query phone:+442079460123 --query-id {}", flagged["query_id"].as_str().unwrap());
+    wait_until("the first answer", || match querier.run_for_text(&retry) {
+        text if text.contains("flagged_by 1  score_sum 1") => Ok(()),
+        text => Err(text),
+    });
+
+    querier.assert_failure("query iban:GB00", "invalid_identifier");
+    querier.assert_failure("query device:d-1 --token wrong", "unauthorized");
+    let cluster_directory = cluster.file.members[0].nodes[0].log.ancestors().nth(2).unwrap();
+    let mut by_directory = build_command(&["report", "get", "case/1", "--member", "m00", "--dir"]);
+    assert!(run_failing(by_directory.arg(cluster_directory)).contains("report_retracted"));
+}
+
+#[test]
+fn a_killed_import_resumes_and_counts_each_row_once() {
+    const ROW_COUNT: usize = 6000;
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [importer, querier, _] = create_clis(&cluster, &directory);
+    let rows: String = (0..ROW_COUNT).map(|index| format!("d-{index};Other;25.01.2024\r\n")).collect();
+    let content = format!("\u{feff}Fraud history\r\nDevice;Category;Confirmed At\r\n{rows}4.9E+14;Other;25.01.2024");
+    fs::write(directory.join("history.csv"), content).unwrap();
+
+    let mut first_run = BackgroundProcess::spawn(&mut importer.build_command("import history.csv --concurrency 1"));
+    wait_until("the first batch", || {
+        let page = cluster.send("m00-0", "GET", "/v1/reports?limit=1", "");
+        page.json["reports"].get(0).map(drop).ok_or(page)
+    });
+    first_run.stop(Signal::KILL);
+
+    let output = importer.build_command("import history.csv --json").output().unwrap();
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_eq!((&summary["identifiers"], &summary["rejected_rows"]), (&json!(ROW_COUNT), &json!(1)));
+    let rejected = fs::read_to_string(directory.join("history.csv.rejected.csv")).unwrap();
+    assert!(rejected.contains("\n6003,device: the value is formatted as a floating-point"), "{rejected}");
+    assert_eq!(importer.run_for_text("export").lines().count(), ROW_COUNT);
+    querier.wait_for_score("device:d-0", 1);
+    querier.wait_for_score("device:d-5999", 1);
+}
+
+#[test]
+fn exports_and_backups_reproduce_the_reports_and_retractions() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [source, restored, copied] = create_clis(&cluster, &directory);
+    fs::write(directory.join("history.csv"), HISTORY).unwrap();
+    source.run_for_text("import history.csv");
+    source.run_for_text("report --id =expired --category other --confirmed-at 2020-01-01 --expires-at 2021-01-01 device:-d");
+    source.run_for_text("backup before.backup");
+    source.run_for_text("report retract case-1003");
+    source.assert_failure("report retract never-saved", "report_not_found");
+    assert_eq!(source.run_for_json("backup after.backup"), json!({"reports": 5, "retractions": 2}));
+    let expected = source.run_for_text("export");
+    assert_eq!(expected.lines().count(), 5);
+
+    // Neither an older backup nor the original file brings a retracted report back.
+    assert_eq!(restored.run_for_json("restore after.backup")["retractions"], 2);
+    assert_eq!(restored.run_for_json("restore before.backup")["retracted"], 1);
+    assert_eq!(restored.run_for_json("import history.csv")["retracted"], 1);
+    let late_report = restored.run_for_json("report --id never-saved --category other device:d-1");
+    assert_eq!(late_report["outcome"], "retracted");
+    assert_eq!(restored.run_for_text("export"), expected);
+
+    source.run_for_text("export copy.csv");
+    copied.run_for_text("import copy.csv");
+    assert_eq!(copied.run_for_text("export"), expected);
+    source.wait_for_score("iban:GB82WEST12345698765432", 3);
+    source.wait_for_score("card:5555555555554444", 0);
+}
