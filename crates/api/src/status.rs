@@ -72,6 +72,9 @@ pub struct NodeStatus {
     /// The report store; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreState>,
+    /// The member's import quota, in identifiers per second; member nodes only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import_per_s: Option<u32>,
     /// The health of each member; aggregators only.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members: Vec<MemberHealth>,

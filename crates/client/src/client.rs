@@ -103,7 +103,8 @@ impl Client {
             .await
     }
 
-    /// Retracts a report permanently. The ID cannot be used again, even if it had no report.
+    /// Retracts a report permanently. An unknown ID is the problem `report_not_found`, and
+    /// cannot be used afterwards either.
     pub async fn retract_report(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {
         self.execute(Request::for_report_id(Method::DELETE, report_id)?)
             .await

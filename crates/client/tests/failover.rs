@@ -19,8 +19,13 @@ use tokio::net::TcpListener;
 const NEVER: Duration = Duration::from_secs(600);
 
 enum Step {
-    Refuse { is_final: bool },
-    Fail { code: ProblemCode, retry_after_s: u32 },
+    Refuse {
+        is_final: bool,
+    },
+    Fail {
+        code: ProblemCode,
+        retry_after_s: u32,
+    },
     SendHtml(StatusCode),
     Hang,
 }
@@ -28,7 +33,10 @@ use Step::*;
 
 const FINAL: Step = Refuse { is_final: true };
 const PROVISIONAL: Step = Refuse { is_final: false };
-const NOT_READY: Step = Fail { code: ProblemCode::NotReady, retry_after_s: 0 };
+const NOT_READY: Step = Fail {
+    code: ProblemCode::NotReady,
+    retry_after_s: 0,
+};
 
 async fn run_step(step: Step) -> Response {
     match step {
@@ -40,7 +48,10 @@ async fn run_step(step: Step) -> Response {
             "min_responders": 2,
         }))
         .into_response(),
-        Fail { code, retry_after_s } => (
+        Fail {
+            code,
+            retry_after_s,
+        } => (
             StatusCode::from_u16(code.get_status()).unwrap(),
             [("retry-after", retry_after_s.to_string())],
             axum::Json(Problem::new(code, "scripted")),
@@ -62,26 +73,46 @@ async fn start_nodes(steps: impl Into<VecDeque<Step>>) -> (ClientConfig, Request
         let (steps, log) = (steps.clone(), log.clone());
         let router = Router::new().fallback(move |uri: Uri, body: String| {
             log.lock().push((node, uri.to_string(), body));
-            run_step(steps.lock().pop_front().expect("no request after the last step"))
+            run_step(
+                steps
+                    .lock()
+                    .pop_front()
+                    .expect("no request after the last step"),
+            )
         });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
     let mut config = ClientConfig::new(urls, "token");
-    config.query_policy = RetryPolicy { timeout: NEVER, hedge_delay: NEVER };
+    config.query_policy = RetryPolicy {
+        timeout: NEVER,
+        hedge_delay: NEVER,
+    };
     (config, log)
 }
 
 async fn run_query(client: &Client) -> Result<QueryResponse, ClientError> {
-    client.query_identifiers(vec![Identifier::new(IdentifierType::Device, "d-17")]).await
+    client
+        .query_identifiers(vec![Identifier::new(IdentifierType::Device, "d-17")])
+        .await
 }
 
 #[tokio::test]
 async fn every_attempt_has_the_same_query_id() {
-    let steps = [NOT_READY, SendHtml(StatusCode::BAD_GATEWAY), PROVISIONAL, FINAL];
+    let steps = [
+        NOT_READY,
+        SendHtml(StatusCode::BAD_GATEWAY),
+        PROVISIONAL,
+        FINAL,
+    ];
     let (config, log) = start_nodes(steps).await;
-    assert!(run_query(&Client::new(config).unwrap()).await.unwrap().is_final());
+    assert!(
+        run_query(&Client::new(config).unwrap())
+            .await
+            .unwrap()
+            .is_final()
+    );
     let log = log.lock();
     assert_eq!(log.len(), 4);
     assert_ne!(log[0].0, log[1].0);
@@ -93,7 +124,12 @@ async fn every_attempt_has_the_same_query_id() {
 async fn an_unresponsive_node_is_hedged() {
     let (mut config, log) = start_nodes([Hang, FINAL]).await;
     config.query_policy.hedge_delay = Duration::from_millis(20);
-    assert!(run_query(&Client::new(config).unwrap()).await.unwrap().is_final());
+    assert!(
+        run_query(&Client::new(config).unwrap())
+            .await
+            .unwrap()
+            .is_final()
+    );
     let log = log.lock();
     assert_ne!(log[0].0, log[1].0);
     assert_eq!(log[0].2, log[1].2);
@@ -114,25 +150,39 @@ async fn calls_alternate_between_nodes_and_avoid_one_that_failed() {
 #[tokio::test]
 async fn a_provisional_refusal_is_returned_after_its_retry() {
     let (config, log) = start_nodes([PROVISIONAL, PROVISIONAL, FINAL]).await;
-    assert!(!run_query(&Client::new(config).unwrap()).await.unwrap().is_final());
+    assert!(
+        !run_query(&Client::new(config).unwrap())
+            .await
+            .unwrap()
+            .is_final()
+    );
     assert_eq!(log.lock().len(), 2);
 }
 
 #[tokio::test]
 async fn permanent_errors_are_not_retried() {
-    let conflict = Fail { code: ProblemCode::QueryIdConflict, retry_after_s: 0 };
+    let conflict = Fail {
+        code: ProblemCode::QueryIdConflict,
+        retry_after_s: 0,
+    };
     let (config, log) = start_nodes([conflict, SendHtml(StatusCode::TEMPORARY_REDIRECT)]).await;
     let client = Client::new(config).unwrap();
     let error = run_query(&client).await.unwrap_err();
     assert_eq!(error.get_problem_code(), Some(ProblemCode::QueryIdConflict));
     let error = run_query(&client).await.unwrap_err();
-    assert!(matches!(error, ClientError::UnexpectedResponse { status: 307, .. }), "{error}");
+    assert!(
+        matches!(error, ClientError::UnexpectedResponse { status: 307, .. }),
+        "{error}"
+    );
     assert_eq!(log.lock().len(), 2);
 }
 
 #[tokio::test]
 async fn a_retry_after_beyond_the_timeout_ends_the_call() {
-    let create_step = || Fail { code: ProblemCode::QuotaExceeded, retry_after_s: 3600 };
+    let create_step = || Fail {
+        code: ProblemCode::QuotaExceeded,
+        retry_after_s: 3600,
+    };
     let (config, log) = start_nodes([create_step(), create_step(), FINAL]).await;
     let error = run_query(&Client::new(config).unwrap()).await.unwrap_err();
     assert_eq!(error.get_problem_code(), Some(ProblemCode::QuotaExceeded));
@@ -160,14 +210,27 @@ async fn a_report_id_stays_one_path_segment() {
 
 #[test]
 fn invalid_configurations_name_the_cause() {
-    let get_error = |urls: &[&str], token: &str| Client::new(ClientConfig::new(urls.to_vec(), token)).err();
+    let get_error =
+        |urls: &[&str], token: &str| Client::new(ClientConfig::new(urls.to_vec(), token)).err();
     assert!(matches!(get_error(&[], "t"), Some(ConfigError::NoUrls)));
-    assert!(matches!(get_error(&["localhost:1"], "t"), Some(ConfigError::InvalidUrl(_))));
-    assert!(matches!(get_error(&["http://node.invalid"], "t"), Some(ConfigError::PlaintextUrl(_))));
-    assert!(matches!(get_error(&["http://[::1]:1"], "t\n"), Some(ConfigError::InvalidToken)));
+    assert!(matches!(
+        get_error(&["localhost:1"], "t"),
+        Some(ConfigError::InvalidUrl(_))
+    ));
+    assert!(matches!(
+        get_error(&["http://node.invalid"], "t"),
+        Some(ConfigError::PlaintextUrl(_))
+    ));
+    assert!(matches!(
+        get_error(&["http://[::1]:1"], "t\n"),
+        Some(ConfigError::InvalidToken)
+    ));
 
     let mut config = ClientConfig::new(["https://localhost:1"], "secret");
     assert!(!format!("{config:?}").contains("secret"));
     config.ca_certificates_pem = Some(b"not PEM".to_vec());
-    assert!(matches!(Client::new(config).err(), Some(ConfigError::InvalidCaCertificates)));
+    assert!(matches!(
+        Client::new(config).err(),
+        Some(ConfigError::InvalidCaCertificates)
+    ));
 }

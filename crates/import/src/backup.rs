@@ -21,7 +21,7 @@ use crate::{
     AtomicFile, ImportError, OutcomeCounts,
     export::stream_pages,
     output::write_json_line,
-    upload::{BATCH_IDENTIFIERS, create_bulk_client, stream_batches, upload_reports},
+    upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
 };
 
 /// Version of the backup format.
@@ -126,10 +126,10 @@ pub async fn restore_backup(
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
     let entry_count = verify_backup(path)?;
-    let client = create_bulk_client(client).await?;
+    let uploader = Uploader::connect(client).await?;
     let mut reader = BackupReader::open(path)?;
     let results = stream_batches(move || reader.read_batch())
-        .map(|lines| async { restore_batch(&client, lines?).await })
+        .map(|lines| async { restore_batch(&uploader, lines?).await })
         .buffer_unordered(concurrency.max(1));
     let mut results = pin!(results);
     let (mut summary, mut completed_count) = (RestoreSummary::default(), 0);
@@ -174,14 +174,14 @@ type Line = (u64, Vec<u8>);
 
 /// Returns the outcome of each report, and the number of retractions.
 async fn restore_batch(
-    client: &Client,
+    uploader: &Uploader,
     lines: Vec<Line>,
 ) -> Result<(Vec<(String, ReportOutcome)>, u64), ImportError> {
     let parsing = tokio::task::spawn_blocking(move || parse_entries(&lines));
     let (reports, retracted_ids) = parsing.await.expect("the parser panicked")?;
     futures::stream::iter(retracted_ids.iter().map(Ok))
         .try_for_each_concurrent(RETRACTION_CONCURRENCY, |report_id| async move {
-            match client.retract_report(report_id).await {
+            match uploader.client.retract_report(report_id).await {
                 // The store has recorded the retraction although it has no such report.
                 Err(error) if error.get_problem_code() == Some(ProblemCode::ReportNotFound) => {
                     Ok(())
@@ -194,7 +194,7 @@ async fn restore_batch(
         .iter()
         .map(|report| report.report_id.clone())
         .collect();
-    let outcomes = upload_reports(client, reports).await?;
+    let outcomes = uploader.upload_reports(reports).await?;
     Ok((
         report_ids.into_iter().zip(outcomes).collect(),
         retracted_ids.len() as u64,

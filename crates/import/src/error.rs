@@ -47,6 +47,8 @@ pub enum ImportError {
     UnsupportedBackupVersion(u32),
     #[error("the backup is damaged at line {line}: {cause}")]
     DamagedBackup { line: u64, cause: String },
+    #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]
+    NoImportQuota,
     #[error("the node returned {actual} results for {expected} reports")]
     ResultCountMismatch { expected: usize, actual: usize },
     #[error(transparent)]

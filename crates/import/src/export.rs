@@ -26,7 +26,7 @@ const CSV_HEADER: [&str; 8] = [
 pub(crate) async fn stream_pages(
     client: &Client,
 ) -> Result<impl Stream<Item = Result<ReportPage, ImportError>> + use<>, ImportError> {
-    let client = create_bulk_client(client).await?;
+    let (client, _status) = create_bulk_client(client).await?;
     let request_page = move |after: Option<String>| {
         let client = client.clone();
         tokio::spawn(async move {

@@ -18,7 +18,7 @@ use crate::{
     checkpoint::Checkpoint,
     read::RowGroup,
     rejections::RejectionWriter,
-    upload::{BATCH_IDENTIFIERS, create_bulk_client, stream_batches, upload_reports},
+    upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
 };
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -110,7 +110,7 @@ pub async fn import_file(
     mut on_progress: impl FnMut(&ImportSummary, u64, u64),
 ) -> Result<ImportSummary, ImportError> {
     let input_length = job.check_paths()?;
-    let client = create_bulk_client(client).await?;
+    let uploader = Uploader::connect(client).await?;
     let options = reader.options.clone();
     let mut checkpoint = Checkpoint::load(job, &options)?;
     let resume_line = checkpoint.last_line;
@@ -122,7 +122,7 @@ pub async fn import_file(
         RejectionWriter::open(&job.rejected_path, header, checkpoint.rejected_file_bytes)?;
 
     let results = stream_batches(move || read_batch(&mut reader, resume_line))
-        .map(|batch| async { process_batch(&client, batch?, options.clone()).await })
+        .map(|batch| async { process_batch(&uploader, batch?, options.clone()).await })
         .buffered(job.concurrency.max(1));
     let mut results = pin!(results);
     let mut saved_at = Instant::now();
@@ -166,7 +166,7 @@ fn read_batch(reader: &mut ReportReader, resume_line: u64) -> Result<Option<Batc
 }
 
 async fn process_batch(
-    client: &Client,
+    uploader: &Uploader,
     batch: Batch,
     options: Arc<ReadOptions>,
 ) -> Result<(Batch, Vec<GroupResult>), ImportError> {
@@ -182,7 +182,7 @@ async fn process_batch(
         (batch, reports, identifier_counts)
     });
     let (batch, reports, identifier_counts) = conversion.await.expect("the conversion panicked");
-    let mut outcomes = upload_reports(client, reports).await?.into_iter();
+    let mut outcomes = uploader.upload_reports(reports).await?.into_iter();
     let results = identifier_counts.into_iter().map(|result| {
         result.map(|count| (count, outcomes.next().expect("each report has an outcome")))
     });

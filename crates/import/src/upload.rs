@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, ReportBatchRequest, ReportOutcome, ValidReport, limits::MAX_BATCH_REPORTS,
+    Allowance, ReportBatchRequest, ReportOutcome, Status, ValidReport, limits::MAX_BATCH_REPORTS,
 };
 use nilhaven_client::{Client, RetryPolicy};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 
 use crate::ImportError;
 
@@ -49,40 +53,76 @@ impl OutcomeCounts {
     }
 }
 
-/// Returns `client` with the timing of bulk operations. Checks the URLs and the token first, so
-/// that a mistake in them fails within the ordinary timeout.
-pub(crate) async fn create_bulk_client(client: &Client) -> Result<Client, ImportError> {
-    client.get_status().await?;
-    Ok(client.with_report_policy(BULK_POLICY))
+/// Returns `client` with the timing of bulk operations, and a node's status. The status is read
+/// first, so that a wrong URL fails within the ordinary timeout.
+pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Status), ImportError> {
+    let status = client.get_status().await?;
+    Ok((client.with_report_policy(BULK_POLICY), status))
 }
 
-/// Saves `reports` and returns their outcomes in order.
-pub(crate) async fn upload_reports(
-    client: &Client,
-    reports: Vec<ValidReport>,
-) -> Result<Vec<ReportOutcome>, ImportError> {
-    let mut outcomes = Vec::with_capacity(reports.len());
-    let mut remaining = reports.into_iter();
-    while remaining.len() > 0 {
-        let mut batch = ReportBatchRequest {
-            reports: Vec::new(),
-            allowance: Allowance::Import,
-        };
-        let mut identifier_count = 0;
-        while identifier_count < BATCH_IDENTIFIERS
-            && let Some(report) = remaining.next()
-        {
-            identifier_count += report.identifiers.len();
-            batch.reports.push(report.into());
+/// Saves reports at no more than the member's import quota.
+///
+/// The aggregators charge a batch in parts. Without pacing, each attempt under a low quota would
+/// use the quota up on its first parts and be refused for the rest, so none would ever succeed.
+pub(crate) struct Uploader {
+    pub client: Client,
+    identifiers_per_s: u32,
+    next_request_at: Mutex<Instant>,
+}
+
+impl Uploader {
+    pub async fn connect(client: &Client) -> Result<Self, ImportError> {
+        let (client, status) = create_bulk_client(client).await?;
+        match status.node.import_per_s {
+            None | Some(0) => Err(ImportError::NoImportQuota),
+            Some(identifiers_per_s) => Ok(Self {
+                client,
+                identifiers_per_s,
+                next_request_at: Mutex::new(Instant::now()),
+            }),
         }
-        let receipts = client.save_reports(&batch).await?;
-        let (expected, actual) = (batch.reports.len(), receipts.len());
-        if expected != actual {
-            return Err(ImportError::ResultCountMismatch { expected, actual });
-        }
-        outcomes.extend(receipts.iter().map(|receipt| receipt.outcome));
     }
-    Ok(outcomes)
+
+    /// Returns the outcomes of `reports` in order.
+    pub async fn upload_reports(
+        &self,
+        reports: Vec<ValidReport>,
+    ) -> Result<Vec<ReportOutcome>, ImportError> {
+        // The aggregators allow a burst of one second's quota.
+        let batch_identifiers = BATCH_IDENTIFIERS.min(self.identifiers_per_s.div_ceil(2) as usize);
+        let mut outcomes = Vec::with_capacity(reports.len());
+        let mut remaining = reports.into_iter();
+        while remaining.len() > 0 {
+            let mut batch = ReportBatchRequest {
+                reports: Vec::new(),
+                allowance: Allowance::Import,
+            };
+            let mut identifier_count = 0;
+            while identifier_count < batch_identifiers
+                && let Some(report) = remaining.next()
+            {
+                identifier_count += report.identifiers.len();
+                batch.reports.push(report.into());
+            }
+            sleep_until(self.reserve_quota(identifier_count)).await;
+            let receipts = self.client.save_reports(&batch).await?;
+            let (expected, actual) = (batch.reports.len(), receipts.len());
+            if expected != actual {
+                return Err(ImportError::ResultCountMismatch { expected, actual });
+            }
+            outcomes.extend(receipts.iter().map(|receipt| receipt.outcome));
+        }
+        Ok(outcomes)
+    }
+
+    /// Returns the time at which `identifier_count` identifiers may be sent.
+    fn reserve_quota(&self, identifier_count: usize) -> Instant {
+        let mut next_request_at = self.next_request_at.lock();
+        let start = Instant::now().max(*next_request_at);
+        let cost_s = identifier_count as f64 / f64::from(self.identifiers_per_s);
+        *next_request_at = start + Duration::from_secs_f64(cost_s);
+        start
+    }
 }
 
 /// Calls the blocking `read_batch` on its own thread until it returns `None` or an error. The

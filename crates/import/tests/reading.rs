@@ -10,7 +10,10 @@ const CLEAN: &str = include_str!("data/reports.csv");
 const HEADER: &str = "report_id,type,value,category,confirmed_at";
 
 /// Returns the reports and the rejection messages.
-fn read_with(content: impl AsRef<[u8]>, options: ReadOptions) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
+fn read_with(
+    content: impl AsRef<[u8]>,
+    options: ReadOptions,
+) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, content).unwrap();
     let (mut reports, mut messages) = (Vec::new(), Vec::new());
@@ -33,7 +36,11 @@ fn read_reports(content: impl AsRef<[u8]>) -> Vec<ValidReport> {
 #[track_caller]
 fn assert_rejections(content: &str, expected_report_count: usize, expected_prefixes: &[&str]) {
     let (reports, messages) = read_with(content, ReadOptions::default()).unwrap();
-    assert_eq!((reports.len(), messages.len()), (expected_report_count, expected_prefixes.len()), "{messages:#?}");
+    assert_eq!(
+        (reports.len(), messages.len()),
+        (expected_report_count, expected_prefixes.len()),
+        "{messages:#?}"
+    );
     for (message, prefix) in messages.iter().zip(expected_prefixes) {
         assert!(message.starts_with(prefix), "{message}");
     }
@@ -42,7 +49,12 @@ fn assert_rejections(content: &str, expected_report_count: usize, expected_prefi
 #[test]
 fn the_clean_file_gives_the_expected_reports() {
     let json_lines = include_str!("data/reports.jsonl");
-    let parse_report = |line| serde_json::from_str::<ReportRequest>(line).unwrap().validate().unwrap();
+    let parse_report = |line| {
+        serde_json::from_str::<ReportRequest>(line)
+            .unwrap()
+            .validate()
+            .unwrap()
+    };
     let expected: Vec<_> = json_lines.lines().map(parse_report).collect();
     assert_eq!(expected.len(), 5);
     assert_eq!(read_reports(CLEAN), expected);
@@ -52,7 +64,10 @@ fn the_clean_file_gives_the_expected_reports() {
 #[test]
 fn other_layouts_of_the_file_give_the_same_reports() {
     let (header, body) = CLEAN.split_once('\n').unwrap();
-    let utf16: Vec<u8> = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let utf16: Vec<u8> = format!("\u{feff}{CLEAN}")
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect();
     assert_eq!(read_reports(utf16), read_reports(CLEAN));
     for variant in [
         format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")),
@@ -63,8 +78,13 @@ fn other_layouts_of_the_file_give_the_same_reports() {
         format!("Confirmed fraud, 2024\nCategory,all\n\n{CLEAN}"),
         CLEAN.replace('\n', ",\n\n,,,\n  \n"),
         format!("{}\n{body}", header.to_uppercase().replace('_', " ")),
-        CLEAN.replace("mule_account", "Mule Account").replace(",iban,", ", IBAN ,").replace("GBP", "gbp"),
-        CLEAN.replace("2024-01-05T09:30:00Z", "05.01.2024 09:30").replace(",,,", ",NULL,N/A,"),
+        CLEAN
+            .replace("mule_account", "Mule Account")
+            .replace(",iban,", ", IBAN ,")
+            .replace("GBP", "gbp"),
+        CLEAN
+            .replace("2024-01-05T09:30:00Z", "05.01.2024 09:30")
+            .replace(",,,", ",NULL,N/A,"),
         CLEAN.replace("case-1003", &format!("{header}\ncase-1003")),
         CLEAN.replace("Card testing", "\"Card testing,\nthen a purchase\""),
     ] {
@@ -76,18 +96,36 @@ fn other_layouts_of_the_file_give_the_same_reports() {
 fn a_row_may_have_a_column_for_each_identifier() {
     let reports = read_reports(include_str!("data/wide.csv"));
     let values: Vec<Vec<&str>> = (reports.iter())
-        .map(|report| report.identifiers.iter().map(|identifier| identifier.value()).collect())
+        .map(|report| {
+            report
+                .identifiers
+                .iter()
+                .map(|identifier| identifier.value())
+                .collect()
+        })
         .collect();
     let first = ["001234 00005678", "mule@example.com", "d-17"];
-    assert_eq!(values, [&first[..], &["123456 98765432", "d-18"], &["payee@example.org"]]);
+    assert_eq!(
+        values,
+        [
+            &first[..],
+            &["123456 98765432", "d-18"],
+            &["payee@example.org"]
+        ]
+    );
 }
 
 #[test]
 fn options_map_columns_and_supply_missing_values() {
     let options = ReadOptions {
-        columns: ["report_id=Fall", "value=Empfänger", "amount=Betrag", "ignore=Email"]
-            .map(|mapping| mapping.parse().unwrap())
-            .to_vec(),
+        columns: [
+            "report_id=Fall",
+            "value=Empfänger",
+            "amount=Betrag",
+            "ignore=Email",
+        ]
+        .map(|mapping| mapping.parse().unwrap())
+        .to_vec(),
         encoding: encoding_rs::WINDOWS_1252,
         identifier_type: Some(IdentifierType::Phone),
         country: Some("DE".to_owned()),
@@ -111,7 +149,10 @@ fn a_derived_report_id_depends_only_on_the_canonical_content() {
          gb82 west 1234 5698 7654 32,OTHER,25 Jan 2024\n\
          GB82WEST12345698765432,other,2024-01-26\n",
     );
-    assert_eq!(reports[0].report_id, "import-DERIVED");
+    assert_eq!(
+        reports[0].report_id,
+        "import-21914fe78aea798108b8394fd1cec316"
+    );
     assert_eq!(reports[0], reports[1]);
     assert_ne!(reports[0].report_id, reports[2].report_id);
 }
@@ -126,32 +167,48 @@ fn numbers_damaged_by_a_spreadsheet_are_rejected_with_their_line() {
         "1.23457E+11,device,d-17",
         ",device,d-17",
     ];
-    let body = rows.map(|row| format!("\r\n{row},other,2024-01-05\r\n")).concat();
-    assert_rejections(&format!("Title\r\n{HEADER}\r\n{body}"), 0, &[
-        "line 4: card: the value is formatted as a floating-point number",
-        "line 6: card: the card number fails the Luhn checksum",
-        "line 8: uk_account: expected a 6-digit sort code",
-        "line 10: us_account: all digits after the 15th are 0",
-        "line 12: report_id: the value is formatted as a floating-point number",
-        "line 14: report_id: the value is missing",
-    ]);
+    let body = rows
+        .map(|row| format!("\r\n{row},other,2024-01-05\r\n"))
+        .concat();
+    assert_rejections(
+        &format!("Title\r\n{HEADER}\r\n{body}"),
+        0,
+        &[
+            "line 4: card: the value is formatted as a floating-point number",
+            "line 6: card: the card number fails the Luhn checksum",
+            "line 8: uk_account: expected a 6-digit sort code",
+            "line 10: us_account: all digits after the 15th are 0",
+            "line 12: report_id: the value is formatted as a floating-point number",
+            "line 14: report_id: the value is missing",
+        ],
+    );
     let lost_zeros = include_str!("data/wide.csv").replace("001234,00005678", "1234,5678");
     assert_rejections(&lost_zeros, 2, &["line 2: sort_code: expected 6 digits"]);
 }
 
 #[test]
 fn a_report_is_accepted_or_rejected_as_a_whole() {
-    assert_rejections(&CLEAN.replace("020 7946 0123", "020"), 4, &[
-        "line 2: line 3 of the same report is rejected",
-        "line 3: phone:",
-    ]);
+    assert_rejections(
+        &CLEAN.replace("020 7946 0123", "020"),
+        4,
+        &[
+            "line 2: line 3 of the same report is rejected",
+            "line 3: phone:",
+        ],
+    );
     let differing = "report_id: rows with this ID differ";
-    assert_rejections(&CLEAN.replacen("mule_account", "other", 1), 4, &[
-        &format!("line 2: {differing}"),
-        &format!("line 3: {differing}"),
-    ]);
+    assert_rejections(
+        &CLEAN.replacen("mule_account", "other", 1),
+        4,
+        &[
+            &format!("line 2: {differing}"),
+            &format!("line 3: {differing}"),
+        ],
+    );
     for (row_count, report_count) in [(64, 2), (65, 1), (130, 1)] {
-        let rows: String = (0..row_count).map(|index| format!("1,device,d-{index},other,2024-01-05\n")).collect();
+        let rows: String = (0..row_count)
+            .map(|index| format!("1,device,d-{index},other,2024-01-05\n"))
+            .collect();
         let content = format!("{HEADER}\n{rows}2,device,d,other,2024-01-05");
         let rejection_count = if report_count == 2 { 0 } else { row_count };
         assert_rejections(&content, report_count, &vec!["line"; rejection_count]);
@@ -160,10 +217,16 @@ fn a_report_is_accepted_or_rejected_as_a_whole() {
 
 #[test]
 fn quoting_mistakes_lose_no_row_silently() {
-    assert_rejections(&CLEAN.replace("Card testing", "\"Card testing"), 2, &[
-        "line 5: a quoted cell contains 2 lines that look like rows",
-    ]);
-    assert_rejections(&CLEAN.replace("23400.00", "23,400.00"), 4, &["line 5: the row has 10 cells"]);
+    assert_rejections(
+        &CLEAN.replace("Card testing", "\"Card testing"),
+        2,
+        &["line 5: a quoted cell contains 2 lines that look like rows"],
+    );
+    assert_rejections(
+        &CLEAN.replace("23400.00", "23,400.00"),
+        4,
+        &["line 5: the row has 10 cells"],
+    );
 }
 
 #[test]
@@ -176,12 +239,16 @@ fn invalid_json_lines_are_rejected_individually() {
         r#"{"device": "#.to_owned(),
         "[".repeat(10_000),
     ];
-    assert_rejections(&lines.join("\n"), 1, &[
-        "line 2: value: expected a string",
-        "line 3: state: the report was retracted",
-        "line 4: invalid JSON",
-        "line 5: invalid JSON",
-    ]);
+    assert_rejections(
+        &lines.join("\n"),
+        1,
+        &[
+            "line 2: value: expected a string",
+            "line 3: state: the report was retracted",
+            "line 4: invalid JSON",
+            "line 5: invalid JSON",
+        ],
+    );
 }
 
 #[test]
@@ -190,13 +257,21 @@ fn an_unusable_file_is_an_error_that_names_the_cause() {
         (" \n".to_owned(), "is empty"),
         ("PK\x03\x04\x14\0".to_owned(), "is not text"),
         ("[\n {\"report_id\": 1}]".to_owned(), "JSON array"),
-        (include_str!("data/backup-v1.jsonl").to_owned(), "nilhaven restore"),
+        (
+            include_str!("data/backup-v1.jsonl").to_owned(),
+            "nilhaven restore",
+        ),
         ("a,b\n1,2".to_owned(), "no header"),
         (HEADER.replace("category", "kind"), "no category column"),
         (format!("{HEADER},Report ID"), "report_id occurs twice"),
-        (format!("{HEADER}\n\"{}", "x".repeat(300_000)), "line 2 exceeds"),
+        (
+            format!("{HEADER}\n\"{}", "x".repeat(300_000)),
+            "line 2 exceeds",
+        ),
     ] {
-        let error = read_with(content, ReadOptions::default()).unwrap_err().to_string();
+        let error = read_with(content, ReadOptions::default())
+            .unwrap_err()
+            .to_string();
         assert!(error.contains(expected), "{error}");
     }
 }

@@ -34,7 +34,11 @@ async fn save_batch(
     assert_eq!(batch.allowance, Allowance::Import);
     assert!(batch.reports.len() <= limits::MAX_BATCH_REPORTS);
     let mut member = member.lock();
-    if batch.reports.iter().any(|report| Some(&report.report_id) == member.failing_id.as_ref()) {
+    if batch
+        .reports
+        .iter()
+        .any(|report| Some(&report.report_id) == member.failing_id.as_ref())
+    {
         return Err(StatusCode::FORBIDDEN);
     }
     member.received_count += batch.reports.len();
@@ -51,25 +55,38 @@ async fn save_batch(
         };
         ReportReceipt { report_id, outcome }
     };
-    Ok(Json(ReportBatchResponse { results: batch.reports.into_iter().map(save_report).collect() }))
+    Ok(Json(ReportBatchResponse {
+        results: batch.reports.into_iter().map(save_report).collect(),
+    }))
 }
 
-async fn retract_report(State(member): State<SharedMember>, UrlPath(report_id): UrlPath<String>) -> Json<ReportReceipt> {
+async fn retract_report(
+    State(member): State<SharedMember>,
+    UrlPath(report_id): UrlPath<String>,
+) -> Json<ReportReceipt> {
     member.lock().reports.insert(report_id.clone(), None);
-    Json(ReportReceipt { report_id, outcome: ReportOutcome::Retracted })
+    Json(ReportReceipt {
+        report_id,
+        outcome: ReportOutcome::Retracted,
+    })
 }
 
 async fn start_member() -> (Client, SharedMember) {
     let member = SharedMember::default();
+    let mut status = Status::default();
+    status.node.import_per_s = Some(1_000_000);
     let router = Router::new()
-        .route("/v1/status", get(async || Json(Status::default())))
+        .route("/v1/status", get(Json(status)))
         .route("/v1/reports/batch", post(save_batch))
         .route("/v1/reports/{report_id}", delete(retract_report))
         .with_state(member.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
-    (Client::new(ClientConfig::new([url], "token")).unwrap(), member)
+    (
+        Client::new(ClientConfig::new([url], "token")).unwrap(),
+        member,
+    )
 }
 
 /// Writes 2,500 rows, of which those on lines 2 and 2,402 are invalid.
@@ -80,8 +97,15 @@ fn create_job(directory: &TempDir) -> ImportJob {
     };
     let path = directory.path().join("history.csv");
     let rows: String = (0..2500).map(create_row).collect();
-    fs::write(&path, format!("report_id,device,category,confirmed_at\n{rows}")).unwrap();
-    ImportJob { concurrency: 1, ..ImportJob::new(&path, "m00".to_owned()) }
+    fs::write(
+        &path,
+        format!("report_id,device,category,confirmed_at\n{rows}"),
+    )
+    .unwrap();
+    ImportJob {
+        concurrency: 1,
+        ..ImportJob::new(&path, "m00".to_owned())
+    }
 }
 
 async fn run_job(client: &Client, job: &ImportJob) -> Result<ImportSummary, ImportError> {
@@ -108,22 +132,44 @@ async fn an_interrupted_import_resumes_and_lists_each_rejected_row_once() {
 
     let summary = run_job(&client, &job).await.unwrap();
     assert_eq!(summary.resumed_after_line, Some(2001));
-    assert_eq!((summary.rows, summary.reports.created, summary.rejected_rows), (2500, 2498, 2));
+    assert_eq!(
+        (summary.rows, summary.reports.created, summary.rejected_rows),
+        (2500, 2498, 2)
+    );
     assert_eq!(member.lock().received_count, 499);
     assert!(!job.checkpoint_path.exists());
 
     let rejected = fs::read_to_string(&job.rejected_path).unwrap();
     let lines: Vec<&str> = rejected.lines().collect();
     assert_eq!(lines.len(), 3);
-    assert_eq!(lines[0], "\u{feff}line,cause,report_id,device,category,confirmed_at");
-    assert!(lines[1].starts_with("2,\"category: unknown category"), "{rejected}");
-    assert!(lines[2].ends_with(",r2400,'=1+1;'@SUM(A1),nonsense,2024-01-05"), "{rejected}");
-    assert_eq!(fs::metadata(&job.rejected_path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(
+        lines[0],
+        "\u{feff}line,cause,report_id,device,category,confirmed_at"
+    );
+    assert!(
+        lines[1].starts_with("2,\"category: unknown category"),
+        "{rejected}"
+    );
+    assert!(
+        lines[2].ends_with(",r2400,'=1+1;'@SUM(A1),nonsense,2024-01-05"),
+        "{rejected}"
+    );
+    assert_eq!(
+        fs::metadata(&job.rejected_path)
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777,
+        0o600
+    );
 
     // The corrected file of rejected rows is a valid input, and its escapes are removed.
     fs::write(&job.input_path, rejected.replace("nonsense", "other")).unwrap();
     assert_eq!(run_job(&client, &job).await.unwrap().reports.created, 2);
-    assert_eq!(member.lock().reports["r0"].as_ref().unwrap().identifiers[0].value, "=1+1;@SUM(A1)");
+    assert_eq!(
+        member.lock().reports["r0"].as_ref().unwrap().identifiers[0].value,
+        "=1+1;@SUM(A1)"
+    );
     assert!(!job.rejected_path.exists());
 }
 
@@ -134,7 +180,9 @@ async fn a_checkpoint_is_ignored_after_any_change() {
         |job| fs::write(&job.checkpoint_path, "{\"version\":").unwrap(),
         |job| fs::remove_file(&job.rejected_path).unwrap(),
         |job| {
-            let edited = fs::read_to_string(&job.input_path).unwrap().replace("r7,", "s7,");
+            let edited = fs::read_to_string(&job.input_path)
+                .unwrap()
+                .replace("r7,", "s7,");
             fs::write(&job.input_path, edited).unwrap();
         },
     ];
@@ -144,7 +192,10 @@ async fn a_checkpoint_is_ignored_after_any_change() {
         interrupt_job(&client, &member, &job).await;
         apply_change(&mut job);
         let summary = run_job(&client, &job).await.unwrap();
-        assert_eq!((summary.resumed_after_line, summary.rejected_rows), (None, 2));
+        assert_eq!(
+            (summary.resumed_after_line, summary.rejected_rows),
+            (None, 2)
+        );
         assert_eq!(member.lock().received_count, 2498);
     }
 }
@@ -155,11 +206,21 @@ async fn a_rerun_reports_duplicates_retractions_and_conflicts() {
     let job = create_job(&directory);
     run_job(&client, &job).await.unwrap();
     member.lock().reports.insert("r1".to_owned(), None);
-    let edited = fs::read_to_string(&job.input_path).unwrap().replace("d-2,other", "d-2,first_party");
+    let edited = fs::read_to_string(&job.input_path)
+        .unwrap()
+        .replace("d-2,other", "d-2,first_party");
     fs::write(&job.input_path, edited).unwrap();
 
     let summary = run_job(&client, &job).await.unwrap();
-    assert_eq!(summary.reports, OutcomeCounts { created: 0, duplicates: 2496, retracted: 1, conflicts: 1 });
+    assert_eq!(
+        summary.reports,
+        OutcomeCounts {
+            created: 0,
+            duplicates: 2496,
+            retracted: 1,
+            conflicts: 1
+        }
+    );
     let conflict = summary.first_rejections[1].to_string();
     assert!(conflict.starts_with("line 4: report_id: a report with this ID and other content"));
 }
@@ -169,7 +230,10 @@ async fn the_input_is_never_overwritten() {
     let (directory, (client, _member)) = (TempDir::new().unwrap(), start_member().await);
     let mut job = create_job(&directory);
     job.rejected_path = directory.path().join(".").join("history.csv");
-    assert!(matches!(run_job(&client, &job).await, Err(ImportError::PathsNotDistinct)));
+    assert!(matches!(
+        run_job(&client, &job).await,
+        Err(ImportError::PathsNotDistinct)
+    ));
     assert!(job.input_path.exists());
 }
 
@@ -182,7 +246,10 @@ async fn the_version_1_backup_restores() {
     let member = member.lock();
     assert_eq!(member.reports["case-1003"], None);
     let expected = include_str!("data/reports.jsonl").lines().next().unwrap();
-    assert_eq!(member.reports["case-1001"], serde_json::from_str(expected).unwrap());
+    assert_eq!(
+        member.reports["case-1001"],
+        serde_json::from_str(expected).unwrap()
+    );
 }
 
 #[tokio::test]
@@ -191,14 +258,29 @@ async fn a_damaged_backup_restores_nothing() {
     let path = directory.path().join("backup");
     let (without_checksum, _) = BACKUP.trim_end().rsplit_once('\n').unwrap();
     for (content, expected) in [
-        (BACKUP.replace("125050", "125051"), "checksum does not match"),
+        (
+            BACKUP.replace("125050", "125051"),
+            "checksum does not match",
+        ),
         (without_checksum.to_owned(), "incomplete"),
-        (format!("{}\n", BACKUP.lines().next().unwrap()), "incomplete"),
-        (BACKUP.replace("\"version\":1", "\"version\":2"), "format version 2"),
-        (include_str!("data/reports.jsonl").to_owned(), "not a Nilhaven backup"),
+        (
+            format!("{}\n", BACKUP.lines().next().unwrap()),
+            "incomplete",
+        ),
+        (
+            BACKUP.replace("\"version\":1", "\"version\":2"),
+            "format version 2",
+        ),
+        (
+            include_str!("data/reports.jsonl").to_owned(),
+            "not a Nilhaven backup",
+        ),
     ] {
         fs::write(&path, content).unwrap();
-        let error = restore_backup(&client, &path, 2, |_, _| {}).await.unwrap_err().to_string();
+        let error = restore_backup(&client, &path, 2, |_, _| {})
+            .await
+            .unwrap_err()
+            .to_string();
         assert!(error.contains(expected), "{error}");
         assert!(member.lock().reports.is_empty());
     }

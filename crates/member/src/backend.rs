@@ -87,7 +87,10 @@ impl NodeBackend for Node {
     }
 
     async fn get_status(&self) -> NodeStatus {
+        let versions = self.manifests.get_versions();
+        let entry = versions.get_newest().manifest.get_member(self.member);
         NodeStatus {
+            import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
             aggregators: self.exchange.read_gateway(list_aggregator_links),
             store: Some(self.get_store_state()),

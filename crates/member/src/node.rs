@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::FingerprintKey;
-use nilhaven_manifest::{Manifest, MemberSecrets, NodeId};
+use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NodeId};
 use nilhaven_node::clock::read_clocks;
 use nilhaven_node::process::parse_tuning;
 use nilhaven_node::{Manifests, Network};
@@ -28,6 +28,7 @@ const TICK_INTERVAL: Duration = Duration::from_micros(PING_INTERVAL / 2);
 pub struct Node {
     /// The member's name and the node's number, such as `m00-1`.
     pub name: String,
+    pub member: MemberId,
     /// The number of the member's nodes.
     pub replica_count: usize,
     pub exchange: Arc<Exchange>,
@@ -81,6 +82,7 @@ impl Node {
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let node = Arc::new(Self {
             name: format!("{organization}-{}", config.node),
+            member,
             replica_count: config.store.peers.len(),
             tokenizer: Tokenizer::new(Arc::clone(&exchange), &manifest.oprf.public_keys, &tuning),
             responder: Responder::new(Arc::clone(&exchange), store.clone(), scorer),

@@ -257,6 +257,7 @@ fn build_status_schemas() -> Value {
         "external_bytes_sent": describe_count("Bytes sent to other organizations."),
         "aggregators": describe_array("AggregatorLink"),
         "store": reference_schema("StoreState"),
+        "import_per_s": describe_count("The member's import quota, in identifiers per second."),
         "members": describe_array("MemberHealth"),
     });
     let link = json!({
@@ -297,7 +298,7 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "members"]),
+        "Status": describe_object(status, &["store", "import_per_s", "members"]),
         "AggregatorLink": describe_object(link, &[]),
         "StoreState": describe_object(store, &[]),
         "MemberHealth": describe_object(member, &[]),

@@ -1,6 +1,7 @@
 //! Amounts of money in the number formats of different locales.
 
 use iso_currency::Currency;
+use nilhaven_identifier::is_floating_point_number;
 
 use super::DecimalSeparator;
 
@@ -10,6 +11,8 @@ pub(super) enum AmountError {
     UnknownCurrency,
     #[error("expected a number that is not negative and is a whole number of minor units")]
     Malformed,
+    #[error("scientific notation may have lost digits; format the column as a number")]
+    ScientificNotation,
     #[error("the separator may be a decimal or a thousands separator; pass --decimal-separator")]
     Ambiguous,
 }
@@ -21,6 +24,9 @@ pub(super) fn parse_amount(
     is_in_minor_units: bool,
     separator: Option<DecimalSeparator>,
 ) -> Result<u64, AmountError> {
+    if text.contains(['e', 'E']) && is_floating_point_number(text) {
+        return Err(AmountError::ScientificNotation);
+    }
     let currency = Currency::from_code(currency_code);
     let (text, exponent) = if is_in_minor_units {
         (text, 0)
@@ -129,7 +135,6 @@ mod tests {
             "5-",
             "1.2345",
             "1,2,3",
-            "1.2E+5",
             "$5",
             "99999999999999999999",
         ] {
@@ -139,6 +144,10 @@ mod tests {
                 "{text}"
             );
         }
+        assert_eq!(
+            parse_amount("1.2E+5", "EUR", false, None),
+            Err(ScientificNotation)
+        );
         assert_eq!(parse_amount("12.50", "EUR", true, None), Err(Malformed));
     }
 }

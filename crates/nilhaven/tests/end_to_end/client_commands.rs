@@ -49,16 +49,28 @@ impl MemberCli<'_> {
     /// Waits for a verdict of all members with `score_sum`. A member's level is its report count.
     fn wait_for_score(&self, identifier: &str, score_sum: u32) -> Value {
         wait_until("the expected score_sum", || {
-            let output = self.build_command(&format!("query --json {identifier}")).output().unwrap();
+            let output = self
+                .build_command(&format!("query --json {identifier}"))
+                .output()
+                .unwrap();
             let response: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-            let is_expected = response["responders"] == 6 && response["identifiers"][0]["score_sum"] == score_sum;
-            if is_expected { Ok(response) } else { Err(output) }
+            let is_expected =
+                response["responders"] == 6 && response["identifiers"][0]["score_sum"] == score_sum;
+            if is_expected {
+                Ok(response)
+            } else {
+                Err(output)
+            }
         })
     }
 }
 
 fn create_clis<'a>(cluster: &'a TestCluster, directory: &'a TestDirectory) -> [MemberCli<'a>; 3] {
-    [0, 2, 4].map(|member_index| MemberCli { cluster, member_index, directory })
+    [0, 2, 4].map(|member_index| MemberCli {
+        cluster,
+        member_index,
+        directory,
+    })
 }
 
 #[test]
@@ -69,14 +81,23 @@ fn a_report_is_saved_queried_and_retracted() {
 
     let report = "report --id case/1 --category mule_account --country GB phone:020-7946-0123";
     reporter.run_for_text(report);
-    assert_eq!(reporter.run_for_json(report), json!({"report_id": "case/1", "outcome": "duplicate"}));
+    assert_eq!(
+        reporter.run_for_json(report),
+        json!({"report_id": "case/1", "outcome": "duplicate"})
+    );
     reporter.assert_failure(&format!("{report} device:d-1"), "report_id_conflict");
-    assert_eq!(reporter.run_for_json("report get case/1")["identifiers"][0]["value"], "+442079460123");
+    assert_eq!(
+        reporter.run_for_json("report get case/1")["identifiers"][0]["value"],
+        "+442079460123"
+    );
     let flagged = querier.wait_for_score("phone:+442079460123", 1);
 
     reporter.run_for_text("report retract case/1");
     querier.wait_for_score("phone:+442079460123", 0);
-    let retry = format!("query phone:+442079460123 --query-id {}", flagged["query_id"].as_str().unwrap());
+    let retry = format!(
+        "query phone:+442079460123 --query-id {}",
+        flagged["query_id"].as_str().unwrap()
+    );
     wait_until("the first answer", || match querier.run_for_text(&retry) {
         text if text.contains("flagged_by 1  score_sum 1") => Ok(()),
         text => Err(text),
@@ -84,7 +105,11 @@ fn a_report_is_saved_queried_and_retracted() {
 
     querier.assert_failure("query iban:GB00", "invalid_identifier");
     querier.assert_failure("query device:d-1 --token wrong", "unauthorized");
-    let cluster_directory = cluster.file.members[0].nodes[0].log.ancestors().nth(2).unwrap();
+    let cluster_directory = cluster.file.members[0].nodes[0]
+        .log
+        .ancestors()
+        .nth(2)
+        .unwrap();
     let mut by_directory = build_command(&["report", "get", "case/1", "--member", "m00", "--dir"]);
     assert!(run_failing(by_directory.arg(cluster_directory)).contains("report_retracted"));
 }
@@ -94,23 +119,37 @@ fn a_killed_import_resumes_and_counts_each_row_once() {
     const ROW_COUNT: usize = 6000;
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let [importer, querier, _] = create_clis(&cluster, &directory);
-    let rows: String = (0..ROW_COUNT).map(|index| format!("d-{index};Other;25.01.2024\r\n")).collect();
-    let content = format!("\u{feff}Fraud history\r\nDevice;Category;Confirmed At\r\n{rows}4.9E+14;Other;25.01.2024");
+    let rows: String = (0..ROW_COUNT)
+        .map(|index| format!("d-{index};Other;25.01.2024\r\n"))
+        .collect();
+    let content = format!(
+        "\u{feff}Fraud history\r\nDevice;Category;Confirmed At\r\n{rows}4.9E+14;Other;25.01.2024"
+    );
     fs::write(directory.join("history.csv"), content).unwrap();
 
-    let mut first_run = BackgroundProcess::spawn(&mut importer.build_command("import history.csv --concurrency 1"));
+    let mut first_run =
+        BackgroundProcess::spawn(&mut importer.build_command("import history.csv --concurrency 1"));
     wait_until("the first batch", || {
         let page = cluster.send("m00-0", "GET", "/v1/reports?limit=1", "");
         page.json["reports"].get(0).map(drop).ok_or(page)
     });
     first_run.stop(Signal::KILL);
 
-    let output = importer.build_command("import history.csv --json").output().unwrap();
+    let output = importer
+        .build_command("import history.csv --json")
+        .output()
+        .unwrap();
     let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(output.status.code(), Some(1), "{output:?}");
-    assert_eq!((&summary["identifiers"], &summary["rejected_rows"]), (&json!(ROW_COUNT), &json!(1)));
+    assert_eq!(
+        (&summary["identifiers"], &summary["rejected_rows"]),
+        (&json!(ROW_COUNT), &json!(1))
+    );
     let rejected = fs::read_to_string(directory.join("history.csv.rejected.csv")).unwrap();
-    assert!(rejected.contains("\n6003,device: the value is formatted as a floating-point"), "{rejected}");
+    assert!(
+        rejected.contains("\n6003,device: the value is formatted as a floating-point"),
+        "{rejected}"
+    );
     assert_eq!(importer.run_for_text("export").lines().count(), ROW_COUNT);
     querier.wait_for_score("device:d-0", 1);
     querier.wait_for_score("device:d-5999", 1);
@@ -126,13 +165,22 @@ fn exports_and_backups_reproduce_the_reports_and_retractions() {
     source.run_for_text("backup before.backup");
     source.run_for_text("report retract case-1003");
     source.assert_failure("report retract never-saved", "report_not_found");
-    assert_eq!(source.run_for_json("backup after.backup"), json!({"reports": 5, "retractions": 2}));
+    assert_eq!(
+        source.run_for_json("backup after.backup"),
+        json!({"reports": 5, "retractions": 2})
+    );
     let expected = source.run_for_text("export");
     assert_eq!(expected.lines().count(), 5);
 
     // Neither an older backup nor the original file brings a retracted report back.
-    assert_eq!(restored.run_for_json("restore after.backup")["retractions"], 2);
-    assert_eq!(restored.run_for_json("restore before.backup")["retracted"], 1);
+    assert_eq!(
+        restored.run_for_json("restore after.backup")["retractions"],
+        2
+    );
+    assert_eq!(
+        restored.run_for_json("restore before.backup")["retracted"],
+        1
+    );
     assert_eq!(restored.run_for_json("import history.csv")["retracted"], 1);
     let late_report = restored.run_for_json("report --id never-saved --category other device:d-1");
     assert_eq!(late_report["outcome"], "retracted");
@@ -143,4 +191,15 @@ fn exports_and_backups_reproduce_the_reports_and_retractions() {
     assert_eq!(copied.run_for_text("export"), expected);
     source.wait_for_score("iban:GB82WEST12345698765432", 3);
     source.wait_for_score("card:5555555555554444", 0);
+}
+
+#[test]
+fn an_import_larger_than_the_burst_completes_under_a_low_quota() {
+    let cluster = TestCluster::start_with(|spec| spec.quotas.import_per_s = 200);
+    let directory = TestDirectory::create();
+    let [importer, ..] = create_clis(&cluster, &directory);
+    let rows: String = (0..800).map(|index| format!("d-{index}\n")).collect();
+    fs::write(directory.join("devices.csv"), format!("device\n{rows}")).unwrap();
+    importer.run_for_text("import devices.csv --category other --confirmed-at 2024-01-25");
+    assert_eq!(importer.run_for_text("export").lines().count(), 800);
 }
