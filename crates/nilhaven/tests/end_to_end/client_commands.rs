@@ -147,7 +147,7 @@ fn a_killed_import_resumes_and_counts_each_row_once() {
     );
     let rejected = fs::read_to_string(directory.join("history.csv.rejected.csv")).unwrap();
     assert!(
-        rejected.contains("\n6003,device: the value is formatted as a floating-point"),
+        rejected.contains("\n6003,\"device: the value is formatted as a floating-point"),
         "{rejected}"
     );
     assert_eq!(importer.run_for_text("export").lines().count(), ROW_COUNT);
