@@ -4,7 +4,7 @@ mod config;
 pub mod messages;
 
 use std::error::Error;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use http::uri::PathAndQuery;
@@ -19,6 +19,9 @@ use tonic_prost::ProstCodec;
 pub use self::config::ServiceConfig;
 use self::messages::{SCORE_BATCH_PATH, ScoreBatchRequest, ScoreBatchResponse};
 use crate::{Level, ScorerConfigError};
+
+/// Least time between two log lines about a failing service.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Failure to score a batch. The caller must not answer that batch, so that the member is left
 /// out of the responder set instead of being counted as level 0.
@@ -73,6 +76,7 @@ pub(crate) struct ServiceScorer {
     endpoint: Endpoint,
     /// Created by the first batch, because it needs a runtime. It reconnects by itself.
     channel: OnceLock<Channel>,
+    last_warning_at: Mutex<Option<Instant>>,
     response_time_ms: u64,
 }
 
@@ -81,6 +85,7 @@ impl ServiceScorer {
         Ok(Self {
             endpoint: config.load_endpoint()?,
             channel: OnceLock::new(),
+            last_warning_at: Mutex::default(),
             response_time_ms: config.response_time_ms,
         })
     }
@@ -105,11 +110,20 @@ impl ServiceScorer {
             }),
         };
         metrics::histogram!("nilhaven_scoring_service_seconds").record(started_at.elapsed());
-        if result.is_err() {
-            metrics::counter!("nilhaven_scoring_service_errors_total").increment(1);
+        if let Err(error) = &result {
+            self.report_error(error);
         }
         sleep_until(release_at).await;
         result
+    }
+
+    fn report_error(&self, error: &ScoringError) {
+        metrics::counter!("nilhaven_scoring_service_errors_total").increment(1);
+        let mut last_warning_at = self.last_warning_at.lock().expect("logging does not panic");
+        if last_warning_at.is_none_or(|instant| instant.elapsed() >= WARNING_INTERVAL) {
+            *last_warning_at = Some(Instant::now());
+            tracing::warn!(%error, "cannot score a batch");
+        }
     }
 
     /// No `grpc-timeout` is sent: the client library would enforce it too, and report it as a
