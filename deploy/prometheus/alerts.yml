@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps receiving a missing or wrong token"
 
+      - alert: NilhavenPeersRejected
+        expr: increase(nilhaven_transport_rejected_connections_total[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting the certificate or role of a peer"
+
   - name: nilhaven-member
     rules:
       - alert: NilhavenRefusalRateHigh
@@ -101,6 +108,12 @@ groups:
         annotations:
           summary: "Only {{ $value }} replicas are connected, and saving a report needs 3"
 
+      - alert: NilhavenStorageFailure
+        expr: increase(nilhaven_store_storage_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The report storage of {{ $labels.instance }} failed"
+
       - alert: NilhavenWrongKeyShare
         expr: max by (aggregator) (nilhaven_link_key_share_wrong) == 1
         labels: {severity: critical}
@@ -120,3 +133,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Member {{ $labels.member }} has been absent for {{ $value | humanizeDuration }}"
+
+      - alert: NilhavenDecisionDiskFailure
+        expr: increase(nilhaven_acceptor_disk_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write decisions to disk"

@@ -23,6 +23,9 @@ tests:
       - {series: nilhaven_query_responders_sum, values: 0+340000x20}
       - {series: nilhaven_query_responders_count, values: 0+10000x20}
       - {series: nilhaven_replica_connected_nodes, values: 3x20}
+      - {series: nilhaven_transport_rejected_connections_total, values: 0x20}
+      - {series: nilhaven_store_storage_failures_total, values: 0x20}
+      - {series: nilhaven_acceptor_disk_errors_total, values: 0x20}
       - {series: nilhaven_sums_out_of_range_total, values: 0x20}
       - {series: nilhaven_member_absent_seconds, values: 0x10 60 120 0x7}
     promql_expr_test:
@@ -52,6 +55,9 @@ tests:
       - {series: nilhaven_query_responders_sum, values: 0+240000x20}
       - {series: nilhaven_query_responders_count, values: 0+10000x20}
       - {series: nilhaven_replica_connected_nodes, values: 2x20}
+      - {series: nilhaven_transport_rejected_connections_total, values: 0+1x20}
+      - {series: nilhaven_store_storage_failures_total, values: 0+1x20}
+      - {series: nilhaven_acceptor_disk_errors_total, values: 0+1x20}
       - {series: nilhaven_sums_out_of_range_total, values: 0x15 1x4}
       - {series: nilhaven_member_absent_seconds, values: 0+60x20}
     promql_expr_test:
@@ -74,3 +80,6 @@ tests:
           - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}
           - {labels: '{alertname="NilhavenSumOutOfRange"}', value: 1}
           - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}
+          - {labels: '{alertname="NilhavenPeersRejected"}', value: 1}
+          - {labels: '{alertname="NilhavenStorageFailure"}', value: 1}
+          - {labels: '{alertname="NilhavenDecisionDiskFailure"}', value: 1}

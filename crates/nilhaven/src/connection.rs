@@ -32,7 +32,7 @@ pub struct ConnectionArgs {
 
 impl ConnectionArgs {
     pub fn load_config(&self) -> anyhow::Result<ClientConfig> {
-        let (mut config, ca_file) = match (&self.dir, &self.member) {
+        let (config, ca_file) = match (&self.dir, &self.member) {
             (Some(directory), member) => load_cluster_member(directory, member.as_deref())?,
             (None, Some(_)) => bail!("--member requires --dir"),
             (None, None) if self.url.is_empty() => {
@@ -40,7 +40,32 @@ impl ConnectionArgs {
             }
             (None, None) => (ClientConfig::new(&self.url, self.read_token()?), None),
         };
-        if let Some(path) = self.ca_file.as_ref().or(ca_file.as_ref()) {
+        self.add_ca_certificates(config, ca_file.as_deref())
+    }
+
+    /// Like [`Self::load_config`], but `--dir` without `--member` selects every node of the cluster.
+    pub fn load_node_configs(&self) -> anyhow::Result<Vec<ClientConfig>> {
+        let (Some(directory), None) = (&self.dir, &self.member) else {
+            return Ok(vec![self.load_config()?]);
+        };
+        let cluster = ClusterFile::load(directory)?;
+        let aggregators = (cluster.aggregators.iter())
+            .map(|aggregator| ClientConfig::new([&aggregator.node.url], &aggregator.api_token));
+        let members = cluster.members.iter().map(|member| {
+            ClientConfig::new(member.nodes.iter().map(|node| &node.url), &member.api_token)
+        });
+        aggregators
+            .chain(members)
+            .map(|config| self.add_ca_certificates(config, cluster.ca_file.as_deref()))
+            .collect()
+    }
+
+    fn add_ca_certificates(
+        &self,
+        mut config: ClientConfig,
+        default_file: Option<&Path>,
+    ) -> anyhow::Result<ClientConfig> {
+        if let Some(path) = self.ca_file.as_deref().or(default_file) {
             let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             config.ca_certificates_pem = Some(pem);
         }

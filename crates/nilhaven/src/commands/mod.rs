@@ -14,6 +14,7 @@ mod organization;
 mod query;
 mod repair;
 mod report;
+mod status;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,6 +27,8 @@ pub enum Command {
     Member(node::NodeArgs),
     /// Run one aggregator node from its configuration file.
     Aggregator(node::NodeArgs),
+    /// Show the state of nodes; fail unless all are ready.
+    Status(status::StatusArgs),
     /// Run a workload against a cluster, and check every answer.
     Bench(bench::Args),
     /// Ask the consortium about identifiers.
@@ -63,6 +66,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Member(args) => node::run_member(args),
         Command::Aggregator(args) => node::run_aggregator(args),
+        Command::Status(args) => status::run_status(args),
         Command::Bench(args) => bench::run_bench(args),
         Command::Query(args) => query::run_query(args),
         Command::Report(args) => report::run_report(args),

@@ -7,4 +7,5 @@ mod consortium;
 mod harness;
 mod launcher;
 mod scoring_service;
+mod status;
 mod verdicts;

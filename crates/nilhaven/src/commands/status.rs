@@ -1,0 +1,201 @@
+//! `nilhaven status`: shows the state of nodes, and fails unless all of them are ready.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use nilhaven_client::api::{NodeRole, Status, TrafficSample};
+use nilhaven_client::{Client, ClientError, NodeClient};
+use serde::Serialize;
+
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::print_result;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const HEADINGS: [&str; 9] = [
+    "NODE",
+    "STATE",
+    "MANIFEST",
+    "AGGREGATORS",
+    "STORE",
+    "MEMBERS",
+    "VERDICTS",
+    "REFUSALS",
+    "P99",
+];
+
+#[derive(clap::Args)]
+#[command(after_help = "--url may also name aggregators. --dir without --member shows every node.")]
+pub struct StatusArgs {
+    /// Print each node's full status as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    url: String,
+    #[serde(flatten)]
+    result: NodeResult,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum NodeResult {
+    Reached {
+        status: Box<Status>,
+        /// The queries of the last two minutes, on a member node.
+        traffic: Option<TrafficSample>,
+    },
+    Failed {
+        error: String,
+    },
+}
+
+pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
+    let mut nodes = Vec::new();
+    for config in args.connection.load_node_configs()? {
+        nodes.extend_from_slice(Client::new(config)?.nodes());
+    }
+    let requests = nodes.into_iter().map(async |node| {
+        let node = node.with_timeout(REQUEST_TIMEOUT);
+        let result = fetch_status(&node)
+            .await
+            .unwrap_or_else(|error| NodeResult::Failed {
+                error: format!("{:#}", anyhow::Error::from(error)),
+            });
+        NodeReport {
+            url: node.url().to_owned(),
+            result,
+        }
+    });
+    let reports = block_on(async { Ok(futures::future::join_all(requests).await) })?;
+    print_result(args.json, &reports, &format_reports(&reports))?;
+    let is_ready = |report: &&NodeReport| matches!(&report.result, NodeResult::Reached { status, .. } if status.node.ready);
+    let (ready_count, node_count) = (reports.iter().filter(is_ready).count(), reports.len());
+    ensure!(
+        ready_count == node_count,
+        "only {ready_count} of {node_count} nodes are ready"
+    );
+    Ok(())
+}
+
+async fn fetch_status(node: &NodeClient) -> Result<NodeResult, ClientError> {
+    let status = Box::new(node.get_status().await?);
+    let traffic = match status.role {
+        NodeRole::Member => Some(node.get_traffic().await?.total),
+        NodeRole::Aggregator => None,
+    };
+    Ok(NodeResult::Reached { status, traffic })
+}
+
+/// Returns a table with one row per node, followed by one line per fault.
+fn format_reports(reports: &[NodeReport]) -> String {
+    let mut rows = vec![HEADINGS.map(str::to_owned).to_vec()];
+    let mut faults = Vec::new();
+    for NodeReport { url, result } in reports {
+        match result {
+            NodeResult::Reached { status, traffic } => {
+                rows.push(build_row(status, traffic.as_ref()));
+                let name = &status.node.name;
+                faults.extend(list_faults(status).map(|fault| format!("{name}: {fault}")));
+            }
+            NodeResult::Failed { error } => {
+                rows.push(vec![url.clone(), "unknown".to_owned()]);
+                faults.push(error.clone());
+            }
+        }
+    }
+    let mut lines = align_columns(&rows);
+    if !faults.is_empty() {
+        lines.push(String::new());
+        lines.extend(faults);
+    }
+    // The text comes from the network, and must not reach the terminal as an escape sequence.
+    let lines = lines.iter().map(|line| line.replace(char::is_control, " "));
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+fn build_row(status: &Status, traffic: Option<&TrafficSample>) -> Vec<String> {
+    let node = &status.node;
+    let voting_count = node
+        .aggregators
+        .iter()
+        .filter(|link| link.connected && link.voting)
+        .count();
+    let answering_count = node
+        .members
+        .iter()
+        .filter(|member| member.answering)
+        .count();
+    let cells = [
+        Some(node.name.clone()),
+        Some(if node.ready { "ready" } else { "not ready" }.to_owned()),
+        Some(node.manifest_version.to_string()),
+        Some(format!("{voting_count}/{} voting", node.aggregators.len())),
+        (node.store.as_ref()).map(|store| {
+            format!(
+                "{}/{} {}",
+                store.connected_nodes, store.node_count, store.role
+            )
+        }),
+        (status.role == NodeRole::Aggregator)
+            .then(|| format!("{answering_count}/{} answering", node.members.len())),
+        traffic.map(|traffic| traffic.verdicts.to_string()),
+        traffic.map(|traffic| traffic.refusals.values().sum::<u64>().to_string()),
+        traffic
+            .and_then(|traffic| traffic.p99_ms)
+            .map(|p99_ms| format!("{p99_ms} ms")),
+    ];
+    cells
+        .map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
+        .to_vec()
+}
+
+fn list_faults(status: &Status) -> impl Iterator<Item = String> {
+    let link_faults = status.node.aggregators.iter().filter_map(|link| {
+        let state = match (link.connected, link.voting, link.key_share_verified) {
+            (false, _, _) => "is disconnected",
+            (_, _, Some(false)) => "has a wrong OPRF key share",
+            (_, false, _) => "is recovering",
+            _ => return None,
+        };
+        Some(format!(
+            "aggregator {} (committee {}) {state}",
+            link.name, link.committee
+        ))
+    });
+    let absent_members = status
+        .node
+        .members
+        .iter()
+        .filter(|member| !member.answering);
+    let member_faults = absent_members.map(|member| {
+        let absent_s = member.absent_for_ms.unwrap_or(0) / 1000;
+        let (name, node_count) = (&member.name, member.connected_nodes);
+        format!("member {name} has been absent for {absent_s} s ({node_count} nodes connected)")
+    });
+    status
+        .node
+        .not_ready_reasons
+        .iter()
+        .cloned()
+        .chain(link_faults)
+        .chain(member_faults)
+}
+
+fn align_columns(rows: &[Vec<String>]) -> Vec<String> {
+    let widths: [usize; HEADINGS.len()] = std::array::from_fn(|column| {
+        let cells = rows.iter().filter_map(|row| row.get(column));
+        cells.map(|cell| cell.chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &Vec<String>| {
+        let cells = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect()
+}

@@ -1,0 +1,59 @@
+//! `nilhaven status`.
+
+use serde_json::Value;
+
+use crate::harness::{TestCluster, build_command, run_failing, wait_until};
+
+/// Returns whether the command succeeded, and its standard output.
+fn run_status(arguments: &[&str]) -> (bool, String) {
+    let output = build_command(&["status"]).args(arguments).output().unwrap();
+    (
+        output.status.success(),
+        String::from_utf8(output.stdout).unwrap(),
+    )
+}
+
+fn wait_for_text(arguments: &[&str], expected_success: bool, expected_text: &str) -> String {
+    wait_until(expected_text, || match run_status(arguments) {
+        (success, text) if success == expected_success && text.contains(expected_text) => Ok(text),
+        other => Err(other),
+    })
+}
+
+#[test]
+fn status_shows_every_node_and_each_fault() {
+    let cluster = TestCluster::start();
+    let directory = cluster
+        .processes
+        .get_prepared()
+        .spec
+        .directory
+        .to_str()
+        .unwrap();
+    cluster.wait_for_responders("m01-0", &["d-1"], 6);
+    let table = wait_for_text(&["--dir", directory], true, "6/6 answering");
+    assert_eq!(table.matches(" ready ").count(), 6 * 3 + 3, "{table}");
+
+    // A query appears in the statistics once its second has ended.
+    let reports: Value = wait_until("a counted verdict", || {
+        let (_, text) = run_status(&["--dir", directory, "--member", "m01", "--json"]);
+        let reports: Value = serde_json::from_str(&text).unwrap();
+        let has_verdict = reports[0]["traffic"]["verdicts"].as_u64() > Some(0);
+        has_verdict.then_some(reports).ok_or(text)
+    });
+    assert_eq!(reports.as_array().unwrap().len(), 3);
+    assert_eq!(reports[0]["status"]["name"], "m01-0");
+
+    let aggregator = &cluster.file.aggregators[0];
+    let url = aggregator.node.url.as_str();
+    let error = run_failing(&mut build_command(&[
+        "status", "--url", url, "--token", "wrong",
+    ]));
+    assert!(error.contains("only 0 of 1 nodes are ready"), "{error}");
+    wait_for_text(&["--url", url, "--token", "wrong"], false, "unauthorized");
+
+    cluster.kill_member("m02");
+    let arguments = ["--url", url, "--token", &aggregator.api_token];
+    wait_for_text(&arguments, true, "a0: member m02 has been absent");
+    wait_for_text(&["--dir", directory, "--member", "m02"], false, "unknown");
+}
