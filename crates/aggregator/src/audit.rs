@@ -129,9 +129,6 @@ impl AuditLog {
     fn add_usage(&mut self, node: &Node, manifest: &Manifest) {
         let all_usage = node.coordinator.lock().quotas.take_usage();
         for (member_id, resource, usage) in all_usage {
-            if resource == Resource::Queries {
-                *node.query_counts.lock().entry(member_id).or_default() += usage.granted;
-            }
             let member = manifest
                 .get_member(member_id)
                 .map(|member| member.name.clone());

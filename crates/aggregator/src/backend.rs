@@ -10,6 +10,7 @@ use nilhaven_http::{
 };
 use nilhaven_manifest::AggregatorSecrets;
 use nilhaven_node::clock::{convert_to_ms, read_monotonic};
+use nilhaven_protocol::aggregator::Resource;
 use nilhaven_protocol::consortium::{Consortium, Versions};
 use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_protocol::value::Proposal;
@@ -69,10 +70,8 @@ impl Node {
             .zip(&consortium.cohort_indices);
         members
             .map(|(member, &cohort_index)| {
-                let health = self
-                    .coordinator
-                    .lock()
-                    .get_member_health(member.id, read_monotonic());
+                let coordinator = self.coordinator.lock();
+                let health = coordinator.get_member_health(member.id, read_monotonic());
                 MemberHealth {
                     id: member.id.0,
                     name: member.name.clone(),
@@ -80,12 +79,9 @@ impl Node {
                     connected_nodes: health.linked_node_count as u8,
                     answering: health.response_time.is_some() && health.outage.is_none(),
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
-                    query_count: self
-                        .query_counts
-                        .lock()
-                        .get(&member.id)
-                        .copied()
-                        .unwrap_or_default(),
+                    query_count: coordinator
+                        .quotas
+                        .get_granted_count(member.id, Resource::Queries),
                 }
             })
             .collect()

@@ -1,10 +1,9 @@
 //! Routes an aggregator node's frames and timers to its state machines.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nilhaven_config::AggregatorConfig;
-use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId, NodeId};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
 use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
 use nilhaven_node::process::parse_tuning;
 use nilhaven_node::{Manifests, Network};
@@ -25,8 +24,6 @@ pub struct Node {
     pub coordinator: Mutex<Coordinator>,
     pub acceptor: AcceptorThread,
     pub oprf_server: OprfServer,
-    /// The queries of each member that this node has coordinated, up to the last audit record.
-    pub query_counts: Mutex<BTreeMap<MemberId, u64>>,
     /// Notified when the coordinator needs its next tick sooner than it last said.
     tick_rescheduled: Notify,
 }
@@ -75,7 +72,6 @@ impl Node {
                 aggregator,
                 &manifest.oprf.public_keys,
             ),
-            query_counts: Mutex::default(),
             tick_rescheduled: Notify::new(),
         });
 

@@ -45,6 +45,8 @@ struct Account {
     /// (the generic cell rate algorithm).
     paid_until_ns: u64,
     usage: Usage,
+    /// The granted units that `take_usage` has removed from `usage`.
+    taken_count: u64,
 }
 
 /// The accounts of all members at one aggregator node.
@@ -103,11 +105,18 @@ impl Quotas {
         true
     }
 
+    /// Returns the units granted since this node started.
+    pub fn get_granted_count(&self, member: MemberId, resource: Resource) -> u64 {
+        let account = self.0.get(&(member, resource));
+        account.map_or(0, |account| account.taken_count + account.usage.granted)
+    }
+
     /// Returns the usage since the last call.
     pub fn take_usage(&mut self) -> Vec<(MemberId, Resource, Usage)> {
         let accounts = self.0.iter_mut();
         accounts
             .map(|(&(member, resource), account)| {
+                account.taken_count += account.usage.granted;
                 (member, resource, std::mem::take(&mut account.usage))
             })
             .filter(|(.., usage)| *usage != Usage::default())
