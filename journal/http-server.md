@@ -1,0 +1,64 @@
+# The HTTP layer of a query
+
+## Problem
+
+A query has a budget of about 400 us of CPU across all nodes, and passes through one HTTP server. At
+48,000 queries/s over 120 nodes, a node gets one request every 2.5 ms, so requests seldom share a system
+call. The lower bound is one read and one write on a TCP socket.
+
+## Design
+
+hyper is used directly, with a `match` on method and path. There are about 15 routes, and the two things
+that a framework would add, extractors and middleware, would all have needed replacing to produce problem
+documents. A framework was not built or measured.
+
+## Measurements
+
+`cargo run --release -p nilhaven-http --example request_cost`: the server thread's CPU time per request
+with two identifiers (a device and an IBAN), no TLS, the system allocator and a backend that answers at
+once. Three runs on a 32-core AMD EPYC that other builds kept at a load of 25.
+
+| Mode | CPU, us | Allocations | System calls |
+|---|---|---|---|
+| TCP echo of the same size (lower bound) | 8.3, 8.6, 7.7 | 0 | 1 read, 1 write |
+| HTTP/1.1 | 17.5, 17.1, 14.5 | 23 | 1 read, 1 write |
+| HTTP/2, one request per connection at a time | 30.0, 37.0, 26.6 | 27 | 1 read, 1 write |
+| HTTP/2, 32 streams on one connection | 10.0, 14.1, 12.8 | 27 | shared |
+
+`epoll_wait` is shared by the 32 concurrent requests here; a lightly loaded node pays one per request.
+The first guess for HTTP/2's extra cost was separate writes for the header and the body. `strace` showed
+one `writev`. The cost is in user space: a task per stream, HPACK and flow control. HTTP/2 therefore wins
+only when several requests share a read, and at a few hundred requests per second per connection HTTP/1.1
+is the cheaper protocol for the server. In the profile, no user-space function is above 1.4%.
+
+Timing noise (11 to 30 us for nearly the same code) exceeded every single change, so each was undone by
+itself and counted in user-space instructions per HTTP/1.1 request, with callgrind. That needs
+`--features rustix/use-libc`, because rustix's own vDSO lookup crashes under valgrind 3.19.
+
+| Variant | Instructions | Allocations |
+|---|---|---|
+| as committed | 34,261 | 23 |
+| hyper's per-request header timer, instead of one timer per connection | 35,833 | 23 |
+| always tracking the JSON path, instead of parsing again after a failure | 37,735 | 37 |
+| looking metrics up by name, instead of keeping handles | 36,143 | 26 |
+| not boxing the other routes' future (a wrong guess: boxing saves memory per query, no instructions) | 34,136 | 23 |
+| no metrics and no console statistics (their whole price) | 33,043 | 23 |
+
+What remains above the echo is about 8 us, 2% of a query's budget. A parser of our own for HTTP and JSON
+could take part of that, and was rejected: it would be the code most exposed to untrusted input.
+
+## Behaviour that needed care
+
+- **Early errors.** Closing a socket with unread data resets it, so a client that is still sending would
+  miss its 413 or 401. An unread body is discarded for up to 2 s while the response goes out.
+- **Disconnects.** With hyper's `half_close`, an HTTP/1.1 query runs to its end after its client has gone,
+  at no cost. A reset HTTP/2 stream drops the future; keeping it would need a second task per query.
+- **serde's messages quote values**, as in ``invalid type: integer `4111...` ``, and clients log error
+  details. The value is cut out. A test also found that serde_json classes a number in place of an enum
+  as a syntax error, which gave a 400 without a field. Syntax is now checked in a pass of its own.
+- **Peak memory** comes from `VmHWM`. `getrusage` keeps its maximum across `exec`, and would report the
+  launcher's memory for every node.
+- **Derived query IDs** use a keyed hash. With a plain hash, an aggregator could test guesses of
+  sequential payment references.
+- **Retracted reports** give 404 with their own code, not 200 with a state, so that a client that checks
+  only the status cannot take one for live.
