@@ -27,6 +27,9 @@ const HEARTBEAT_INTERVAL_MS: u64 = 300;
 const ELECTION_TIMEOUT_MIN_MS: u64 = 320;
 const ELECTION_TIMEOUT_MAX_MS: u64 = 600;
 
+/// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
+/// The random part separates the next candidates by more than one sync.
+const DEFERRAL_IN_SYNCS: std::ops::Range<f64> = 3.0..6.0;
 /// A larger write amortizes its own commit.
 const MAX_PACED_WRITE_BYTES: usize = 64 << 10;
 
@@ -98,6 +101,34 @@ impl Replica {
             .membership_config
             .membership()
             .clone()
+    }
+
+    /// Asks Raft itself. Its published metrics lag, and are empty until its first vote is synced.
+    pub(crate) async fn read_latest_membership(&self) -> Result<Membership, Unavailability> {
+        let read = self
+            .raft
+            .with_raft_state(|state| state.membership_state.effective().membership().clone());
+        read.await.map_err(|_| Unavailability::Recovering)
+    }
+
+    /// Suspends the election timer during each vote sync and for a multiple of its duration. On
+    /// slow disks, every election would otherwise time out before its votes are durable.
+    pub(crate) async fn defer_elections_after_votes(&self) {
+        let mut vote_syncs = self.storage.log.watch_vote_syncs();
+        vote_syncs.mark_changed();
+        let mut resume_at = None;
+        loop {
+            tokio::select! {
+                Ok(()) = vote_syncs.changed() => {
+                    self.raft.runtime_config().elect(false);
+                    resume_at = vote_syncs.borrow_and_update().map(|duration| Instant::now() + duration.mul_f64(rand::random_range(DEFERRAL_IN_SYNCS)));
+                }
+                () = tokio::time::sleep_until(resume_at.unwrap_or_else(Instant::now)), if resume_at.is_some() => {
+                    self.raft.runtime_config().elect(true);
+                    resume_at = None;
+                }
+            }
+        }
     }
 
     pub(crate) fn get_leader(&self) -> Option<u8> {

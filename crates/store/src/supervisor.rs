@@ -107,7 +107,8 @@ async fn run_until_freeze(
         tokio::join!(
             join_group(node, replica),
             run_lease_renewal(node, replica),
-            run_maintenance(node, replica)
+            run_maintenance(node, replica),
+            replica.defer_elections_after_votes()
         )
     };
     // This channel closes when Raft stops, and is otherwise quiet.

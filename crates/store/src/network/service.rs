@@ -62,10 +62,9 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::Join { raft_id, applied } => {
             encode_reply(admission::admit_node(node, &*node.get_replica()?, raft_id, applied).await)
         }
-        Request::Probe => encode_reply(Ok(coordinator::create_node_report(
-            node,
-            &*node.get_replica()?,
-        ))),
+        Request::Probe => {
+            encode_reply(coordinator::create_node_report(node, &*node.get_replica()?).await)
+        }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

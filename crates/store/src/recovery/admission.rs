@@ -199,12 +199,7 @@ async fn change_membership(
     create_change: impl FnOnce(&Membership) -> ChangeMembers<RaftId, EmptyNode>,
 ) -> Result<(), Unavailability> {
     let _exclusive = replica.membership_lock.lock().await;
-    let read_membership = replica
-        .raft
-        .with_raft_state(|state| state.membership_state.effective().membership().clone());
-    let membership = read_membership
-        .await
-        .map_err(|_| Unavailability::Recovering)?;
+    let membership = replica.read_latest_membership().await?;
     replica
         .raft
         .change_membership(create_change(&membership), false)

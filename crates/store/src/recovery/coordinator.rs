@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use openraft::async_runtime::WatchReceiver;
 
 use super::rules::{self, FrozenReport, NodeReport};
 use crate::error::Unavailability;
@@ -17,20 +16,17 @@ pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader that has not confirmed its quorum for this long is probably deposed.
 const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
-/// Time for the founder of a generation to elect itself.
-const FOUNDING_DELAY: Duration = Duration::from_millis(500);
+
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
-    let membership = replica
-        .raft
-        .metrics()
-        .borrow_watched()
-        .membership_config
-        .clone();
+pub(crate) async fn create_node_report(
+    node: &Node,
+    replica: &Replica,
+) -> Result<NodeReport, Unavailability> {
+    let membership = replica.read_latest_membership().await?;
     let member_nodes = membership.nodes().map(|(raft_id, _)| raft_id.get_node());
     let leaderless_ms = replica.get_leaderless_ms();
-    NodeReport {
+    Ok(NodeReport {
         raft_id: replica.raft_id,
         group: node.group.iter().copied().chain(member_nodes).collect(),
         voter_sets: membership.get_joint_config().clone(),
@@ -41,7 +37,7 @@ pub(crate) fn create_node_report(node: &Node, replica: &Replica) -> NodeReport {
             .storage
             .machine
             .inspect_progress(|progress| progress.applied.is_none()),
-    }
+    })
 }
 
 /// Runs on the lowest-numbered node only. A new generation needs every node, so that is no
@@ -121,5 +117,5 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         "started a new generation of the store group"
     );
     metrics::counter!("nilhaven_store_generations_total").increment(1);
-    Ok(FOUNDING_DELAY)
+    Ok(RETRY_INTERVAL)
 }

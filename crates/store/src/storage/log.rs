@@ -8,11 +8,12 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::DiskExecutor;
 use super::directory::DataDirectory;
@@ -59,6 +60,7 @@ pub(crate) struct LogStore {
     cache: Arc<Mutex<LogCache>>,
     database: LogDatabase,
     writes: mpsc::Sender<(Vec<LogWrite>, Completion)>,
+    vote_syncs: watch::Sender<Option<Duration>>,
     disk: DiskExecutor,
 }
 
@@ -85,12 +87,18 @@ impl LogStore {
             cache: Arc::new(Mutex::new(cache)),
             database,
             writes,
+            vote_syncs: watch::Sender::new(Some(Duration::ZERO)),
             disk,
         })
     }
 
     pub(crate) fn get_vote(&self) -> Option<Vote> {
         self.cache.lock().summary.vote
+    }
+
+    /// The value is `None` during a sync of the vote, and then the duration of that sync.
+    pub(crate) fn watch_vote_syncs(&self) -> watch::Receiver<Option<Duration>> {
+        self.vote_syncs.subscribe()
     }
 
     pub(crate) fn get_last_log_id(&self) -> Option<LogId> {
@@ -266,7 +274,10 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let started_at = Instant::now();
+        self.vote_syncs.send_replace(None);
         self.write(vec![LogWrite::SetVote(*vote)]).await?;
+        self.vote_syncs.send_replace(Some(started_at.elapsed()));
         self.cache.lock().summary.vote = Some(*vote);
         Ok(())
     }
