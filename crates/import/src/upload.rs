@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::ImportError;
 
-/// Batches in flight. See `journal/bulk-import.md` for the rate at other values.
+/// Batches in flight: at 50,000 identifiers/s, enough for a latency of 320 ms per batch.
 pub const DEFAULT_CONCURRENCY: usize = 16;
 
 /// A request is closed at this many identifiers. At most 1,063 identifiers of 512 bytes stay below

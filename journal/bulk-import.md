@@ -1,0 +1,69 @@
+# Bulk import
+
+## Counting once
+
+The server deduplicates by report ID, so exactly-once needs no client state. A file without IDs was
+the open question:
+
+| ID of a row without one | Same file again | Sorted, extended or re-saved file |
+|---|---|---|
+| random | counts twice | counts twice |
+| file hash and line | once | counts twice |
+| hash of the canonical content (chosen) | once | once |
+
+The price is that two identical rows are one report. The checkpoint only saves time: it is bound to a
+hash of the file, the options and the destination, and any mismatch starts from the first row.
+
+A report with one bad identifier is rejected whole. Saving the rest would make the corrected report a
+conflict, and a retracted ID cannot be reused.
+
+## Pacing to the quota
+
+The first version (commit 0396c49) relied on HTTP 429 and `Retry-After`. Reading the quota code showed
+why that cannot work. A gateway evaluates a batch in parts of 256 identifiers, an aggregator allows a
+burst of one second, and one refused part fails the batch. At 200 identifiers/s, each attempt of 1,000
+would spend the quota on its first parts and lose the rest. Nodes now report `import_per_s` in their
+status; the client limits a batch to half a second's quota and spaces the requests. An end-to-end test
+imports 800 identifiers at that quota. Adaptive backoff would need no new field, but it wastes quota
+on each probe.
+
+## Reading real files
+
+`csv::Reader` buffers a record of any length, so one unclosed quote would read the rest of the file
+into memory. `csv-core` with a fixed buffer bounds that and gives exact line numbers. An unclosed
+quote in an ignored last column is worse, since the following rows vanish without any error. A quoted
+cell whose later lines have a row's number of delimiters is therefore rejected.
+
+I ran 184 re-saved variants of three samples (delimiters, encodings, title rows, date and number
+formats, damaged cells) through `--dry-run`. 117 gave the clean result, 60 were rejected, and 7
+differed because an amount or all rows had been removed on purpose. None was misread. Amounts in
+scientific notation were rejected with a message that did not name the cause, which is fixed. They
+stay rejected, because the notation may have dropped digits.
+
+Prefixing formula cells with an apostrophe is not enough for the file of rejected rows: a spreadsheet
+in a semicolon locale splits `a;=1+1` into two cells. Every segment after a possible delimiter is
+escaped, reversibly, so that the file can be corrected and imported.
+
+## Where the time goes
+
+CPU per identifier by thread, for 100,000 rows into a member of 5 nodes, release build, in µs. The
+machine's load average was about 300, which makes the rates meaningless and inflates CPU time.
+
+| Batches in flight | Rows/s | Client | Gateways' OPRF | Aggregators' OPRF | Store disk, 5 replicas | Other member threads |
+|---|---|---|---|---|---|---|
+| 16 (default) | 5,200 | 20 | 119 | 96 | 57 | 34 |
+| 48 | 7,900 | 21 | 103 | 91 | 55 | 34 |
+
+That is about 320 µs, so 32 idle cores bound the rate near 100,000/s, and 50,000/s needs 16 of them.
+The first serial limit is each replica's disk thread, at 11 µs or 90,000/s. These are estimates: the
+target of 50,000/s has not been measured on an idle machine. The two rows are single runs under
+different loads, so they do not show that 48 is better. It does take 132 MiB instead of 92.
+
+Converting a row takes about 10 µs, which would cap one thread at 100,000/s, so only splitting is
+serial and each batch is converted on the blocking pool. The client sends canonical values, which
+spares the gateway the slower national phone format.
+
+Small inputs, medians on the same loaded machine without link delay: `query` 35 ms, `report` 26 ms, an
+import of 6 rows 60 ms, and export, backup and restore of 35 reports 33, 43 and 96 ms, each including
+the start of the process. From Python, a query took 11 ms, a report 17 ms, and a batch of 1,000 took
+870 ms, of which 20 ms was the client's CPU.
