@@ -64,7 +64,8 @@ result. Median us per identifier, all parties; the load differed between columns
 
 ## Build settings
 
-Fastest sample of three runs of `--bench operations`, us per identifier in requests of 2, each setting alone:
+Fastest sample of three runs of `--bench operations`, us per identifier in requests of 2, each setting alone. The last
+three rows, and the fat LTO and native figures, are from an earlier series in which the first row totalled 133.
 
 | setting | blind | server | finalize | total |
 |---|---|---|---|---|
