@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 from pathlib import Path
 from typing import Any
 
@@ -88,7 +89,7 @@ def plot_timeline(summary: Summary) -> Figure:
     for key, label, style in PERCENTILES:
         latency.plot(times_s, [entry[key] for entry in timeline], style, label=label)
     format_latency_axes(latency)
-    counts = [entry["mean_responders"] for entry in timeline]
+    counts = [entry["mean_responders"] or math.nan for entry in timeline]
     responders.plot(times_s, counts, label="mean")
     min_responders = summary["workload"]["consortium"]["min_responders"]
     responders.axhline(min_responders, color="black", linewidth=0.8, label="k")

@@ -1,5 +1,4 @@
-//! A small HTTP client for one node. It exists because the load generator shares its cores with the cluster, and
-//! a general client costs several times as much per request (`journal/load-generator.md`).
+//! A minimal HTTP client for one node, because the load generator shares its cores with the cluster.
 
 mod failover;
 mod http1;
@@ -24,7 +23,8 @@ use crate::{BenchError, NodeEndpoint};
 /// The HTTP version of the load generator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum HttpVersion {
-    /// A pool with one connection for each request in flight. `journal/load-generator.md` compares the two.
+    /// A pool with one connection for each request in flight. It avoids HTTP/2's framing and stream state, but is off
+    /// because it can exhaust the open-file limit. Use it to model HTTP/1.1 clients; see `journal/load-generator.md`.
     Http1,
     /// One multiplexed connection for each node.
     #[default]

@@ -67,14 +67,15 @@ impl Worker {
             .await;
     }
 
-    /// Sends one attempt and records every response. Returns whether one of them flagged an identifier.
+    /// Sends one attempt and records every response. Returns whether a verdict flagged an identifier, or
+    /// `None` if there was no verdict.
     pub(super) async fn send_query(
         &self,
         arrival: Arrival,
         identifiers: &[IdentifierKey],
         node: u8,
         attempt: Attempt,
-    ) -> bool {
+    ) -> Option<bool> {
         let query_id = self.query_ids.encode_id(arrival);
         let request = Request::new(
             Method::POST,
@@ -86,11 +87,13 @@ impl Worker {
             Attempt::Retry { time_us } => (time_us, false),
         };
         let lag_us = clamp_to_u32(self.clock.get_time_us().saturating_sub(scheduled_us));
-        let mut is_flagged = false;
+        let mut is_flagged = None;
         let handle_response = |response: Response| {
             let latency_us = clamp_to_u32(self.clock.get_time_us().saturating_sub(arrival.time_us));
             let outcome = parse_outcome(&response, query_id);
-            is_flagged |= matches!(&outcome, Outcome::Verdict { sums, .. } if !sums.is_empty());
+            if let Outcome::Verdict { sums, .. } = &outcome {
+                is_flagged = Some(!sums.is_empty());
+            }
             let body_checksum = crc32fast::hash(&response.body);
             let is_first = std::mem::take(&mut is_first);
             self.record.lock().queries.push(QueryRecord {

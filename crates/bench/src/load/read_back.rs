@@ -39,7 +39,7 @@ pub async fn read_back_reports(
         record.read_back = Some(read_report(client, node, &expected, deadline).await);
     };
     futures::stream::iter(acknowledged)
-        .for_each_concurrent(CONCURRENCY, |record| read_one(record))
+        .for_each_concurrent(CONCURRENCY, read_one)
         .await;
     Ok(())
 }

@@ -20,6 +20,8 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A write that is not acknowledged this long after the measured interval is abandoned.
 const WRITE_GRACE_US: u64 = 3_000_000;
 const PROBE_INTERVAL_US: u64 = 200_000;
+/// Longer, so that probes do not add to an overload.
+const REFUSED_PROBE_INTERVAL_US: u64 = 2_000_000;
 /// Probes continue past the visibility limit, so that the checker sees a report that misses it.
 const PROBE_WINDOW_US: u64 = VISIBILITY_LIMIT_US + 3 * PROBE_INTERVAL_US;
 const RETRACTION_PROBE_INDEX: u32 = MAX_PROBES_PER_REPORT - 1;
@@ -186,18 +188,21 @@ impl ReportTask<'_> {
         for probe_index in 0..RETRACTION_PROBE_INDEX {
             let sent_us = clock.get_time_us();
             let is_retracted = self.record.lock().retraction_sent_us.is_some();
-            if is_retracted
-                || sent_us > acknowledged_us + PROBE_WINDOW_US
-                || self.send_probe(probe_index).await
-            {
+            if is_retracted || sent_us > acknowledged_us + PROBE_WINDOW_US {
                 return;
             }
-            clock.sleep_until(sent_us + PROBE_INTERVAL_US).await;
+            let interval_us = match self.send_probe(probe_index).await {
+                Some(true) => return,
+                Some(false) => PROBE_INTERVAL_US,
+                None => REFUSED_PROBE_INTERVAL_US,
+            };
+            clock.sleep_until(sent_us + interval_us).await;
         }
     }
 
-    /// Queries the report's identifier from another member that is up. Returns whether it was flagged.
-    async fn send_probe(&self, probe_index: u32) -> bool {
+    /// Queries the report's identifier from another member that is up. Returns whether it was flagged, or
+    /// `None` if there was no verdict.
+    async fn send_probe(&self, probe_index: u32) -> Option<bool> {
         let (traffic, time_us) = (&self.worker.traffic, self.worker.clock.get_time_us());
         let (member_count, report_index) = (
             u32::from(traffic.workload.consortium.members),
@@ -206,9 +211,7 @@ impl ReportTask<'_> {
         let candidates =
             (0..member_count).map(|offset| ((report_index + offset) % member_count) as u16);
         let mut others = candidates.filter(|&member| member != self.planned.member);
-        let Some(member) = others.find(|&member| traffic.plan.is_member_up(member, time_us)) else {
-            return false;
-        };
+        let member = others.find(|&member| traffic.plan.is_member_up(member, time_us))?;
         let sequence = report_index * MAX_PROBES_PER_REPORT + probe_index;
         let arrival = Arrival {
             time_us,

@@ -17,6 +17,8 @@ use signal_hook::iterator::Signals;
 
 /// The shell's convention for a process that SIGINT ended.
 const INTERRUPTED_EXIT_CODE: i32 = 130;
+/// A tenth of the query deadline.
+const MAX_GENERATOR_LAG_MS: f64 = 20.0;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -192,6 +194,13 @@ impl OutputArgs {
         }
         for failure in &summary.node_failures {
             eprintln!("node failure: {failure}");
+        }
+        let lag_ms = summary.measurements.generator_lag_p999_ms;
+        if lag_ms > MAX_GENERATOR_LAG_MS {
+            eprintln!(
+                "warning: the load generator was short of CPU time and lagged by {lag_ms:.0} ms at p99.9; \
+                 the latencies include that"
+            );
         }
         println!("{summary}");
         Ok(summary)

@@ -1,0 +1,78 @@
+//! Stored files of each format version still open.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nilhaven_bench::{HistoryParameters, RunHistory};
+
+fn get_fixtures_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+/// A real cluster produced the answers in this file, so the test also fails if the generators change their output.
+#[test]
+fn history_of_version_1_checks_without_violations() {
+    let mut history = RunHistory::read_file(&get_fixtures_directory().join("v1.history")).unwrap();
+    let summary = history.summarize_run().unwrap();
+    assert_eq!(
+        (summary.violations, summary.checked_answers, summary.recall),
+        (0, 27, 1.0)
+    );
+    assert_eq!(
+        (
+            summary.measurements.all.queries,
+            summary.measurements.reports_acknowledged
+        ),
+        (21, 7)
+    );
+
+    history.context.workload.seed += 1;
+    history.load.reports.clear();
+    history
+        .load
+        .queries
+        .retain(|record| record.arrival.stream == 0);
+    assert!(
+        history.summarize_run().unwrap().violations > 0,
+        "the answers belong to another seed"
+    );
+}
+
+#[test]
+fn damaged_history_is_rejected() {
+    let original = fs::read(get_fixtures_directory().join("v1.history")).unwrap();
+    let mut corrupt = original.clone();
+    corrupt[original.len() / 2] ^= 1;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for bytes in [
+        &corrupt[..],
+        &original[..original.len() - 1],
+        &original[..20],
+    ] {
+        fs::write(&file, bytes).unwrap();
+        let message = RunHistory::read_file(file.path()).unwrap_err().to_string();
+        assert!(message.contains("truncated or corrupt"), "{message}");
+    }
+}
+
+#[test]
+fn history_parameters_of_version_1_open_and_reject_another_seed() {
+    let directory = get_fixtures_directory();
+    let saved = HistoryParameters::load(&directory).unwrap().unwrap();
+    assert_eq!(
+        (
+            saved.seed,
+            saved.reference_unix_day,
+            saved.history.identifiers
+        ),
+        (1, 20_825, 20_000)
+    );
+    assert_eq!(
+        HistoryParameters::load_or_create(&directory, 1, &saved.history).unwrap(),
+        saved
+    );
+    let message = HistoryParameters::load_or_create(&directory, 2, &saved.history)
+        .unwrap_err()
+        .to_string();
+    assert!(message.contains("not seed 2"), "{message}");
+}
