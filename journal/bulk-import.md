@@ -46,18 +46,22 @@ escaped, reversibly, so that the file can be corrected and imported.
 
 ## Where the time goes
 
-CPU per identifier by thread, for 100,000 rows into a member of 5 nodes, release build, in µs. The
-machine's load average was about 300, which makes the rates meaningless and inflates CPU time.
+CPU per identifier by thread, in µs, for 100,000 rows into a member of 5 nodes, release build. Other
+work kept all 32 cores busy, and the OPRF threads of an import yield to it, so the rates mostly
+measure that work.
 
-| Batches in flight | Rows/s | Client | Gateways' OPRF | Aggregators' OPRF | Store disk, 5 replicas | Other member threads |
-|---|---|---|---|---|---|---|
-| 16 (default) | 5,200 | 20 | 119 | 96 | 57 | 34 |
-| 48 | 7,900 | 21 | 103 | 91 | 55 | 34 |
+| Load average | Batches in flight | Rows/s | Client | Gateways' OPRF | Aggregators' OPRF | Store disk, 5 replicas | Other member threads |
+|---|---|---|---|---|---|---|---|
+| 309 | 16 (default) | 5,200 | 20 | 119 | 96 | 57 | 34 |
+| 308 | 48 | 7,900 | 21 | 103 | 91 | 55 | 34 |
+| 118 | 16 | 40,000 | 17 | 99 | 86 | 49 | 24 |
+| 113 | 32 | 13,500 | 18 | 100 | 87 | 45 | 23 |
+| 136 | 32 | 22,300 | 18 | 94 | 84 | 43 | 23 |
 
-That is about 320 µs, so 32 idle cores bound the rate near 100,000/s, and 50,000/s needs 16 of them.
-The first serial limit is each replica's disk thread, at 11 µs or 90,000/s. These are estimates: the
-target of 50,000/s has not been measured on an idle machine. The two rows are single runs under
-different loads, so they do not show that 48 is better. It does take 132 MiB instead of 92.
+That is 260 to 330 µs, so 32 idle cores bound the rate near 100,000/s, and 50,000/s needs about half
+of them. The first serial limit is each replica's disk thread, at 9 to 11 µs or about 100,000/s. These
+are estimates: the target of 50,000/s has not been measured on an idle machine. The noise hides any
+effect of concurrency, except on memory: 92 MiB at 16 batches and 132 MiB at 48.
 
 Converting a row takes about 10 µs, which would cap one thread at 100,000/s, so only splitting is
 serial and each batch is converted on the blocking pool. The client sends canonical values, which

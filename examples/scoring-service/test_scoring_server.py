@@ -30,9 +30,7 @@ def test_scores_the_request_that_a_node_sends(levels_by_token, expected):
     server, port = start_server(Scorer(levels_by_token), 0)
     try:
         with grpc.insecure_channel(f"127.0.0.1:{port}") as channel:
-            response = services.ScorerStub(channel).ScoreBatch(
-                request, timeout=TIMEOUT_S
-            )
+            response = services.ScorerStub(channel).ScoreBatch(request, timeout=TIMEOUT_S)
     finally:
         server.stop(grace=None).wait()
     assert list(response.levels) == expected
@@ -81,9 +79,7 @@ def send_request(member, path, body):
         return {}
 
 
-@pytest.mark.skipif(
-    "NILHAVEN_BINARY" not in os.environ, reason="NILHAVEN_BINARY is not set"
-)
+@pytest.mark.skipif("NILHAVEN_BINARY" not in os.environ, reason="NILHAVEN_BINARY is not set")
 def test_case_level_reaches_a_peer_verdict(tmp_path):
     cluster_path = tmp_path / "cluster/cluster.json"
     shape = ["--members=4", "--nodes-per-member=3", "--aggregators=3"]
@@ -108,17 +104,15 @@ def test_case_level_reaches_a_peer_verdict(tmp_path):
         ]
         environment = {**os.environ, "NILHAVEN_TOKEN": reporter["api_token"]}
         server = processes.enter_context(
-            run_process(
-                server_command, env=environment, stdout=subprocess.PIPE, text=True
-            )
+            run_process(server_command, env=environment, stdout=subprocess.PIPE, text=True)
         )
         address = server.stdout.readline().removeprefix("listening on ").strip()
-        scorer_table = f'[scorer]\nkind = "grpc"\nurl = "http://{address}"\nresponse_time_ms = 50\n\n'
+        scorer_table = (
+            f'[scorer]\nkind = "grpc"\nurl = "http://{address}"\nresponse_time_ms = 50\n\n'
+        )
         for node in reporter["nodes"]:
             config_path = Path(node["command"][-1])
-            config = re.sub(
-                r"(?ms)^\[scorer[].].*?(?=^\[|\Z)", "", config_path.read_text()
-            )
+            config = re.sub(r"(?ms)^\[scorer[].].*?(?=^\[|\Z)", "", config_path.read_text())
             config_path.write_text(f"{config}\n{scorer_table}")
             os.kill(node["pid"], signal.SIGKILL)
             wait_until(lambda node=node: not Path(f"/proc/{node['pid']}").exists())
@@ -136,9 +130,6 @@ def test_case_level_reaches_a_peer_verdict(tmp_path):
 
         def is_case_level_counted():
             answer = send_request(querier, "/v1/verdicts", {"identifiers": identifiers})
-            return (
-                answer.get("responders") == 4
-                and answer["identifiers"][0]["score_sum"] == 4
-            )
+            return answer.get("responders") == 4 and answer["identifiers"][0]["score_sum"] == 4
 
         wait_until(is_case_level_counted)
