@@ -74,3 +74,9 @@ socket open until the partition heals, because a FIN would tell the peer at once
 
 Capture is in the transport because that is the one place through which every decrypted byte passes. It costs a `write`
 per frame and puts plaintext reports on disk, so it is available only through `[injection]`.
+
+## Certificate keys
+
+Keys were first made with `rcgen::KeyPair::generate`, on the assumption that it gives P-256. It gives P-384, and a profile
+of the plaintext peer showed over 20% of its time in handshakes. The curve is now named explicitly. The gain has not been
+measured by itself.

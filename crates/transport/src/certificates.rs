@@ -8,7 +8,7 @@ use std::fmt;
 use nilhaven_manifest::{MemberId, NodeId};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -53,7 +53,7 @@ pub fn generate_ca(organization_name: &str) -> Result<CertifiedKey, CertificateE
     );
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     Ok(CertifiedKey {
         certificate_pem: parameters.self_signed(&key)?.pem(),
         private_key_pem: key.serialize_pem(),
@@ -96,7 +96,7 @@ fn issue_certificate(
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages = usages;
     parameters.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     Ok(CertifiedKey {
         certificate_pem: parameters.signed_by(&key, &issuer)?.pem(),
         private_key_pem: key.serialize_pem(),
