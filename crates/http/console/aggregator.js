@@ -59,7 +59,7 @@ export function renderAggregatorView(status) {
       title: "Queries",
       value: formatNumber(latest.queryRate),
       unit: "per second",
-      note: "Counted at this aggregator",
+      note: "Coordinated by this node",
       series: [{ tone: "accent", values: getValues("queryRate") }],
     },
     {

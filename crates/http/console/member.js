@@ -5,8 +5,11 @@ import { createChart } from "./chart.js";
 import { formatName, formatNumber, setChildren, sumValues } from "./dom.js";
 
 const DEADLINE_MS = 200;
+/** The node reports all latencies from this value on as this value. */
+const MAX_LATENCY_MS = 255;
 const RATE_AVERAGE_S = 5;
 
+const formatLatency = (ms) => formatNumber(ms) + (ms >= MAX_LATENCY_MS ? "+" : "");
 const countRefusals = (sample) => sumValues(Object.values(sample.refusals));
 const countQueries = (sample) => sample.verdicts + countRefusals(sample);
 
@@ -29,9 +32,9 @@ export async function renderMemberView(status) {
     {
       id: "latency",
       title: "Latency",
-      value: formatNumber(total.p50_ms),
+      value: formatLatency(total.p50_ms),
       unit: "ms median",
-      note: `p99 ${formatNumber(total.p99_ms)} ms; deadline ${DEADLINE_MS} ms`,
+      note: `p99 ${formatLatency(total.p99_ms)} ms; deadline ${DEADLINE_MS} ms`,
       series: [
         { tone: "warning", values: seconds.map((sample) => sample.p99_ms) },
         { tone: "blue", values: seconds.map((sample) => sample.p50_ms) },
