@@ -10,6 +10,7 @@ use std::time::Duration;
 use nilhaven_decisions::{DecisionReader, DiskOptions, DiskStore};
 use nilhaven_node::clock::{read_clocks, read_monotonic};
 use nilhaven_protocol::aggregator::{Acceptor, AcceptorState};
+use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{AcceptorMessage, Outbox};
 use nilhaven_protocol::time::{MILLISECOND, Micros};
 use parking_lot::Mutex;
@@ -24,8 +25,8 @@ const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
 /// What wakes the thread.
 pub enum Input {
-    /// A message from the aggregator with this number.
-    Message(u8, AcceptorMessage),
+    /// A message with its sender.
+    Message(AggregatorNode, AcceptorMessage),
     /// The store's sync thread has a result.
     SyncFinished,
 }
@@ -54,8 +55,8 @@ impl AcceptorThread {
         (handle, receiver)
     }
 
-    /// Queues a message from aggregator number `sender`.
-    pub fn push_message(&self, sender: u8, message: AcceptorMessage) {
+    /// Queues a message from `sender`.
+    pub fn push_message(&self, sender: AggregatorNode, message: AcceptorMessage) {
         if self
             .inputs
             .try_send(Input::Message(sender, message))
@@ -87,6 +88,13 @@ fn publish_state(node: &Node, state: AcceptorState) {
     let previous = std::mem::replace(&mut *node.acceptor.state.lock(), state);
     if previous != state {
         node.coordinator.lock().set_acceptor_state(state);
+    }
+    if state.is_in_handover != previous.is_in_handover {
+        tracing::info!(
+            is_running = state.is_in_handover,
+            "handover from older committees"
+        );
+        node.network.set_handover(state.is_in_handover);
     }
     if state.is_voting && !previous.is_voting {
         *node.acceptor.disk_error.lock() = None;

@@ -24,12 +24,21 @@ const EXPORT_QUEUE_CAPACITY: usize = 256;
 impl Node {
     fn list_not_ready_reasons(&self) -> Vec<String> {
         let mut reasons = Vec::new();
+        let versions = self.manifests.get_versions();
+        // A committee that no routing entry uses yet only serves the OPRF.
+        let is_routed = self
+            .position
+            .find_routing_entry(&versions.get_newest().manifest)
+            .is_some();
+        let acceptor = *self.acceptor.state.lock();
         if let Some(error) = &*self.acceptor.disk_error.lock() {
             reasons.push(format!("the decision store failed: {error}"));
-        } else if !self.acceptor.state.lock().is_voting {
+        } else if acceptor.is_in_handover {
+            reasons.push("the acceptor waits for the handover from older committees".to_owned());
+        } else if is_routed && !acceptor.is_voting {
             reasons.push("the acceptor is recovering from its peers".to_owned());
         }
-        if !self.coordinator.lock().is_coordinating(read_monotonic()) {
+        if is_routed && !self.coordinator.lock().is_coordinating(read_monotonic()) {
             reasons.push("no quorum of voting aggregators is reachable".to_owned());
         }
         if !self.oprf_server.is_key_share_correct {

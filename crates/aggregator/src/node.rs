@@ -8,6 +8,7 @@ use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
 use nilhaven_node::process::parse_tuning;
 use nilhaven_node::{Manifests, Network};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
+use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{CoordinatorMessage, MemberMessage, Message, Outbox};
 use nilhaven_transport::Event;
 use parking_lot::Mutex;
@@ -136,13 +137,25 @@ impl Node {
                     coordinator.handle_peer_message(aggregator, message, read_monotonic(), outbox);
                 });
             }
-            (Message::Acceptor(message), NodeId::Aggregator { aggregator, .. }) => {
+            (
+                Message::Acceptor(message),
+                NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                },
+            ) => {
                 self.coordinator.lock().observe_acceptor_message(
                     aggregator,
                     &message,
                     read_monotonic(),
                 );
-                self.acceptor.push_message(aggregator, message);
+                self.acceptor.push_message(
+                    AggregatorNode {
+                        committee,
+                        aggregator,
+                    },
+                    message,
+                );
             }
             (Message::Manifest(message), _) => {
                 self.manifests

@@ -217,6 +217,12 @@ impl Manifest {
             "routing",
             "from_ms must start at 0 and be strictly ascending"
         );
+        // Keys then move only to new committees, which take them over before their first vote.
+        require!(
+            (self.routing).is_sorted_by_key(|entry| entry.committee_count),
+            "routing",
+            "committee_count must not decrease from one entry to the next"
+        );
         for entry in &self.routing {
             require!(
                 (1..=self.committee_count()).contains(&entry.committee_count),

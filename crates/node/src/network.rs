@@ -11,6 +11,30 @@ use nilhaven_http::InjectionDisabled;
 use nilhaven_manifest::{Manifest, NodeId};
 use nilhaven_protocol::message::{Message, Outbox, WIRE_PROTOCOL};
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
+use parking_lot::Mutex;
+
+/// What decides which nodes the local node dials.
+#[derive(Default)]
+struct Dialling {
+    /// Every aggregator node of the newest manifest.
+    addresses: Vec<(NodeId, String)>,
+    is_in_handover: bool,
+}
+
+impl Dialling {
+    /// A member node dials every aggregator node. An aggregator node dials those of its committee
+    /// that sort before it and, during a handover, those of older committees.
+    fn list_targets(&self, local: NodeId) -> Vec<(NodeId, String)> {
+        let mut targets = self.addresses.clone();
+        targets.retain(|&(peer, _)| match (local, peer) {
+            (NodeId::Aggregator { committee: own, .. }, NodeId::Aggregator { committee, .. }) => {
+                (committee == own && peer < local) || (committee < own && self.is_in_handover)
+            }
+            _ => true,
+        });
+        targets
+    }
+}
 
 /// The endpoint of the query protocol, with the rules of who may connect and who dials.
 pub struct Network {
@@ -20,6 +44,7 @@ pub struct Network {
     pub faults: Option<Faults>,
     /// Set after the node exists, because the endpoint's handler refers to the node.
     endpoint: OnceLock<Endpoint>,
+    dialling: Mutex<Dialling>,
 }
 
 impl Network {
@@ -38,6 +63,7 @@ impl Network {
             local,
             faults,
             endpoint: OnceLock::new(),
+            dialling: Mutex::default(),
         })
     }
 
@@ -72,32 +98,35 @@ impl Network {
             .expect("no event arrives before a manifest is applied")
     }
 
-    /// Trusts the organizations of `manifest` and dials its aggregators. A member node dials every
-    /// aggregator node; an aggregator node dials those that sort before it.
+    /// Trusts the organizations of `manifest` and dials its aggregators.
     pub fn apply_manifest(&self, manifest: &Manifest) {
         let local = self.local;
         let is_aggregator = |node: NodeId| matches!(node, NodeId::Aggregator { .. });
         let trust = Trust::from_manifest(manifest).with_role_filter(move |peer| {
             peer != local && (is_aggregator(local) || is_aggregator(peer))
         });
-        let mut targets = Vec::new();
+        self.get_endpoint().set_trust(trust);
+        let mut dialling = self.dialling.lock();
+        dialling.addresses.clear();
         for (aggregator, entry) in (0..).zip(&manifest.aggregators) {
             for (committee, address) in (0..).zip(&entry.addresses) {
                 let peer = NodeId::Aggregator {
                     aggregator,
                     committee,
                 };
-                let is_dialled = match local {
-                    NodeId::Member { .. } => true,
-                    NodeId::Aggregator { committee: own, .. } => own == committee && peer < local,
-                };
-                if is_dialled {
-                    targets.push((peer, address.clone()));
-                }
+                dialling.addresses.push((peer, address.clone()));
             }
         }
-        self.get_endpoint().set_trust(trust);
-        self.get_endpoint().set_dial_targets(targets);
+        self.get_endpoint()
+            .set_dial_targets(dialling.list_targets(local));
+    }
+
+    /// Opens or closes an aggregator node's links to older committees.
+    pub fn set_handover(&self, is_in_handover: bool) {
+        let mut dialling = self.dialling.lock();
+        dialling.is_in_handover = is_in_handover;
+        self.get_endpoint()
+            .set_dial_targets(dialling.list_targets(self.local));
     }
 
     /// Sends the frames of `outbox`, dropping those whose link is down or full.

@@ -14,6 +14,7 @@ use super::registers::Registers;
 use super::shares::compute_shares;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
+use crate::member::AggregatorNode;
 use crate::message::{
     Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Message, Outbox, QueryShares,
     RecoveryRequest, list_nodes,
@@ -32,6 +33,8 @@ pub struct AcceptorState {
     pub is_voting: bool,
     /// The highest epoch that this acceptor's recovery has found to be synced on a quorum.
     pub usable_epoch: u32,
+    /// Whether the acceptor reads from older committees, and so needs links to their nodes.
+    pub is_in_handover: bool,
 }
 
 /// One run of an acceptor over an opened store.
@@ -78,6 +81,7 @@ impl<S: DecisionStore> Acceptor<S> {
             is_voting: self.recovery.is_complete(self.synced_sequence)
                 && self.unsynced_replies.len() < MAX_UNSYNCED_WRITES,
             usable_epoch: self.recovery.get_usable_epoch(),
+            is_in_handover: self.recovery.is_in_handover(),
         }
     }
 
@@ -86,25 +90,28 @@ impl<S: DecisionStore> Acceptor<S> {
         &self.registers.store
     }
 
-    /// Replaces the manifest versions after a new one was installed.
+    /// Replaces the manifest versions after a new one was installed and synced to disk.
     pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
         self.versions = versions;
     }
 
-    /// Handles a message from aggregator number `sender` of the local committee.
+    /// Handles a message that has passed [`Message::decode`].
     pub fn handle_message(
         &mut self,
-        sender: u8,
+        sender: AggregatorNode,
         message: AcceptorMessage,
         now: Micros,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        let sender_node = self.position.get_node(sender);
+        let (position, sender_node) = (self.position, sender.into());
+        let manifest = &self.versions.get_newest().manifest;
         match message {
             AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
                 if !self.get_state().is_voting => {}
             AcceptorMessage::Prepare(prepare) => {
-                let promise = CoordinatorMessage::Promise(self.registers.prepare(&prepare, now)?);
+                let is_owned = |key: &_| position.owns_key(key, manifest);
+                let promise = self.registers.prepare(&prepare, is_owned, now)?;
+                let promise = CoordinatorMessage::Promise(promise);
                 self.send_when_synced(self.registers.epoch_sequence, sender_node, promise, outbox);
             }
             AcceptorMessage::Accept(accept) => self.handle_accept(&accept, outbox)?,
@@ -119,6 +126,11 @@ impl<S: DecisionStore> Acceptor<S> {
                         &mut self.registers,
                         &request,
                         self.recovery.is_complete(self.synced_sequence),
+                        manifest.version,
+                        |key| {
+                            sender.committee == position.committee
+                                || !position.owns_key(key, manifest)
+                        },
                     )?,
                 };
                 let sequence = match request {
@@ -134,8 +146,14 @@ impl<S: DecisionStore> Acceptor<S> {
             } => {
                 if self.recovery.is_expected(sender, request_id) {
                     let registers = &mut self.registers;
-                    self.recovery
-                        .handle_reply(sender, incarnation, reply, registers, now)?;
+                    self.recovery.handle_reply(
+                        sender.aggregator,
+                        incarnation,
+                        reply,
+                        registers,
+                        manifest,
+                        now,
+                    )?;
                     self.recovery.poll(now, outbox);
                 }
             }
@@ -154,8 +172,7 @@ impl<S: DecisionStore> Acceptor<S> {
             .iter()
             .zip(&shares)
             .map(|(entry, shares)| {
-                shares.is_some()
-                    && entry.key.select_committee(&newest.manifest) == self.position.committee
+                shares.is_some() && self.position.owns_key(&entry.key, &newest.manifest)
             })
             .collect();
         self.registers.accept(&accept.proposal, &mut votes)?;

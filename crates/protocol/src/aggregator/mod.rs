@@ -20,4 +20,5 @@ mod shares;
 pub use acceptor::{Acceptor, AcceptorState};
 pub use coordinator::{Coordinator, MemberHealth};
 pub use position::Position;
+pub use proposer::Proposer;
 pub use quotas::{Quotas, Resource, Usage};

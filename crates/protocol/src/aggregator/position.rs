@@ -1,6 +1,8 @@
 //! An aggregator node's position in its committee.
 
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{Manifest, NodeId};
+
+use crate::query::QueryKey;
 
 /// The local node and the size of its committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,18 @@ impl Position {
             aggregator,
             committee: self.committee,
         }
+    }
+
+    /// Returns whether `manifest` gives the register `key` to the local committee.
+    pub fn owns_key(&self, key: &QueryKey, manifest: &Manifest) -> bool {
+        key.select_committee(manifest) == self.committee
+    }
+
+    /// Returns the index of the first routing entry of `manifest` that uses the local committee, or
+    /// `None` while the committee is on standby.
+    pub fn find_routing_entry(&self, manifest: &Manifest) -> Option<usize> {
+        let mut entries = manifest.routing.iter();
+        entries.position(|entry| entry.committee_count > self.committee)
     }
 
     /// Iterates over the committee's nodes, the local one included.

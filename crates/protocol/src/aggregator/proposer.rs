@@ -47,7 +47,8 @@ struct Attempt {
     is_blocked: bool,
 }
 
-pub(super) struct Proposer {
+/// The part of a [`Coordinator`](super::Coordinator) that runs Paxos.
+pub struct Proposer {
     position: Position,
     rng: StdRng,
     /// The highest epoch and round that this process has seen or used, and its incarnation.
@@ -61,6 +62,7 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
+    /// Creates the proposer of a starting node. `rng` must be freshly seeded.
     pub fn new(position: Position, mut rng: StdRng) -> Self {
         Self {
             position,
@@ -99,6 +101,7 @@ impl Proposer {
         (self.queries.len(), member_count.unwrap_or_default())
     }
 
+    /// Returns whether no query is in flight.
     pub fn is_idle(&self) -> bool {
         self.queries.is_empty()
     }
@@ -186,6 +189,7 @@ impl Proposer {
         }
     }
 
+    /// Counts the promise of aggregator number `sender`, and proposes for the queries that are ready.
     pub fn handle_promise(&mut self, sender: u8, promise: Promise, outbox: &mut Outbox) {
         let Some(mut attempt) = self.attempts.remove(&promise.ballot) else {
             return;

@@ -3,18 +3,24 @@
 //! The acceptor picks its sources: a quorum of voting peers, or else every node. It moves them to a
 //! new epoch, which voids the promises that it may have forgotten, and merges their accepted values.
 //! Every round needs every source's reply, from the incarnation that answered the first round.
+//!
+//! A committee that was added to a running network owns keys that older committees may have decided.
+//! Before its first recovery an acceptor therefore runs a *handover*: the same rounds, read-only,
+//! with a quorum of each older committee. See `journal/committee-handover.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use nilhaven_manifest::Manifest;
 use rand::Rng as _;
 use rand::rngs::StdRng;
 
 use super::position::Position;
 use super::registers::Registers;
 use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
+use crate::member::AggregatorNode;
 use crate::message::{
-    AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, list_nodes,
+    AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState, list_nodes,
 };
 use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE, SECOND};
 
@@ -30,8 +36,7 @@ const EPOCH_SWITCH_TIME: Micros = QUERY_DEADLINE + 150 * MILLISECOND;
 /// A source's answer to the first round.
 struct Source {
     incarnation: u64,
-    epoch: u32,
-    is_voting: bool,
+    state: SourceState,
     /// Its buckets when it was fenced. Taken when its values are requested.
     digests: Vec<BucketDigest>,
 }
@@ -48,11 +53,18 @@ struct Round {
 pub(super) struct Recovery {
     position: Position,
     rng: StdRng,
+    /// The committee that the current attempt asks: the local one, or an older one in a handover.
+    committee: u8,
     sources: BTreeMap<u8, Source>,
     round: Round,
     /// The epoch that the current attempt introduces.
     epoch: u32,
     usable_epoch: u32,
+    /// The highest watermark of any source. It is written last, and so marks a recovered store.
+    watermark_ms: u64,
+    is_in_handover: bool,
+    /// The committees below this number have handed over their moved values in this run.
+    handed_over_count: u8,
     /// Set at the end: the last write, which must be synced before the acceptor votes.
     final_sequence: Option<Sequence>,
 }
@@ -63,9 +75,13 @@ impl Recovery {
             position,
             round: create_first_round(position, &mut rng, now),
             rng,
+            committee: position.committee,
             sources: BTreeMap::new(),
             epoch: 0,
             usable_epoch: 0,
+            watermark_ms: 0,
+            is_in_handover: false,
+            handed_over_count: 0,
             final_sequence: None,
         }
     }
@@ -79,11 +95,20 @@ impl Recovery {
         self.usable_epoch
     }
 
+    pub fn is_in_handover(&self) -> bool {
+        self.is_in_handover
+    }
+
+    fn is_asking_older_committee(&self) -> bool {
+        self.committee != self.position.committee
+    }
+
     /// Returns whether a reply from `sender` to `request_id` belongs to the current round.
-    pub fn is_expected(&self, sender: u8, request_id: u64) -> bool {
+    pub fn is_expected(&self, sender: AggregatorNode, request_id: u64) -> bool {
         self.final_sequence.is_none()
             && request_id == self.round.request_id
-            && self.round.awaited & (1 << sender) != 0
+            && sender.committee == self.committee
+            && self.round.awaited & (1 << sender.aggregator) != 0
     }
 
     /// Sends the current round's request when it is due, and starts over if the round has expired.
@@ -101,8 +126,15 @@ impl Recovery {
                     RecoveryRequest::ReadEpoch => DISCOVERY_INTERVAL,
                     _ => RETRANSMIT_INTERVAL,
                 };
+            let committee = self.committee;
             outbox.send_to_all(
-                list_nodes(round.awaited).map(|source| self.position.get_node(source)),
+                list_nodes(round.awaited).map(|aggregator| {
+                    AggregatorNode {
+                        committee,
+                        aggregator,
+                    }
+                    .into()
+                }),
                 AcceptorMessage::RecoveryRequest {
                     request_id: round.request_id,
                     request: round.request.clone(),
@@ -112,6 +144,11 @@ impl Recovery {
     }
 
     fn start_over(&mut self, now: Micros) {
+        self.start_attempt(self.position.committee, now);
+    }
+
+    fn start_attempt(&mut self, committee: u8, now: Micros) {
+        self.committee = committee;
         self.sources.clear();
         self.round = create_first_round(self.position, &mut self.rng, now);
     }
@@ -130,28 +167,29 @@ impl Recovery {
         self.sources.keys().map(|source| 1 << source).sum()
     }
 
-    /// Handles a reply for which [`Self::is_expected`] holds.
+    /// Handles a reply for which [`Self::is_expected`] holds. `manifest` is the local newest version.
     pub fn handle_reply<S: DecisionStore>(
         &mut self,
         sender: u8,
         incarnation: u64,
         reply: RecoveryReply,
         registers: &mut Registers<S>,
+        manifest: &Manifest,
         now: Micros,
     ) -> io::Result<()> {
         use {RecoveryReply as Reply, RecoveryRequest as Request};
 
-        if let (Request::ReadEpoch, &Reply::Epoch { epoch, is_voting }) =
-            (&self.round.request, &reply)
-        {
+        if let (Request::ReadEpoch, &Reply::Epoch(state)) = (&self.round.request, &reply) {
             let source = Source {
                 incarnation,
-                epoch,
-                is_voting,
+                state,
                 digests: Vec::new(),
             };
             self.sources.insert(sender, source);
-            self.select_sources(now);
+            if self.is_asking_older_committee() {
+                return self.select_handover_sources(registers, manifest, now);
+            }
+            self.select_sources(manifest, now);
             return Ok(());
         }
         // A source that has restarted may have lost what its earlier replies vouched for.
@@ -162,7 +200,13 @@ impl Recovery {
         };
         match (&mut self.round.request, reply) {
             (Request::SyncEpoch(_), Reply::Synced) | (Request::Confirm, Reply::Confirmed) => {}
-            (Request::Fence(_), Reply::Fenced(digests)) => source.digests = digests,
+            (Request::Fence(_), Reply::Buckets(digests)) => source.digests = digests,
+            (Request::ListBuckets, Reply::Buckets(mut digests)) => {
+                let entry_index = self.position.find_routing_entry(manifest);
+                let from_ms = manifest.routing[entry_index.unwrap_or_default()].from_ms;
+                digests.retain(|digest| digest.bucket >= from_ms / 1000);
+                source.digests = digests;
+            }
             (
                 Request::ReadValues { buckets, .. },
                 Reply::Values {
@@ -182,53 +226,94 @@ impl Recovery {
                 }
             }
             (Request::ReadWatermark, Reply::Watermark(watermark_ms)) => {
-                registers.raise_watermark(watermark_ms)?;
+                self.watermark_ms = self.watermark_ms.max(watermark_ms);
             }
             _ => return Ok(()),
         }
         self.round.awaited &= !(1 << sender);
         if self.round.awaited == 0 {
-            self.finish_round(registers, now);
+            self.finish_round(registers, now)?;
         }
         Ok(())
     }
 
+    fn count_sources(&self, predicate: impl Fn(&SourceState) -> bool) -> usize {
+        let sources = self.sources.values();
+        sources.filter(|source| predicate(&source.state)).count()
+    }
+
+    fn get_highest_epoch(&self) -> u32 {
+        let epochs = self.sources.values().map(|source| source.state.epoch);
+        epochs.max().unwrap_or_default()
+    }
+
     /// Ends the first round once the local node and a quorum of voting peers, or all nodes, replied.
-    fn select_sources(&mut self, now: Micros) {
-        let local = self.position.aggregator;
-        if !self.sources.contains_key(&local) {
+    fn select_sources(&mut self, manifest: &Manifest, now: Micros) {
+        let (local, threshold) = (self.position.aggregator, self.position.get_threshold());
+        let Some(entry_index) = self.position.find_routing_entry(manifest) else {
+            return;
+        };
+        // An earlier run may have vouched for a newer version in a handover, and lost it since.
+        let is_outdated = self.count_sources(|state| state.manifest_version > manifest.version) > 0;
+        if is_outdated || !self.sources.contains_key(&local) {
             return;
         }
-        let voting_count = self
-            .sources
-            .values()
-            .filter(|source| source.is_voting)
-            .count();
-        if voting_count >= self.position.get_threshold() {
+        if self.count_sources(|state| state.is_voting) >= threshold {
             self.sources
-                .retain(|&aggregator, source| source.is_voting || aggregator == local);
+                .retain(|&aggregator, source| source.state.is_voting || aggregator == local);
         } else if self.sources.len() < usize::from(self.position.aggregator_count) {
             return;
         }
-        let highest_epoch = self.sources.values().map(|source| source.epoch).max();
-        self.epoch = highest_epoch.unwrap_or_default().saturating_add(1);
+        // Among a quorum of recovered stores, one is intact and holds the result of a handover.
+        let older_entry = manifest.routing[..entry_index].last();
+        self.is_in_handover = self.count_sources(|state| state.has_recovered) < threshold
+            && self.handed_over_count < older_entry.map_or(0, |entry| entry.committee_count);
+        if self.is_in_handover {
+            self.start_attempt(self.handed_over_count, now);
+            return;
+        }
+        self.epoch = self.get_highest_epoch().saturating_add(1);
         let request = RecoveryRequest::SyncEpoch(self.epoch);
         self.start_round(request, self.get_source_bits(), now);
     }
 
-    fn finish_round<S: DecisionStore>(&mut self, registers: &Registers<S>, now: Micros) {
+    /// Ends the first round in an older committee once a quorum votes under `manifest`. That quorum
+    /// refuses the moved keys, so every ballot for them is in an epoch that it has just reported.
+    fn select_handover_sources<S: DecisionStore>(
+        &mut self,
+        registers: &mut Registers<S>,
+        manifest: &Manifest,
+        now: Micros,
+    ) -> io::Result<()> {
+        self.sources.retain(|_, source| {
+            source.state.is_voting && source.state.manifest_version >= manifest.version
+        });
+        if self.sources.len() >= self.position.get_threshold() {
+            registers.raise_epoch(self.get_highest_epoch())?;
+            self.start_round(RecoveryRequest::ListBuckets, self.get_source_bits(), now);
+        }
+        Ok(())
+    }
+
+    fn finish_round<S: DecisionStore>(
+        &mut self,
+        registers: &mut Registers<S>,
+        now: Micros,
+    ) -> io::Result<()> {
         let sources = self.get_source_bits();
         match self.round.request {
             RecoveryRequest::ReadEpoch => {}
             RecoveryRequest::SyncEpoch(_) => {
-                self.start_round(RecoveryRequest::Confirm, sources, now)
+                self.start_round(RecoveryRequest::Confirm, sources, now);
             }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);
             }
-            RecoveryRequest::Fence(_) | RecoveryRequest::ReadValues { .. } => {
+            RecoveryRequest::Fence(_)
+            | RecoveryRequest::ListBuckets
+            | RecoveryRequest::ReadValues { .. } => {
                 match self.take_differing_buckets(&registers.store) {
                     Some((source, buckets)) => {
                         let after = None;
@@ -239,8 +324,16 @@ impl Recovery {
                     None => self.start_round(RecoveryRequest::ReadWatermark, sources, now),
                 }
             }
-            RecoveryRequest::ReadWatermark => self.final_sequence = Some(registers.last_sequence),
+            RecoveryRequest::ReadWatermark if self.is_asking_older_committee() => {
+                self.handed_over_count += 1;
+                self.start_over(now);
+            }
+            RecoveryRequest::ReadWatermark => {
+                registers.raise_watermark(self.watermark_ms)?;
+                self.final_sequence = Some(registers.last_sequence);
+            }
         }
+        Ok(())
     }
 
     /// Returns the next source with buckets that differ from the local ones. Sources are merged one
@@ -251,11 +344,11 @@ impl Recovery {
             .iter()
             .map(|digest| (digest.bucket, digest.digest))
             .collect();
-        let local = self.position.aggregator;
+        let local = (!self.is_asking_older_committee()).then_some(self.position.aggregator);
         let mut peers = self
             .sources
             .iter_mut()
-            .filter(|(source, _)| **source != local);
+            .filter(|(source, _)| Some(**source) != local);
         peers.find_map(|(&aggregator, source)| {
             let buckets: Vec<u64> = std::mem::take(&mut source.digests)
                 .into_iter()

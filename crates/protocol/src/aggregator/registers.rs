@@ -91,12 +91,20 @@ impl<S: DecisionStore> Registers<S> {
         key.query_id.get_timestamp_ms() < self.store.get_marks().watermark_ms
     }
 
-    /// Runs phase 1. The promise may be sent once `epoch_sequence` is synced.
-    pub fn prepare(&mut self, prepare: &Prepare, now: Micros) -> io::Result<Promise> {
+    /// Runs phase 1 on the keys for which `is_owned` holds, and blocks the others. The promise may
+    /// be sent once `epoch_sequence` is synced.
+    pub fn prepare(
+        &mut self,
+        prepare: &Prepare,
+        is_owned: impl Fn(&QueryKey) -> bool,
+        now: Micros,
+    ) -> io::Result<Promise> {
         self.raise_epoch(prepare.ballot.epoch)?;
         let mut exceptions = Vec::new();
         for (index, key) in (0..).zip(&prepare.keys) {
-            if let Some(exception) = self.prepare_key(prepare, key, now)? {
+            if !is_owned(key) {
+                exceptions.push((index, PromiseException::Blocked(self.floor)));
+            } else if let Some(exception) = self.prepare_key(prepare, key, now)? {
                 exceptions.push((index, exception));
             }
         }

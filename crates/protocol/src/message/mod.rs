@@ -22,7 +22,7 @@ pub enum Message {
     Aggregator(AggregatorMessage),
     /// To the coordinator of an aggregator node, from its own committee.
     Coordinator(CoordinatorMessage),
-    /// To the acceptor of an aggregator node, from its own committee.
+    /// To the acceptor of an aggregator node, from its own committee or in a handover.
     Acceptor(AcceptorMessage),
     /// Between any two linked nodes.
     Manifest(ManifestMessage),
@@ -94,13 +94,17 @@ impl Message {
                 true
             }
             (
-                Self::Coordinator(_) | Self::Acceptor(_),
+                _,
                 Aggregator { committee, .. },
                 Aggregator {
                     committee: local_committee,
                     ..
                 },
-            ) => committee == local_committee,
+            ) => match self {
+                Self::Coordinator(_) => committee == local_committee,
+                Self::Acceptor(message) => message.is_permitted(committee, local_committee),
+                _ => false,
+            },
             _ => false,
         }
     }

@@ -1,4 +1,4 @@
-//! Messages between the aggregator nodes of one committee.
+//! Messages between aggregator nodes. Only those of a handover cross between committees.
 
 use nilhaven_manifest::MemberId;
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,7 @@ pub enum PromiseException {
     /// Promised; this value was accepted earlier.
     Accepted(Accepted),
     /// Not promised, because of this ballot: a higher one, or one whose query is still in flight.
+    /// Also the answer for a key that belongs to another committee.
     Blocked(Ballot),
     /// Not promised: the query ID is below the watermark.
     Expired,
@@ -116,7 +117,7 @@ pub enum RecoveryRequest {
     Confirm,
     /// Round 4: reject epochs below this one, then list the bucket digests.
     Fence(u32),
-    /// Round 4: send accepted values.
+    /// Round 4: send accepted values. Another committee gets only those whose keys have moved.
     ReadValues {
         /// The buckets to read, ascending.
         buckets: Vec<u64>,
@@ -125,24 +126,34 @@ pub enum RecoveryRequest {
     },
     /// Round 4, after all values.
     ReadWatermark,
+    /// Lists the bucket digests without a fence. It replaces rounds 2 and 3 in a handover.
+    ListBuckets,
 }
 
-/// The answer to the [`RecoveryRequest`] in the same position.
+/// An acceptor's answer to the first round of a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// The acceptor's highest epoch.
+    pub epoch: u32,
+    /// Whether the acceptor has finished its own recovery.
+    pub is_voting: bool,
+    /// Whether the acceptor's store has been through a whole recovery, in this run or an earlier one.
+    pub has_recovered: bool,
+    /// The acceptor's newest manifest version, which is on its disk.
+    pub manifest_version: u32,
+}
+
+/// The answer to a [`RecoveryRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryReply {
-    /// The acceptor's highest epoch.
-    Epoch {
-        /// The epoch.
-        epoch: u32,
-        /// Whether the acceptor has finished its own recovery.
-        is_voting: bool,
-    },
+    /// The acceptor's highest epoch, and whether it can serve as a source.
+    Epoch(SourceState),
     /// The epoch is on disk.
     Synced,
     /// The acceptor still runs.
     Confirmed,
-    /// Lower epochs are rejected from now on.
-    Fenced(Vec<BucketDigest>),
+    /// The acceptor's buckets. After a fence, lower epochs are rejected from now on.
+    Buckets(Vec<BucketDigest>),
     /// One page of values.
     Values {
         /// The values.
@@ -202,6 +213,21 @@ impl CoordinatorMessage {
 }
 
 impl AcceptorMessage {
+    /// Returns whether a node of committee `sender` may send the message to one of committee
+    /// `receiver`. A newer committee may read from an older one, and change nothing there.
+    pub(super) fn is_permitted(&self, sender: u8, receiver: u8) -> bool {
+        match self {
+            Self::Prepare(_)
+            | Self::Accept(_)
+            | Self::RecoveryRequest {
+                request: RecoveryRequest::SyncEpoch(_) | RecoveryRequest::Fence(_),
+                ..
+            } => sender == receiver,
+            Self::RecoveryRequest { .. } => sender >= receiver,
+            Self::RecoveryReply { .. } => sender <= receiver,
+        }
+    }
+
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         match self {
             Self::Accept(accept) => {
