@@ -25,8 +25,8 @@ const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
 /// What wakes the thread.
 pub enum Input {
-    /// A message with its sender.
-    Message(AggregatorNode, AcceptorMessage),
+    /// A message with its sender, and when it was queued.
+    Message(AggregatorNode, AcceptorMessage, Micros),
     /// The store's sync thread has a result.
     SyncFinished,
 }
@@ -59,7 +59,7 @@ impl AcceptorThread {
     pub fn push_message(&self, sender: AggregatorNode, message: AcceptorMessage) {
         if self
             .inputs
-            .try_send(Input::Message(sender, message))
+            .try_send(Input::Message(sender, message, read_monotonic()))
             .is_err()
         {
             metrics::counter!("nilhaven_acceptor_dropped_messages_total").increment(1);
@@ -124,11 +124,12 @@ fn run_acceptor(
         rand::random(),
         read_monotonic(),
     );
-    let mut next_tick = 0;
+    let (mut next_tick, mut wait) = (0, 0);
     loop {
         let mut outbox = Outbox::default();
         let timeout = Duration::from_micros(next_tick - read_monotonic().min(next_tick));
-        if let Ok(Input::Message(sender, message)) = inputs.recv_timeout(timeout) {
+        if let Ok(Input::Message(sender, message, queued_at)) = inputs.recv_timeout(timeout) {
+            wait = read_monotonic() - queued_at;
             acceptor.handle_message(sender, message, read_monotonic(), &mut outbox)?;
         }
         for result in sync_results.try_iter() {
@@ -138,6 +139,9 @@ fn run_acceptor(
         if now.monotonic >= next_tick {
             next_tick = now.monotonic + TICK_INTERVAL;
             acceptor.set_versions(node.manifests.get_versions());
+            node.coordinator
+                .lock()
+                .observe_acceptor_wait(std::mem::take(&mut wait));
             let committee_unix_ms = node.coordinator.lock().get_committee_unix_ms(now);
             acceptor.handle_tick(now.monotonic, committee_unix_ms, &mut outbox)?;
         }

@@ -9,17 +9,18 @@ mod oprf_server;
 use std::sync::Arc;
 
 use nilhaven_config::AggregatorConfig;
-use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown};
+use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
 
 use crate::audit::AuditLog;
 use crate::node::Node;
 
 /// Runs an aggregator node until SIGTERM or SIGINT.
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
-    build_runtime(config.worker_threads)?.block_on(async {
+    let tuning = parse_tuning(&config.tuning)?;
+    build_runtime(config.worker_threads, tuning.aggregator_wake_interval_us)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
-        let node = Node::start(&config)?;
+        let node = Node::start(&config, tuning)?;
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "aggregator node started");
         AuditLog::new(config.data_dir.join("audit"))

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use nilhaven_config::AggregatorConfig;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
 use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
-use nilhaven_node::process::parse_tuning;
 use nilhaven_node::{Manifests, Network};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{CoordinatorMessage, MemberMessage, Message, Outbox};
+use nilhaven_protocol::tuning::Tuning;
 use nilhaven_transport::Event;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -31,8 +31,7 @@ pub struct Node {
 
 impl Node {
     /// Opens the node's links and starts its tasks on the current runtime.
-    pub fn start(config: &AggregatorConfig) -> anyhow::Result<Arc<Self>> {
-        let tuning = parse_tuning(&config.tuning)?;
+    pub fn start(config: &AggregatorConfig, tuning: Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
         let (aggregator, encryption_key) = (config.aggregator, identity.encryption_key);
         let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {

@@ -52,16 +52,25 @@ impl Node {
     /// Answers an OPRF request of `gateway`, a node of `member`.
     pub fn handle_evaluate(self: &Arc<Self>, member: MemberId, gateway: NodeId, request: Evaluate) {
         let request_id = request.request_id;
-        let send_reply = move |node: &Self, result| {
-            node.network
-                .send_message(gateway, AggregatorMessage::Evaluated { request_id, result });
-        };
         let (resource, element_count) = (request.allowance.into(), request.elements.len());
-        if !self
-            .coordinator
-            .lock()
-            .try_charge(member, resource, element_count, read_monotonic())
-        {
+        let (is_granted, queue_time) = {
+            let mut coordinator = self.coordinator.lock();
+            (
+                coordinator.try_charge(member, resource, element_count, read_monotonic()),
+                coordinator.get_queue_time(),
+            )
+        };
+        let send_reply = move |node: &Self, result| {
+            node.network.send_message(
+                gateway,
+                AggregatorMessage::Evaluated {
+                    request_id,
+                    result,
+                    queue_time,
+                },
+            );
+        };
+        if !is_granted {
             return send_reply(self, Err(Rejection::QuotaExceeded));
         }
         if element_count <= INLINE_ELEMENT_LIMIT {

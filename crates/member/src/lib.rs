@@ -1,5 +1,6 @@
 //! The member node: connects the gateway and the responder to sockets, the store and the scorer.
 
+mod admission;
 mod backend;
 mod exchange;
 mod node;
@@ -12,17 +13,18 @@ mod tokenizer;
 use std::sync::Arc;
 
 use nilhaven_config::MemberConfig;
-use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown};
+use nilhaven_node::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
 
 use crate::node::Node;
 
 /// Runs a member node until SIGTERM or SIGINT, and then drains it.
 pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
-    build_runtime(config.worker_threads)?.block_on(async {
+    let tuning = parse_tuning(&config.tuning)?;
+    build_runtime(config.worker_threads, tuning.member_wake_interval_us)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         nilhaven_identifier::warm_up();
-        let node = Node::start(&config)?;
+        let node = Node::start(&config, tuning)?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;

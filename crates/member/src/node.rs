@@ -8,15 +8,16 @@ use nilhaven_config::MemberConfig;
 use nilhaven_crypto::FingerprintKey;
 use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NodeId};
 use nilhaven_node::clock::read_clocks;
-use nilhaven_node::process::parse_tuning;
 use nilhaven_node::{Manifests, Network};
 use nilhaven_protocol::member::{AggregatorNode, Gateway};
 use nilhaven_protocol::message::{AggregatorMessage, Message};
 use nilhaven_protocol::time::{PING_INTERVAL, QUERY_DEADLINE};
+use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::Scorer;
 use nilhaven_store::{Store, StoreConfig};
 use nilhaven_transport::{Event, Trust};
 
+use crate::admission::AdmissionControl;
 use crate::exchange::Exchange;
 use crate::responder::Responder;
 use crate::tokenizer::Tokenizer;
@@ -36,14 +37,14 @@ pub struct Node {
     pub tokenizer: Tokenizer,
     pub responder: Arc<Responder>,
     pub store: Store,
+    pub admission: AdmissionControl,
     pub fingerprint_key: FingerprintKey,
     is_draining: AtomicBool,
 }
 
 impl Node {
     /// Opens the node's store and links, and starts its tasks on the current runtime.
-    pub fn start(config: &MemberConfig) -> anyhow::Result<Arc<Self>> {
-        let tuning = parse_tuning(&config.tuning)?;
+    pub fn start(config: &MemberConfig, tuning: Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
         let (member, encryption_key) = (config.member, identity.encryption_key);
         let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
@@ -77,7 +78,8 @@ impl Node {
             faults: network.faults.clone(),
             options: Default::default(),
         })?;
-        let gateway = Gateway::new(member, versions.clone(), rand::random());
+        let mut gateway = Gateway::new(member, versions.clone(), rand::random());
+        gateway.set_tuning(&tuning);
         let exchange = Arc::new(Exchange::new(network, gateway));
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let node = Arc::new(Self {
@@ -90,6 +92,7 @@ impl Node {
             manifests,
             store,
             fingerprint_key: identity.fingerprint_key,
+            admission: AdmissionControl::new(&tuning),
             is_draining: AtomicBool::new(false),
         });
         metrics::counter!(crate::query::INVALID_VALUE_METRIC).increment(0);
@@ -162,6 +165,7 @@ impl Node {
             AggregatorMessage::Evaluated {
                 request_id,
                 result: Ok(ref elements),
+                ..
             } => {
                 self.tokenizer.check_canary(sender, request_id, elements);
             }

@@ -71,6 +71,13 @@ impl Node {
         self.exchange
             .read_gateway(|gateway| gateway.check_query_id(query_id, read_clocks()))?;
         let received_at = convert_to_micros(query.received_at);
+        let aggregator_queue_time = self
+            .exchange
+            .read_gateway(|gateway| gateway.get_queue_time(received_at));
+        let _permit = self
+            .admission
+            .try_admit(aggregator_queue_time)
+            .ok_or(Outcome::Rejected(Rejection::Overloaded))?;
         let client_timeout = query
             .deadline
             .map_or(Micros::MAX, |deadline| deadline.as_micros() as Micros);

@@ -2,10 +2,13 @@
 
 mod bulk_pool;
 pub mod clock;
+mod huge_pages;
 mod manifests;
 mod network;
 pub mod process;
+mod wake_pacing;
 
 pub use bulk_pool::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 pub use manifests::Manifests;
 pub use network::Network;
+pub use wake_pacing::get_busy_time;

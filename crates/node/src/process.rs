@@ -8,13 +8,16 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Installs the metrics recorder and builds a runtime of `worker_threads` threads.
-pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
+/// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
+/// once per `wake_interval_us` while busy.
+pub fn build_runtime(worker_threads: usize, wake_interval_us: u16) -> anyhow::Result<Runtime> {
+    crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
     let mut builder = match worker_threads {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
+    crate::wake_pacing::pace_wakes(&mut builder, wake_interval_us.into());
     let runtime = builder.worker_threads(worker_threads).enable_all().build();
     runtime.context("cannot start the runtime")
 }

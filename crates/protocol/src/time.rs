@@ -47,6 +47,11 @@ impl Now {
     }
 }
 
+/// Returns the moving average `average` after the sample `wait`. One long pause fades in a few samples.
+pub fn smooth_queue_time(average: Micros, wait: Micros) -> Micros {
+    (3 * average + wait.min(QUERY_DEADLINE / 2)) / 4
+}
+
 /// Returns the `rank`-th smallest of `values`, counting from 1.
 pub(crate) fn select_smallest(values: impl Iterator<Item = u64>, rank: usize) -> Option<u64> {
     let mut values: smallvec::SmallVec<[u64; 8]> = values.collect();

@@ -16,16 +16,29 @@ pub struct Tuning {
     pub coordinator_query_limit: u32,
     /// The most identifiers whose tokens one gateway caches.
     pub token_cache_capacity: u32,
+    /// The least time between two wake-ups of a busy member node's thread; 0 for no limit.
+    pub member_wake_interval_us: u16,
+    /// The same for an aggregator node's threads.
+    pub aggregator_wake_interval_us: u16,
+    /// The wait for a thread above which gateways refuse part of their queries as `overloaded`.
+    pub queue_target_ms: u16,
+    /// How many acceptors beyond a quorum send their shares to the gateway.
+    pub spare_share_senders: u8,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_interval_ms: 5,
+            batch_interval_ms: 10,
             replicas_asked: 1,
             fixed_cut_off: false,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
+            member_wake_interval_us: 1_000,
+            aggregator_wake_interval_us: 500,
+
+            queue_target_ms: 12,
+            spare_share_senders: 1,
         }
     }
 }

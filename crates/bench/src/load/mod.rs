@@ -20,7 +20,7 @@ use crate::client::{HttpVersion, MemberClient};
 use crate::{BenchError, Deployment, LoadRecord, QueryIds, RunClock};
 
 /// Requests per second for one thread. It leaves the thread mostly idle, which keeps scheduling lag low.
-const RATE_PER_THREAD: f64 = 10_000.0;
+const RATE_PER_THREAD: f64 = 4_000.0;
 /// Retries and retractions that would start later than this after the measured interval are not sent.
 const FOLLOW_UP_GRACE_US: u64 = 1_000_000;
 /// A scheduler that is behind yields after this many requests, so that responses are still read.

@@ -179,7 +179,8 @@ impl<S: DecisionStore> Acceptor<S> {
 
         let mut shares_by_gateway: BTreeMap<NodeId, Vec<QueryShares>> = BTreeMap::new();
         for (index, shares) in shares.iter().enumerate() {
-            let Some(shares) = shares.as_ref().filter(|_| votes[index]) else {
+            let is_sender = accept.share_senders[index] & (1 << self.position.aggregator) != 0;
+            let Some(shares) = shares.as_ref().filter(|_| votes[index] && is_sender) else {
                 continue;
             };
             for node in list_nodes(accept.gateways[index]) {

@@ -20,7 +20,7 @@ use crate::message::{
     MemberMessage, NodeBits, Outbox, Rejection, Status, Submit,
 };
 use crate::query::{MAX_FUTURE_MS, MAX_IDENTIFIERS, QueryKey};
-use crate::time::{MILLISECOND, Micros, Now};
+use crate::time::{MILLISECOND, Micros, Now, smooth_queue_time};
 use crate::tuning::Tuning;
 
 /// How often links are checked for absences.
@@ -59,12 +59,15 @@ pub struct Coordinator {
     collections: BTreeMap<u64, Collection>,
     next_batch_id: u64,
     scoring_time: Micros,
+    /// The smoothed waits of the ticks and of the acceptor's messages.
+    queue_times: [Micros; 2],
     suspected: NodeBits,
     /// The voting, coordinating and suspicion state that member nodes were last sent.
     announced: (bool, bool, NodeBits),
     next_batch_at: Micros,
     next_heartbeat_at: Micros,
     next_link_check_at: Micros,
+    next_tick_at: Micros,
     ticked_at: Micros,
     caught_up_at: Micros,
 }
@@ -93,11 +96,13 @@ impl Coordinator {
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),
             scoring_time: 0,
+            queue_times: [0; 2],
             suspected: 1 << position.aggregator,
             announced: (false, false, 0),
             next_batch_at: now,
             next_heartbeat_at: now,
             next_link_check_at: now,
+            next_tick_at: now,
             ticked_at: now,
             caught_up_at: now,
         }
@@ -112,6 +117,16 @@ impl Coordinator {
     pub fn set_acceptor_state(&mut self, state: AcceptorState) {
         self.peers.acceptor = state;
         self.proposer.observe_epoch(state.usable_epoch);
+    }
+
+    /// Takes the time that the local acceptor's last input waited for it.
+    pub fn observe_acceptor_wait(&mut self, wait: Micros) {
+        self.queue_times[1] = smooth_queue_time(self.queue_times[1], wait);
+    }
+
+    /// Returns how long work currently waits for one of the node's threads.
+    pub fn get_queue_time(&self) -> u32 {
+        self.queue_times[0].max(self.queue_times[1]) as u32
     }
 
     /// Returns whether the node can coordinate a query.
@@ -189,6 +204,7 @@ impl Coordinator {
             }
             MemberMessage::Submit(submit) => {
                 let query_id = submit.query_id;
+                self.next_tick_at = self.next_tick_at.min(now.monotonic + MILLISECOND);
                 if let Err(rejection) = self.admit_query(member, node, submit, now) {
                     outbox.send(
                         sender,
@@ -274,7 +290,7 @@ impl Coordinator {
             query_id: submit.query_id,
             member,
         };
-        if self.proposer.join_query(key, node, submit.preempts) {
+        if self.proposer.join_query(key, node, &submit) {
             return Ok(());
         }
         if now.monotonic >= submit.expires_at {
@@ -304,8 +320,7 @@ impl Coordinator {
         if !self.try_charge(member, Resource::Queries, 1, now.monotonic) {
             return Err(Rejection::QuotaExceeded);
         }
-        self.proposer
-            .start_query(key, node, submit.preempts, now.monotonic);
+        self.proposer.start_query(key, node, &submit, now.monotonic);
         if submit.preempts {
             // A hedge has no time to spare. Others from the same failure arrive within moments.
             self.next_batch_at = self.next_batch_at.min(now.monotonic + 2 * MILLISECOND);
@@ -376,16 +391,14 @@ impl Coordinator {
 
     /// Returns when [`Self::handle_tick`] is next due.
     pub fn get_next_tick(&self) -> Micros {
-        if self.proposer.is_idle() {
-            self.next_heartbeat_at
-        } else {
-            self.ticked_at + MILLISECOND
-        }
+        self.next_tick_at
     }
 
     /// Sends heartbeats and due batches, hedges, and closes batches at their cut-off.
     pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
+        self.queue_times[0] =
+            smooth_queue_time(self.queue_times[0], time.saturating_sub(self.next_tick_at));
         if time >= self.ticked_at + PAUSE_THRESHOLD
             && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
         {
@@ -398,6 +411,11 @@ impl Coordinator {
             self.send_heartbeats(now, outbox);
         }
         self.send_due_batches(now, outbox);
+        self.next_tick_at = if self.proposer.is_idle() {
+            self.next_heartbeat_at
+        } else {
+            time + MILLISECOND
+        };
         if time < self.caught_up_at {
             return;
         }
@@ -474,6 +492,7 @@ impl Coordinator {
                 .map(|round_trip| round_trip.map(narrow))
                 .collect(),
             scoring_time: narrow(self.scoring_time),
+            queue_time: self.get_queue_time(),
             neighbour_outage: self
                 .absences
                 .get_neighbour_outage(newest, member, now.monotonic),

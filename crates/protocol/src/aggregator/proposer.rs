@@ -12,7 +12,7 @@ use super::collection::ValueGroup;
 use super::position::Position;
 use crate::message::{
     Accept, AcceptorMessage, AggregatorMessage, NodeBits, Outbox, Prepare, Promise,
-    PromiseException, Rejection, list_nodes,
+    PromiseException, Rejection, Submit, list_nodes,
 };
 use crate::query::QueryKey;
 use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE};
@@ -31,6 +31,7 @@ struct Preparation {
 
 struct Query {
     gateways: NodeBits,
+    share_senders: NodeBits,
     started_at: Micros,
     /// How many more prepares may override another coordinator. Two that both preempt soon stop.
     preemption_count: u8,
@@ -107,12 +108,13 @@ impl Proposer {
     }
 
     /// Adds gateway `node` to the query, if it is in flight here. Returns whether it is.
-    pub fn join_query(&mut self, key: QueryKey, node: u8, preempts: bool) -> bool {
+    pub fn join_query(&mut self, key: QueryKey, node: u8, submit: &Submit) -> bool {
         let Some(query) = self.queries.get_mut(&key) else {
             return false;
         };
         query.gateways |= 1 << node;
-        if preempts {
+        query.share_senders |= submit.share_senders;
+        if submit.preempts {
             // The gateway has tried another coordinator meanwhile, which may hold the promises.
             query.preemption_count = 2;
             query.preparation = None;
@@ -122,11 +124,12 @@ impl Proposer {
     }
 
     /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it.
-    pub fn start_query(&mut self, key: QueryKey, node: u8, preempts: bool, now: Micros) {
+    pub fn start_query(&mut self, key: QueryKey, node: u8, submit: &Submit, now: Micros) {
         let query = Query {
             gateways: 1 << node,
+            share_senders: submit.share_senders,
             started_at: now,
-            preemption_count: if preempts { 2 } else { 0 },
+            preemption_count: if submit.preempts { 2 } else { 0 },
             preparation: None,
             value: None,
         };
@@ -287,7 +290,7 @@ impl Proposer {
             let Some((basis, entry)) = prior.or_else(|| query.value.take()) else {
                 continue;
             };
-            let gateways = query.gateways;
+            let (gateways, share_senders) = (query.gateways, query.share_senders);
             self.remove_query(key);
             let index = accepts.iter().rposition(|accept| {
                 accept.proposal.ballot == ballot && Arc::ptr_eq(&accept.proposal.basis, &basis)
@@ -300,6 +303,7 @@ impl Proposer {
                         entries: Vec::new(),
                     },
                     gateways: Vec::new(),
+                    share_senders: Vec::new(),
                     zero_seed: self.rng.random(),
                     is_new,
                 });
@@ -307,6 +311,7 @@ impl Proposer {
             });
             accepts[index].proposal.entries.push(entry);
             accepts[index].gateways.push(gateways);
+            accepts[index].share_senders.push(share_senders);
         }
         for accept in accepts {
             outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));

@@ -18,6 +18,7 @@ use crate::message::{
 };
 use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryId, QueryKey};
 use crate::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+use crate::tuning::Tuning;
 
 /// The least time past the round trip after which an OPRF request is hedged.
 const MIN_HEDGE_MARGIN: Micros = 8 * MILLISECOND;
@@ -75,7 +76,10 @@ impl Gateway {
             member,
             versions,
             rng: StdRng::from_seed(seed),
-            links: Links::default(),
+            links: Links {
+                links: BTreeMap::new(),
+                spare_share_senders: Tuning::default().spare_share_senders.into(),
+            },
             evaluations: BTreeMap::new(),
             submissions: BTreeMap::new(),
             tickets_by_query: BTreeSet::new(),
@@ -104,6 +108,16 @@ impl Gateway {
     /// Returns the committee's wall clock, or the local one while no quorum is heard.
     pub fn get_committee_unix_ms(&self, now: Now) -> u64 {
         self.links.get_committee_unix_ms(self.get_threshold(), now)
+    }
+
+    /// Returns how long work currently waits at the aggregators that a query needs.
+    pub fn get_queue_time(&self, now: Micros) -> Micros {
+        self.links.get_queue_time(self.get_threshold(), now)
+    }
+
+    /// Replaces the default tuning.
+    pub fn set_tuning(&mut self, tuning: &Tuning) {
+        self.links.spare_share_senders = tuning.spare_share_senders.into();
     }
 
     /// Returns which reports belong in the fresh lane, or `None` while no majority is heard.
@@ -214,7 +228,12 @@ impl Gateway {
                     self.update_coordinators(now, outbox);
                 }
             }
-            AggregatorMessage::Evaluated { request_id, result } => {
+            AggregatorMessage::Evaluated {
+                request_id,
+                result,
+                queue_time,
+            } => {
+                link.queue_time = queue_time.into();
                 let evaluation = self.evaluations.get_mut(&request_id);
                 if let Some(time) =
                     evaluation.and_then(|state| state.handle_reply(sender, result, now))
@@ -352,6 +371,7 @@ impl Gateway {
                 cut_off: 0,
                 expires_at: 0,
                 preempts: false,
+                share_senders: 0,
             },
             committee: key.select_committee(&self.versions.get_newest().manifest),
             received_at: query.received_at,

@@ -84,6 +84,8 @@ pub(super) struct Link {
     pub key_state: KeyState,
     /// Whether a request is overdue and nothing has arrived since.
     pub is_lagging: bool,
+    /// The node's last [`Status::queue_time`].
+    pub queue_time: Micros,
 }
 
 impl Link {
@@ -108,6 +110,7 @@ impl Link {
         }
         self.clock_differences
             .push_back(status.now.monotonic.wrapping_sub(now) as i64);
+        self.queue_time = status.queue_time.into();
         self.status = Some((status, now));
     }
 
@@ -143,12 +146,15 @@ pub(super) struct Route {
     pub scoring_time: Micros,
     /// Hops 6 and 7.
     pub opening_time: Micros,
+    /// The acceptors whose shares arrive first.
+    pub share_senders: NodeBits,
 }
 
 /// Every connected aggregator node.
-#[derive(Default)]
 pub(super) struct Links {
     pub links: BTreeMap<AggregatorNode, Link>,
+    /// How many acceptors beyond a quorum send shares.
+    pub spare_share_senders: usize,
 }
 
 impl Links {
@@ -201,8 +207,13 @@ impl Links {
             asked & (1 << node.aggregator) == 0 && self.links[node].key_state == KeyState::Verified
         });
         let best = servers.min_by_key(|&(node, _, round_trip)| {
-            let is_doubtful = self.links[&node].is_lagging || self.is_suspect(node, threshold, now);
-            (is_doubtful, node.committee != first_committee, round_trip)
+            let link = &self.links[&node];
+            let is_doubtful = link.is_lagging || self.is_suspect(node, threshold, now);
+            (
+                is_doubtful,
+                node.committee != first_committee,
+                round_trip + link.queue_time,
+            )
         });
         best.map(|(node, ..)| node)
     }
@@ -237,23 +248,29 @@ impl Links {
                 {
                     return None;
                 }
-                let get_opening_time = |includes_suspects: bool| {
-                    let acceptors = nodes
-                        .iter()
-                        .filter(|node| node.1.is_voting && (includes_suspects || !node.3));
-                    let times = acceptors.filter_map(|(acceptor, _, gateway_round_trip, _)| {
-                        let peer_round_trip = status
+                let voters = nodes.iter().filter(|(_, status, ..)| status.is_voting);
+                let mut acceptors: SmallVec<[_; 8]> = voters
+                    .filter_map(|&(acceptor, _, gateway_round_trip, is_suspect)| {
+                        let peer_round_trip = (*status
                             .peer_round_trips
-                            .get(usize::from(acceptor.aggregator))?;
-                        Some((Micros::from((*peer_round_trip)?) + gateway_round_trip) / 2)
-                    });
-                    select_smallest(times, threshold)
-                };
+                            .get(usize::from(acceptor.aggregator))?)?;
+                        let time = (Micros::from(peer_round_trip) + gateway_round_trip) / 2
+                            + self.links[&acceptor].queue_time;
+                        Some((is_suspect, time, acceptor.aggregator))
+                    })
+                    .collect();
+                acceptors.sort_unstable();
+                let senders = acceptors.iter().take(threshold + self.spare_share_senders);
                 Some(Route {
                     coordinator,
                     is_suspect,
                     scoring_time: round_trip / 2 + Micros::from(status.scoring_time),
-                    opening_time: get_opening_time(false).or_else(|| get_opening_time(true))?,
+                    opening_time: acceptors
+                        .get(..threshold)?
+                        .iter()
+                        .map(|acceptor| acceptor.1)
+                        .max()?,
+                    share_senders: senders.map(|acceptor| 1 << acceptor.2).sum(),
                 })
             });
         routes.min_by_key(|route| {
@@ -266,11 +283,11 @@ impl Links {
         })
     }
 
-    /// Applies `read` to each live status and its age, and returns each organization's largest value.
+    /// Applies `read` to each live link, its status and that status's age, and returns each organization's largest value.
     fn read_organizations(
         &self,
         now: Micros,
-        read: impl Fn(&Status, Micros) -> u64,
+        read: impl Fn(&Link, &Status, Micros) -> u64,
     ) -> impl Iterator<Item = u64> + Clone {
         let mut values = [None; NodeBits::BITS as usize];
         for (node, link) in &self.links {
@@ -278,15 +295,21 @@ impl Links {
                 && now < heard_at + LINK_TIMEOUT
             {
                 let value = &mut values[usize::from(node.aggregator)];
-                *value = (*value).max(Some(read(status, now.saturating_sub(*heard_at))));
+                *value = (*value).max(Some(read(link, status, now.saturating_sub(*heard_at))));
             }
         }
         values.into_iter().flatten()
     }
 
+    /// Returns the queueing time that a quorum of organizations stays within.
+    pub fn get_queue_time(&self, threshold: usize, now: Micros) -> Micros {
+        let queue_times = self.read_organizations(now, |link, _, _| link.queue_time);
+        select_smallest(queue_times, threshold).unwrap_or_default()
+    }
+
     /// Returns the median of the aggregators' wall clocks, or the local clock without a quorum.
     pub fn get_committee_unix_ms(&self, threshold: usize, now: Now) -> u64 {
-        let readings = self.read_organizations(now.monotonic, |status, age| {
+        let readings = self.read_organizations(now.monotonic, |_, status, age| {
             status.now.unix_ms.saturating_add(age / MILLISECOND)
         });
         select_median_clock(readings, threshold).unwrap_or(now.unix_ms)
@@ -295,7 +318,7 @@ impl Links {
     /// Returns the longest outage of a neighbour that a majority of organizations vouches for: 0 if
     /// there is none, and `None` if no majority is heard.
     pub fn get_neighbour_outage(&self, threshold: usize, now: Micros) -> Option<Micros> {
-        let outages = self.read_organizations(now, |status, age| {
+        let outages = self.read_organizations(now, |_, status, age| {
             status
                 .neighbour_outage
                 .map_or(0, |outage| outage.saturating_add(age))

@@ -1,5 +1,6 @@
 //! The state machines of a member node: the [`Gateway`] asks, and the responder answers.
 
+mod admission;
 mod evaluation;
 mod gateway;
 mod key_check;
@@ -7,6 +8,7 @@ mod links;
 mod responder;
 mod submission;
 
+pub use admission::Admission;
 pub use evaluation::Partials;
 pub use gateway::{Completion, Gateway, Query, Ticket};
 pub use key_check::KeyChecks;

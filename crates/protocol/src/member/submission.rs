@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::links::{AggregatorNode, Links};
 use crate::consortium::Versions;
-use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit};
+use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit, list_nodes};
 use crate::query::PerIdentifier;
 use crate::tally::Tally;
 use crate::time::{GATEWAY_TIMEOUT, Micros, OPENING_TARGET};
@@ -61,10 +61,10 @@ impl Submission {
     ) -> bool {
         self.coordinator
             .take_if(|node| !links.links.contains_key(node));
-        if self
-            .coordinator
-            .is_some_and(|node| !links.is_suspect(node, threshold, now))
+        if let Some(coordinator) = self.coordinator
+            && !links.is_suspect(coordinator, threshold, now)
         {
+            self.replace_share_senders(coordinator, links, threshold, now, outbox);
             return true;
         }
         let manifest_version = self.message.manifest_version;
@@ -81,16 +81,48 @@ impl Submission {
         };
         let link = &links.links[&route.coordinator];
         let cut_off = (self.received_at + OPENING_TARGET).saturating_sub(route.opening_time);
-        let message = Submit {
+        self.message = Submit {
+            share_senders: route.share_senders,
             cut_off: link.convert_time(cut_off),
             expires_at: link.convert_time(self.received_at + GATEWAY_TIMEOUT),
             preempts: self.tried != 0,
             ..self.message.clone()
         };
-        outbox.send(route.coordinator.into(), MemberMessage::Submit(message));
+        outbox.send(
+            route.coordinator.into(),
+            MemberMessage::Submit(self.message.clone()),
+        );
         self.tried |= 1 << route.coordinator.aggregator;
         self.coordinator = Some(route.coordinator);
         true
+    }
+
+    /// Asks every acceptor for its shares, once, if too many of those first chosen have become suspect.
+    fn replace_share_senders(
+        &mut self,
+        coordinator: AggregatorNode,
+        links: &Links,
+        threshold: usize,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let is_reliable = |&aggregator: &u8| {
+            let acceptor = AggregatorNode {
+                aggregator,
+                ..coordinator
+            };
+            self.shares.iter().any(|vote| vote.0 == aggregator)
+                || !links.is_suspect(acceptor, threshold, now)
+        };
+        let senders = self.message.share_senders;
+        if senders != NodeBits::MAX && list_nodes(senders).filter(is_reliable).count() < threshold {
+            self.message.share_senders = NodeBits::MAX;
+            self.message.preempts = false;
+            outbox.send(
+                coordinator.into(),
+                MemberMessage::Submit(self.message.clone()),
+            );
+        }
     }
 
     /// Takes one acceptor's shares. Returns the outcome once a quorum has voted in one ballot, which

@@ -53,6 +53,8 @@ pub enum AggregatorMessage {
         request_id: u64,
         /// The partial evaluations, in request order.
         result: Result<Vec<Element>, Rejection>,
+        /// See [`Status::queue_time`].
+        queue_time: u32,
     },
     /// Hop 4.
     Batch(Batch),
@@ -116,6 +118,8 @@ pub struct Status {
     pub peer_round_trips: Vec<Option<u32>>,
     /// How long the sender expects to wait for a batch's responses.
     pub scoring_time: u32,
+    /// How long work currently waits for one of the sender's threads.
+    pub queue_time: u32,
     /// The age of the longest ongoing outage among the receiver's neighbours.
     pub neighbour_outage: Option<Micros>,
 }
@@ -159,6 +163,8 @@ pub struct Submit {
     pub expires_at: Micros,
     /// Whether the gateway suspects its earlier coordinator, whose ballot this one then overrides.
     pub preempts: bool,
+    /// The acceptors that are to send their shares.
+    pub share_senders: NodeBits,
 }
 
 /// The tokens of several queries, for a member to score.

@@ -99,6 +99,8 @@ pub struct Accept {
     pub proposal: Proposal,
     /// For each entry, the nodes of its member that wait for shares.
     pub gateways: Vec<NodeBits>,
+    /// For each entry, the acceptors that send them shares. The others only vote.
+    pub share_senders: Vec<NodeBits>,
     /// Seeds the sharing of zero that keeps this ballot's shares from combining with another's.
     /// It never reaches a gateway or a disk.
     pub zero_seed: [u8; 32],
@@ -232,8 +234,9 @@ impl AcceptorMessage {
         match self {
             Self::Accept(accept) => {
                 require(
-                    accept.gateways.len() == accept.proposal.entries.len(),
-                    "an accept needs the gateways of each entry",
+                    [accept.gateways.len(), accept.share_senders.len()]
+                        == [accept.proposal.entries.len(); 2],
+                    "an accept needs the gateways and share senders of each entry",
                 )?;
                 validate_proposal(&accept.proposal)
             }

@@ -1,0 +1,51 @@
+//! Limits how often a busy runtime thread wakes, as a network card limits its interrupts.
+//!
+//! A wake-up runs with cold caches and costs several times more than the frame that caused it
+//! (journal/wake-ups.md). A thread that is woken again soon after going idle therefore sleeps to
+//! the next interval boundary instead, and then handles all that has arrived. A thread with little
+//! traffic is not delayed.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use nilhaven_protocol::time::Micros;
+use tokio::runtime::Builder;
+
+use crate::clock::read_monotonic;
+
+thread_local! {
+    /// When the thread last started to wait for events, after any sleep.
+    static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
+    /// The smoothed length of those waits.
+    static MEAN_WAIT: Cell<Micros> = const { Cell::new(0) };
+    /// How much longer than intended the last sleep took.
+    static OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
+    /// When the thread should have started its current run of work.
+    static BUSY_SINCE: Cell<Micros> = const { Cell::new(Micros::MAX) };
+}
+
+/// Makes the threads of `builder` wake at most once per `interval` while they are busy.
+pub fn pace_wakes(builder: &mut Builder, interval: Micros) {
+    builder.on_thread_park(move || {
+        let mut wake_at = read_monotonic();
+        if MEAN_WAIT.get() < interval {
+            let duration = interval - wake_at % interval;
+            wake_at += duration;
+            std::thread::sleep(Duration::from_micros(duration));
+        }
+        WAIT_STARTED_AT.set(read_monotonic());
+        OVERSLEEP.set(WAIT_STARTED_AT.get().saturating_sub(wake_at));
+    });
+    builder.on_thread_unpark(move || {
+        let now = read_monotonic();
+        BUSY_SINCE.set(now.saturating_sub(OVERSLEEP.get()));
+        let wait = (now - WAIT_STARTED_AT.get()).min(4 * interval);
+        MEAN_WAIT.set((7 * MEAN_WAIT.get() + wait) / 8);
+    });
+}
+
+/// Returns how long the calling runtime thread has worked, or waited for a core, without going idle.
+/// An event that arrived meanwhile has been queued for up to that long.
+pub fn get_busy_time(now: Micros) -> Micros {
+    now.saturating_sub(BUSY_SINCE.get())
+}
