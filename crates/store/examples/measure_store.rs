@@ -26,6 +26,10 @@ use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
+/// The allocator of the `nilhaven` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();

@@ -77,7 +77,7 @@ async fn send_write(store: &Store, history: &History) {
                 report.saved_at = Some(Instant::now())
             }
             [SaveOutcome::Duplicate] if before.retracted_at.is_none() => {
-                drop(report.saved_at.get_or_insert_with(Instant::now))
+                report.saved_at.get_or_insert_with(Instant::now);
             }
             _ => panic!("report {number} got {outcomes:?}"),
         }

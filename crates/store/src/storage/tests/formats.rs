@@ -163,8 +163,11 @@ async fn open_corrupt_directory(
     let directory = TempDir::new().unwrap();
     unpack_directory(directory.path());
     let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
+    // `fjall` aborts the process on some corruptions of its keyspace manifests, `keyspaces/N/vM`.
+    let is_manifest = |name: &str| name.contains("/keyspaces/") && name.contains("/v");
     let files: Vec<_> = files
         .into_iter()
+        .filter(|(name, _)| !is_manifest(name))
         .filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?)))
         .collect();
     let (name, contents) = file.get(&files);
