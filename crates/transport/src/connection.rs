@@ -36,7 +36,7 @@ pub(crate) struct Connection<'a> {
     tls: rustls::Connection,
     /// Decrypted bytes that do not yet form a whole frame.
     plaintext: BytesMut,
-    /// Received frames that an injected extra delay still holds.
+    /// Received frames that an injected delay still holds.
     delayed_inbound: FrameQueue,
     has_read_eof: bool,
 }
@@ -144,8 +144,8 @@ impl<'a> Connection<'a> {
     }
 
     fn decode_frames(&mut self) -> Result<(), ConnectionError> {
-        let due_tick = self.shared.compute_inbound_due_tick();
         while let Some(frame) = decode_frame(&mut self.plaintext)? {
+            let due_tick = self.shared.compute_inbound_due_tick(self.link);
             if frame.len() > CHUNK_BYTES {
                 // Detach from the large allocation, which later small frames would keep alive.
                 self.plaintext = BytesMut::from(&self.plaintext[..]);

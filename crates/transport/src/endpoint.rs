@@ -195,7 +195,8 @@ impl Endpoint {
         let mut due_tick = 0;
         if let (Some(faults), Some(timer)) = (&shared.faults, &shared.delay_timer) {
             faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
-            due_tick = timer.compute_due_tick(link.delay.sample_delay() + faults.get_extra_delay());
+            due_tick = timer
+                .compute_due_tick(link.outbound_delay.sample_delay() + faults.get_extra_delay());
         }
         let result = link.queue_frame(frame, due_tick, shared.delay_timer.as_ref());
         if let Err(SendError::QueueFull) = result {
@@ -287,9 +288,11 @@ impl Shared {
         }
     }
 
-    pub(crate) fn compute_inbound_due_tick(&self) -> Tick {
+    pub(crate) fn compute_inbound_due_tick(&self, link: &Link) -> Tick {
         match (&self.faults, &self.delay_timer) {
-            (Some(faults), Some(timer)) => timer.compute_due_tick(faults.get_extra_delay()),
+            (Some(faults), Some(timer)) => {
+                timer.compute_due_tick(link.inbound_delay.sample_delay() + faults.get_extra_delay())
+            }
             _ => 0,
         }
     }

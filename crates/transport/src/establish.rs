@@ -285,7 +285,7 @@ async fn register_link(
     let delay = shared
         .faults
         .as_ref()
-        .map(|faults| faults.get_link_delay(peer));
+        .map(|faults| faults.get_link_delays(peer));
     let waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let link = Arc::new(Link::new(
         peer,

@@ -137,14 +137,21 @@ impl Faults {
         }
     }
 
-    pub(crate) fn get_link_delay(&self, peer: NodeId) -> LinkDelay {
+    /// Returns the delays that this node applies to the frames that it sends to `peer`, and to those
+    /// that it receives. An aggregator applies both delays of a member's link: it is awake anyway,
+    /// while the member node would pay for a wake-up per frame that a real network does not cause.
+    pub(crate) fn get_link_delays(&self, peer: NodeId) -> (LinkDelay, LinkDelay) {
         let (local, peer) = (self.0.local, Organization::from(peer));
-        if local == peer {
-            return LinkDelay::default();
-        }
-        LinkDelay {
+        let none = LinkDelay::default;
+        let one_way = || LinkDelay {
             base: self.0.link_delays.get_round_trip(local, peer) / 2,
             max_jitter: convert_milliseconds(self.0.link_delays.jitter_ms),
+        };
+        match (local, peer) {
+            _ if local == peer => (none(), none()),
+            (Organization::Member(_), Organization::Aggregator(_)) => (none(), none()),
+            (Organization::Aggregator(_), Organization::Member(_)) => (one_way(), one_way()),
+            _ => (one_way(), none()),
         }
     }
 

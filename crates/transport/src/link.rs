@@ -81,7 +81,8 @@ pub(crate) struct Link {
     /// Orders an endpoint's connections by when their sockets were opened.
     pub(crate) sequence: u64,
     pub(crate) certificate: CertificateDer<'static>,
-    pub(crate) delay: LinkDelay,
+    pub(crate) outbound_delay: LinkDelay,
+    pub(crate) inbound_delay: LinkDelay,
     /// The number of idle checks since the last received byte.
     idle_check_count: AtomicU32,
     /// Set after the `Disconnected` event.
@@ -103,14 +104,15 @@ impl Link {
         peer: NodeId,
         sequence: u64,
         certificate: CertificateDer<'static>,
-        delay: LinkDelay,
+        (outbound_delay, inbound_delay): (LinkDelay, LinkDelay),
         waker: Waker,
     ) -> Self {
         Self {
             peer,
             sequence,
             certificate,
-            delay,
+            outbound_delay,
+            inbound_delay,
             idle_check_count: AtomicU32::new(0),
             finished: SetOnce::new(),
             waker,
