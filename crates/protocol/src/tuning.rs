@@ -24,6 +24,11 @@ pub struct Tuning {
     pub queue_target_ms: u16,
     /// How many acceptors beyond a quorum send their shares to the gateway.
     pub spare_share_senders: u8,
+    /// How many aggregators of a committee coordinate while they are healthy and near enough. Fewer
+    /// coordinators send fewer, larger batches.
+    pub preferred_coordinator_count: u8,
+    /// Whether batch and wake intervals grow while threads wait for a core.
+    pub adaptive_intervals: bool,
 }
 
 impl Default for Tuning {
@@ -39,6 +44,8 @@ impl Default for Tuning {
 
             queue_target_ms: 12,
             spare_share_senders: 1,
+            preferred_coordinator_count: 2,
+            adaptive_intervals: true,
         }
     }
 }

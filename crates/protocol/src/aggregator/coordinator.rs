@@ -29,6 +29,8 @@ const LINK_CHECK_INTERVAL: Micros = 100 * MILLISECOND;
 const PAUSE_THRESHOLD: Micros = HEARTBEAT_INTERVAL + 8 * MILLISECOND;
 /// How long after a pause the node reads its sockets before it blames anybody for being late.
 const CATCH_UP_TIME: Micros = 3 * MILLISECOND;
+/// How late a tick is on an idle machine.
+const TIMER_SLACK: Micros = 2 * MILLISECOND;
 /// The most queries in a batch.
 const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
 
@@ -337,12 +339,23 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Larger batches cost less per query, so the interval grows, up to twice, with the queueing time.
+    fn get_batch_interval(&self) -> Micros {
+        let interval = Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
+        let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
+        interval
+            + if self.tuning.adaptive_intervals {
+                (2 * queue_time).min(interval)
+            } else {
+                0
+            }
+    }
+
     fn send_due_batches(&mut self, now: Now, outbox: &mut Outbox) {
         if self.pending.is_empty() || now.monotonic < self.next_batch_at {
             return;
         }
-        self.next_batch_at =
-            now.monotonic + Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
+        self.next_batch_at = now.monotonic + self.get_batch_interval();
         let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         let first_batch_id = self.next_batch_id;
         for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {

@@ -76,10 +76,7 @@ impl Gateway {
             member,
             versions,
             rng: StdRng::from_seed(seed),
-            links: Links {
-                links: BTreeMap::new(),
-                spare_share_senders: Tuning::default().spare_share_senders.into(),
-            },
+            links: Links::default(),
             evaluations: BTreeMap::new(),
             submissions: BTreeMap::new(),
             tickets_by_query: BTreeSet::new(),
@@ -117,7 +114,7 @@ impl Gateway {
 
     /// Replaces the default tuning.
     pub fn set_tuning(&mut self, tuning: &Tuning) {
-        self.links.spare_share_senders = tuning.spare_share_senders.into();
+        self.links.tuning = tuning.clone();
     }
 
     /// Returns which reports belong in the fresh lane, or `None` while no majority is heard.

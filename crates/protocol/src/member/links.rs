@@ -11,6 +11,12 @@ use crate::time::{
     select_smallest,
 };
 
+use crate::tuning::Tuning;
+
+/// The longest expected time for hops 3 to 7 at which a preferred coordinator is used although
+/// another is faster. With the OPRF and the slowest member, it still leaves time for a hedge.
+const PREFERENCE_LIMIT: Micros = 105 * MILLISECOND;
+
 /// The address of an aggregator node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AggregatorNode {
@@ -151,10 +157,10 @@ pub(super) struct Route {
 }
 
 /// Every connected aggregator node.
+#[derive(Default)]
 pub(super) struct Links {
     pub links: BTreeMap<AggregatorNode, Link>,
-    /// How many acceptors beyond a quorum send shares.
-    pub spare_share_senders: usize,
+    pub tuning: Tuning,
 }
 
 impl Links {
@@ -218,7 +224,7 @@ impl Links {
         best.map(|(node, ..)| node)
     }
 
-    /// Returns the coordinator of `committee` outside `excluded` that is expected to be fastest.
+    /// Returns the best coordinator of `committee` outside `excluded`.
     pub fn select_route(
         &self,
         committee: u8,
@@ -260,7 +266,9 @@ impl Links {
                     })
                     .collect();
                 acceptors.sort_unstable();
-                let senders = acceptors.iter().take(threshold + self.spare_share_senders);
+                let senders = acceptors
+                    .iter()
+                    .take(threshold + usize::from(self.tuning.spare_share_senders));
                 Some(Route {
                     coordinator,
                     is_suspect,
@@ -273,13 +281,20 @@ impl Links {
                     share_senders: senders.map(|acceptor| 1 << acceptor.2).sum(),
                 })
             });
+        // Every gateway prefers the same coordinators: the first healthy ones.
+        let healthy = nodes
+            .iter()
+            .filter(|(_, status, _, is_suspect)| status.is_coordinating && !is_suspect);
+        let last_preferred = healthy
+            .take(self.tuning.preferred_coordinator_count.into())
+            .last();
         routes.min_by_key(|route| {
-            let is_lagging = self.links[&route.coordinator].is_lagging;
-            (
-                route.is_suspect,
-                is_lagging,
-                route.scoring_time + route.opening_time,
-            )
+            let time = route.scoring_time + route.opening_time;
+            // A hedge takes the fastest route.
+            let is_preferred = excluded == 0
+                && time <= PREFERENCE_LIMIT
+                && last_preferred.is_some_and(|last| route.coordinator <= last.0);
+            (route.is_suspect, !is_preferred, time)
         })
     }
 
