@@ -24,7 +24,6 @@ pub fn create_cluster_spec(
         seed,
         consortium,
         network,
-        scoring,
         ..
     } = workload;
     let mut spec = ClusterSpec {
@@ -45,18 +44,24 @@ pub fn create_cluster_spec(
             rtt_ms: network.rtt_ms,
             jitter_ms: network.jitter_ms,
         };
-        spec.scoring_injection = Some(ScoringInjection {
-            seed: *seed,
-            member: 0,
-            node: 0,
-            median_ms: scoring.median_ms,
-            sigma: scoring.sigma,
-            node_stall_fraction: scoring.node_stall_fraction,
-            member_stall_fraction: scoring.member_stall_fraction,
-            stall_ms: scoring.stall_ms,
-        });
+        spec.scoring_injection = Some(create_scoring_injection(workload));
     }
     spec
+}
+
+/// Returns the scoring delays of member 0's node 0.
+pub(crate) fn create_scoring_injection(workload: &Workload) -> ScoringInjection {
+    let scoring = &workload.scoring;
+    ScoringInjection {
+        seed: workload.seed,
+        member: 0,
+        node: 0,
+        median_ms: scoring.median_ms,
+        sigma: scoring.sigma,
+        node_stall_fraction: scoring.node_stall_fraction,
+        member_stall_fraction: scoring.member_stall_fraction,
+        stall_ms: scoring.stall_ms,
+    }
 }
 
 /// In a test cluster, a member's ID is its index.

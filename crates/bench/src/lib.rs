@@ -18,6 +18,7 @@ mod local;
 mod monitor;
 mod record;
 mod remote;
+mod scoring_services;
 mod summary;
 
 pub use checker::{Findings, Rules, ViolationKind, check_history};
@@ -34,6 +35,7 @@ pub use local::LocalBench;
 pub use monitor::{Monitor, NodeRecord, ResourceSample, RoleSample};
 pub use record::{LoadRecord, Outcome, QueryKey, QueryRecord, ReadBack, ReportRecord, Sums};
 pub use remote::RemoteRun;
+pub use scoring_services::ScoringServices;
 pub use summary::{Measurements, Summary, TimelineEntry};
 
 /// The currency of every synthetic amount.

@@ -10,7 +10,7 @@ use nilhaven_config::{
     StoreSection, TlsFiles,
 };
 use nilhaven_manifest::NodeId;
-use nilhaven_scoring::ScoringInjection;
+use nilhaven_scoring::{ScorerConfig, ScoringInjection, ServiceConfig};
 use nilhaven_transport::Organization;
 use nilhaven_transport::certificates::{CertifiedKey, issue_server_certificate};
 
@@ -90,9 +90,15 @@ pub(crate) fn write_node_config(
                     node: node_number,
                     ..injection
                 });
+            let scorer = match spec.get_scoring_port(member, node_number) {
+                Some(port) => {
+                    ScorerConfig::Grpc(ServiceConfig::new(format!("http://127.0.0.1:{port}")))
+                }
+                None => spec.get_scorer(member.0.into()),
+            };
             MemberConfig {
                 local_cluster,
-                scorer: spec.get_scorer(member.0.into()),
+                scorer,
                 injection: build_injection(scoring),
                 tuning: spec.tuning.clone(),
                 ..MemberConfig::new(member, node_number, data_directory, http, store)

@@ -1,6 +1,7 @@
 //! The name, host and ports of every node, as a pure function of the cluster's parameters.
 //!
 //! With `n` nodes, the first `n` ports are HTTP ports, members first, and the next `n` are link ports.
+//! Those of any scoring services follow.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -45,8 +46,12 @@ fn count_member_nodes(spec: &ClusterSpec) -> usize {
     usize::from(spec.members) * usize::from(spec.nodes_per_member)
 }
 
+pub(crate) fn count_nodes(spec: &ClusterSpec) -> usize {
+    count_member_nodes(spec) + usize::from(spec.aggregators) * usize::from(spec.committees)
+}
+
 pub(crate) fn count_ports(spec: &ClusterSpec) -> usize {
-    2 * (count_member_nodes(spec) + usize::from(spec.aggregators) * usize::from(spec.committees))
+    2 * count_nodes(spec) + usize::from(spec.scoring_services) * count_member_nodes(spec)
 }
 
 /// Places the member nodes by member, then the aggregator nodes by committee. `spec` must be valid.
@@ -88,7 +93,7 @@ pub(crate) fn place_nodes(
             name,
             host,
             http_listen: get_listen_address(index),
-            link_listen: get_listen_address(count_ports(spec) / 2 + index),
+            link_listen: get_listen_address(count_nodes(spec) + index),
         }
     };
     let placements: Vec<_> = member_nodes

@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use nilhaven_manifest::MemberId;
 use nilhaven_manifest::Quotas;
 use nilhaven_scoring::{ScorerConfig, ScoringInjection};
 use nilhaven_transport::LinkDelays;
 use serde::{Deserialize, Serialize};
 
-use crate::placement::count_ports;
+use crate::placement::{count_nodes, count_ports};
 use crate::{ClusterError, Hosts};
 
 const MAX_NODES_PER_MEMBER: u8 = 9;
@@ -56,6 +57,10 @@ pub struct ClusterSpec {
     pub capture_frames: bool,
     /// The scorers of the first members. The others get [`ScorerConfig::create_for_member`].
     pub scorers: Vec<ScorerConfig>,
+    /// Whether each member node calls a gRPC service on [`Self::get_scoring_port`], which the caller runs and which
+    /// implements the member's scorer.
+    #[serde(default)]
+    pub scoring_services: bool,
     /// The `[tuning]` table of every node.
     pub tuning: toml::Table,
 }
@@ -84,8 +89,16 @@ impl ClusterSpec {
             scoring_injection: None,
             capture_frames: false,
             scorers: Vec::new(),
+            scoring_services: false,
             tuning: toml::Table::new(),
         }
+    }
+
+    /// Returns the loopback port of a member node's scoring service, or `None` if it has none or `base_port` is unset.
+    pub fn get_scoring_port(&self, member: MemberId, node: u8) -> Option<u16> {
+        let base_port = self.base_port.filter(|_| self.scoring_services)?;
+        let node_index = member.0 * u16::from(self.nodes_per_member) + u16::from(node);
+        Some(base_port + 2 * count_nodes(self) as u16 + node_index)
     }
 
     pub(crate) fn get_scorer(&self, member_index: usize) -> ScorerConfig {

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use nilhaven_bench::{
-    HistoryParameters, HttpVersion, LoadOptions, LocalBench, RemoteRun, RunHistory, Summary,
-    create_cluster_spec, load_history,
+    HistoryParameters, HttpVersion, LoadOptions, LocalBench, RemoteRun, RunHistory,
+    ScoringServices, Summary, create_cluster_spec, load_history,
 };
 use nilhaven_cluster::{Hosts, PreparedCluster, prepare};
 use nilhaven_workload::{EventPlan, Workload, load_workload};
@@ -59,6 +59,20 @@ enum Step {
         /// The first of the cluster's consecutive ports
         #[arg(long)]
         base_port: Option<u16>,
+        /// Make member nodes call the services of `bench score`, which have the workload's scoring delays
+        #[arg(long)]
+        scoring_services: bool,
+    },
+    /// Run the scoring services of one machine's member nodes, until SIGINT or SIGTERM
+    Score {
+        #[command(flatten)]
+        workload: WorkloadArgs,
+        /// The directory from `bench prepare --scoring-services`
+        #[arg(long)]
+        dir: PathBuf,
+        /// This machine, as the hosts file names it
+        #[arg(long)]
+        host: String,
     },
     /// Load the history into one machine's member nodes, before they start
     Load {
@@ -303,6 +317,16 @@ fn remove_on_interrupt(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn open_cluster_for_host(directory: &Path, host: &str) -> anyhow::Result<PreparedCluster> {
+    let cluster = PreparedCluster::open(directory)?;
+    ensure!(
+        cluster.file.iter_nodes().any(|node| node.host == host),
+        "no node in {} has host {host:?}",
+        directory.display()
+    );
+    Ok(cluster)
+}
+
 fn run_step(step: Step) -> anyhow::Result<()> {
     match step {
         Step::Prepare {
@@ -310,6 +334,7 @@ fn run_step(step: Step) -> anyhow::Result<()> {
             dir,
             hosts,
             base_port,
+            scoring_services,
         } => {
             let workload = workload.load_workload()?;
             let mut spec = create_cluster_spec(
@@ -319,17 +344,26 @@ fn run_step(step: Step) -> anyhow::Result<()> {
                 Some(Hosts::load(&hosts)?),
             );
             spec.base_port = base_port;
+            spec.scoring_services = scoring_services;
             prepare(&spec)?;
             HistoryParameters::load_or_create(&dir, workload.seed, &workload.history)?;
             Ok(())
         }
+        Step::Score {
+            workload,
+            dir,
+            host,
+        } => {
+            let cluster = open_cluster_for_host(&dir, &host)?;
+            let mut signals = Signals::new([SIGINT, SIGTERM])?;
+            let _services = ScoringServices::start(&workload.load_workload()?, &cluster, |node| {
+                node.host == host
+            })?;
+            signals.forever().next();
+            Ok(())
+        }
         Step::Load { dir, host } => {
-            let cluster = PreparedCluster::open(&dir)?;
-            ensure!(
-                cluster.file.iter_nodes().any(|node| node.host == host),
-                "no node in {} has host {host:?}",
-                dir.display()
-            );
+            let cluster = open_cluster_for_host(&dir, &host)?;
             let parameters = HistoryParameters::load(&dir)?
                 .with_context(|| format!("{} is not from `bench prepare`", dir.display()))?;
             Ok(load_history(
