@@ -143,11 +143,9 @@ impl Node {
                     committee,
                 },
             ) => {
-                self.coordinator.lock().observe_acceptor_message(
-                    aggregator,
-                    &message,
-                    read_monotonic(),
-                );
+                self.update_coordinator(|coordinator, _| {
+                    coordinator.observe_acceptor_message(aggregator, &message, read_monotonic())
+                });
                 self.acceptor.push_message(
                     AggregatorNode {
                         committee,

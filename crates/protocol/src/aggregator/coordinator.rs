@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, Context, PendingQuery};
-use super::peers::{HEARTBEAT_INTERVAL, Peers};
+use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
 use super::proposer::{Proposer, QUERY_LIFETIME};
 use super::quotas::{Quotas, Resource};
@@ -25,8 +25,10 @@ use crate::tuning::Tuning;
 
 /// How often links are checked for absences.
 const LINK_CHECK_INTERVAL: Micros = 100 * MILLISECOND;
-/// A gap between ticks that shows that the process was not running.
-const PAUSE_THRESHOLD: Micros = HEARTBEAT_INTERVAL + 8 * MILLISECOND;
+/// How long after the committee's last query a node counts as idle.
+const IDLE_TIME: Micros = 2_000 * MILLISECOND;
+/// How late a tick must be to show that the process was not running.
+const PAUSE_THRESHOLD: Micros = 15 * MILLISECOND;
 /// How long after a pause the node reads its sockets before it blames anybody for being late.
 const CATCH_UP_TIME: Micros = 3 * MILLISECOND;
 /// How late a tick is on an idle machine.
@@ -70,7 +72,7 @@ pub struct Coordinator {
     next_heartbeat_at: Micros,
     next_link_check_at: Micros,
     next_tick_at: Micros,
-    ticked_at: Micros,
+    idle_at: Micros,
     caught_up_at: Micros,
 }
 
@@ -105,7 +107,7 @@ impl Coordinator {
             next_heartbeat_at: now,
             next_link_check_at: now,
             next_tick_at: now,
-            ticked_at: now,
+            idle_at: now,
             caught_up_at: now,
         }
     }
@@ -207,6 +209,7 @@ impl Coordinator {
             MemberMessage::Submit(submit) => {
                 let query_id = submit.query_id;
                 self.next_tick_at = self.next_tick_at.min(now.monotonic + MILLISECOND);
+                self.observe_query(now.monotonic);
                 if let Err(rejection) = self.admit_query(member, node, submit, now) {
                     outbox.send(
                         sender,
@@ -261,6 +264,7 @@ impl Coordinator {
     pub fn observe_acceptor_message(&mut self, sender: u8, message: &AcceptorMessage, now: Micros) {
         match message {
             AcceptorMessage::Prepare(prepare) if sender != self.position.aggregator => {
+                self.observe_query(now);
                 self.proposer.observe_ballot(prepare.ballot);
                 let consortium = self.versions.get_newest();
                 for key in &prepare.keys {
@@ -278,6 +282,14 @@ impl Coordinator {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Returns to frequent heartbeats, at once if the node was idle.
+    fn observe_query(&mut self, now: Micros) {
+        if now >= std::mem::replace(&mut self.idle_at, now + IDLE_TIME) {
+            self.next_heartbeat_at = now;
+            self.next_tick_at = self.next_tick_at.min(now);
         }
     }
 
@@ -386,7 +398,7 @@ impl Coordinator {
             tuning: &self.tuning,
             may_refuse: self.peers.is_warm(now)
                 && now >= self.caught_up_at
-                && now < self.ticked_at + PAUSE_THRESHOLD,
+                && now < self.next_tick_at + PAUSE_THRESHOLD,
             now,
             outbox,
         };
@@ -412,15 +424,20 @@ impl Coordinator {
         let time = now.monotonic;
         self.queue_times[0] =
             smooth_queue_time(self.queue_times[0], time.saturating_sub(self.next_tick_at));
-        if time >= self.ticked_at + PAUSE_THRESHOLD
+        if time >= self.next_tick_at + PAUSE_THRESHOLD
             && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
         {
             self.caught_up_at = time + CATCH_UP_TIME;
         }
-        self.ticked_at = time;
+
         self.peers.check_isolation(time);
         if time >= self.next_heartbeat_at {
-            self.next_heartbeat_at = time + HEARTBEAT_INTERVAL;
+            self.next_heartbeat_at = time
+                + if time < self.idle_at {
+                    HEARTBEAT_INTERVAL
+                } else {
+                    IDLE_HEARTBEAT_INTERVAL
+                };
             self.send_heartbeats(now, outbox);
         }
         self.send_due_batches(now, outbox);
@@ -462,6 +479,7 @@ impl Coordinator {
                 echo: self.peers.get_echo(aggregator, now.monotonic),
                 manifest_version: newest.manifest.version,
                 is_voting: self.peers.acceptor.is_voting,
+                is_idle: now.monotonic >= self.idle_at,
                 usable_epoch: self.proposer.get_epoch(),
                 absences: absences.clone(),
             };

@@ -11,6 +11,8 @@ use crate::time::{
 /// How often a node sends a heartbeat to each peer. A query survives its coordinator's failure only
 /// if the failure is noticed within a few tens of milliseconds.
 pub(super) const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
+/// The same while the committee has no queries to lose.
+pub(super) const IDLE_HEARTBEAT_INTERVAL: Micros = 100 * MILLISECOND;
 /// The bounds of the silence after which a peer is suspected. Within them the timeout is twice the
 /// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
 const SUSPICION_TIMEOUTS: (Micros, Micros) = (3 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
@@ -27,6 +29,7 @@ struct Peer {
     longest_gap: Micros,
     round_trip: RoundTripEstimator,
     is_voting: bool,
+    is_idle: bool,
 }
 
 impl Peer {
@@ -77,6 +80,7 @@ impl Peers {
         };
         peer.longest_gap -= peer.longest_gap / 256;
         if let Some((_, heard_at)) = peer.last_heartbeat
+            && !peer.is_idle
             && now.saturating_sub(heard_at) < SUSPICION_TIMEOUTS.1
         {
             peer.longest_gap = peer.longest_gap.max(now.saturating_sub(heard_at));
@@ -86,6 +90,7 @@ impl Peers {
         }
         peer.last_heartbeat = Some((heartbeat.now, now));
         peer.is_voting = heartbeat.is_voting;
+        peer.is_idle = heartbeat.is_idle;
     }
 
     pub fn handle_disconnect(&mut self, aggregator: u8) {
@@ -121,7 +126,14 @@ impl Peers {
     pub fn get_suspected(&self, now: Micros) -> NodeBits {
         let is_on_time = |peer: &Peer| {
             let timeout = (2 * peer.longest_gap).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1);
-            peer.is_heard_within(timeout, now)
+            peer.is_heard_within(
+                if peer.is_idle {
+                    SUSPICION_TIMEOUTS.1
+                } else {
+                    timeout
+                },
+                now,
+            )
         };
         if !self.is_warm(now) || !self.is_quorum_with(is_on_time, true) {
             return 1 << self.position.aggregator;
