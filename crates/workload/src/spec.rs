@@ -139,6 +139,11 @@ pub struct QuerySpec {
     pub retry_after_ms: [f64; 2],
     /// Time without a response after which the client also tries another node.
     pub client_hedge_ms: f64,
+    /// Whether a member's clients send every first attempt to one node, as behind an active/standby
+    /// proxy, instead of to a random one. It lets that gateway amortize its wake-ups and frames. It is
+    /// off because random nodes are the harder case (journal/wake-ups.md).
+    #[serde(default)]
+    pub single_gateway: bool,
 }
 
 /// The `[reports]` table.

@@ -195,6 +195,9 @@ impl Traffic {
                 node_count,
             ),
         };
+        if spec.single_gateway {
+            query.node = (arrival.member % u16::from(node_count)) as u8;
+        }
         if let StreamKind::Hot(key) = self.query_streams[usize::from(arrival.stream)].kind {
             query.identifiers[0] = key;
             return query;
