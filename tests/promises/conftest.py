@@ -1,0 +1,7 @@
+import pytest
+from builder import Builder
+
+
+@pytest.fixture
+def builder():
+    return Builder()

@@ -1,0 +1,37 @@
+"""The history file, the scorer configuration and the scan for leaked identifiers."""
+
+import pytest
+from promise_check.cluster import SCORER_TABLE, Cluster, Node, configure_scorers
+from promise_check.history import load_history, save_history
+from promise_check.scan import scan_node
+
+
+def test_history_file_round_trips(builder, tmp_path):
+    save_history(builder.history, tmp_path / "history.jsonl.gz")
+    assert load_history(tmp_path / "history.jsonl.gz") == builder.history
+
+
+def test_configure_replaces_scorer_and_its_subtables(tmp_path):
+    path = tmp_path / "nodes/m00-0/node.toml"
+    path.parent.mkdir(parents=True)
+    path.write_text("node = 0\n[scorer]\nx = [1]\n[scorer.weights]\ny = 1\n[http]\nz = 1\n")
+    configure_scorers(tmp_path)
+    assert path.read_text() == "node = 0\n[http]\nz = 1\n\n" + SCORER_TABLE
+
+
+@pytest.mark.parametrize(
+    ("data", "log", "message_count"),
+    [
+        ("pc012abc-m00-1", "", 0),
+        ("pc012abc-m00-1 pc012abc-m01-2", "", 1),
+        ("pc012abc-m00-1", "pc012abc-m00-1", 1),
+        ("", "", 1),
+    ],
+)
+def test_scan_expects_only_own_identifiers_on_disk(tmp_path, data, log, message_count):
+    node = Node("m00-0", 0, "host", "url", "token", tmp_path / "data", ())
+    cluster = Cluster(tmp_path, [[node]], [], None)
+    for path, text in ((node.data_directory / "file", data), (cluster.get_log_path(node), log)):
+        path.parent.mkdir()
+        path.write_text(text)
+    assert len(scan_node(cluster, node)) == message_count

@@ -1,0 +1,118 @@
+"""Histories that break P1, P2 or P5, beside the nearest valid ones."""
+
+import pytest
+from promise_check.check_sets import find_isolated_members
+from promise_check.history import NO_RESPONSE, Downtime, Phase, Stall
+
+REFUSAL = {"status": "not_enough_members", "final": True, "cause": "too_few_responders"}
+
+
+def test_valid_history_passes(builder):
+    builder.add_verdict(20, 0, counted=[0, 1, 4, 5, 6, 7])
+    builder.add_query(21, 200, REFUSAL)
+    assert builder.list_broken_rules() == set()
+
+
+def test_history_without_verdicts_fails(builder):
+    builder.history.exchanges.pop()
+    assert builder.list_broken_rules() == {"empty_history"}
+
+
+@pytest.mark.parametrize(
+    ("edits", "rule"),
+    [
+        ({"counted": [2, 3]}, "responders_out_of_range"),
+        ({"responders": 6}, "wrong_responder_count"),
+        ({"verdict": "clear"}, "wrong_classification"),
+        ({"final": False}, "malformed_verdict"),
+        ({"min_responders": 2}, "wrong_min_responders"),
+        ({"counted": [0, 1, 2, 4, 5, 6, 7]}, "cohort_rule_broken"),
+        ({"counted": [0, 1, 2, 4, 5, 6, 7]}, "member_isolated"),
+        ({"counted": [2, 3, 4, 5, 6, 7]}, "cohort_rule_broken"),
+        ({"answered": [0, 1, 4, 5, 6, 7]}, "decision_differs"),
+    ],
+)
+def test_wrong_verdict_fails(builder, edits, rule):
+    builder.add_verdict(20, 0, **edits)
+    assert rule in builder.list_broken_rules()
+
+
+def test_refusal_with_sums_fails(builder):
+    builder.add_query(20, 200, REFUSAL | {"identifiers": []})
+    assert builder.list_broken_rules() == {"malformed_refusal"}
+
+
+def test_internal_error_fails(builder):
+    builder.add_query(20, 500, {"code": "internal_error"})
+    assert builder.list_broken_rules() == {"undocumented_response"}
+
+
+@pytest.mark.parametrize(
+    ("downtimes", "stalls", "expected"),
+    [
+        ([], [], {"late"}),
+        ([Downtime("node", 20.1, 20.2)], [], set()),
+        ([Downtime("other", 20.1, 20.2)], [], {"late"}),
+        ([Downtime("node", 18, 19.9)], [], {"late"}),
+        ([], [Stall(20.195, 20.25)], set()),
+        ([], [Stall(20.05, 20.15)], {"late"}),
+    ],
+)
+def test_late_answer_needs_downtime_or_client_stall(builder, downtimes, stalls, expected):
+    builder.add_verdict(20, 0).received_s = 20.25
+    builder.history.downtimes, builder.history.stalls = downtimes, stalls
+    assert builder.list_broken_rules() == expected
+
+
+def test_closed_connection_at_running_node_fails(builder):
+    builder.add_query(20, NO_RESPONSE, {})
+    assert builder.list_broken_rules() == {"late"}
+
+
+def test_retry_must_return_same_bytes(builder):
+    builder.add_verdict(20, 0, key="id")
+    retry = builder.add_verdict(30, 0, key="id")
+    assert builder.list_broken_rules() == set()
+    retry.body += " "
+    assert builder.list_broken_rules() == {"answer_changed"}
+
+
+def test_verdict_after_final_refusal_fails(builder):
+    builder.add_query(20, 200, REFUSAL, key="id")
+    builder.add_verdict(30, 0, key="id")
+    assert "answer_changed" in builder.list_broken_rules()
+
+
+def test_one_id_answered_for_other_identifiers_fails(builder):
+    builder.add_verdict(20, 0, key="id")
+    builder.add_verdict(30, 0, key="id", subject="other")
+    assert builder.list_broken_rules() == {"answer_changed"}
+
+
+@pytest.mark.parametrize(
+    ("subject", "expected"), [("other", set()), ("subject", {"false_query_conflict"})]
+)
+def test_conflict_needs_other_identifiers(builder, subject, expected):
+    builder.add_verdict(20, 0, key="id")
+    builder.add_query(30, 409, {"code": "query_id_conflict"}, key="id", subject=subject)
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(("voter_count", "expected"), [(2, set()), (3, {"two_values_chosen"})])
+def test_earlier_value_must_lack_majority(builder, voter_count, expected):
+    builder.add_decision("query-10", [0, 1, 6, 7], ballot=0, voter_count=voter_count)
+    assert builder.list_broken_rules() == expected
+
+
+def test_decision_must_remain_at_majority(builder):
+    builder.history.phases.append(Phase("audit", 100))
+    assert builder.list_broken_rules() == set()
+    builder.history.decisions.pop()
+    assert builder.list_broken_rules() == {"decision_lost"}
+
+
+def test_differencing_combines_several_sums_and_the_own_level():
+    sets = [frozenset(members) for members in ([1, 2], [2, 3], [1, 3])]
+    assert find_isolated_members(4, 0, sets[:2]) == []
+    assert sorted(find_isolated_members(4, 0, sets)) == [1, 2, 3]
+    assert find_isolated_members(4, 0, [frozenset([0, 1])]) == [1]

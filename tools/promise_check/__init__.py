@@ -1,0 +1,1 @@
+"""Checks a cluster's promises from the outside. It shares no code with the product."""

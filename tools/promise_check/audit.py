@@ -1,0 +1,108 @@
+"""After the last fault: reads back every query ID, subject, report and decision."""
+
+import asyncio
+import json
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from urllib.parse import quote
+
+from .client import read_clock
+from .cluster import Node
+from .history import Decision, Exchange, Export
+from .recorder import Recorder
+from .report_model import VISIBILITY_S
+from .workload import Workload
+
+TIMEOUT_S = 20.0
+DECISION_PAGE_MS = 20_000
+
+
+async def run_concurrently(jobs: Iterable[Callable[[], Awaitable[None]]], limit: int) -> None:
+    queue = iter(jobs)
+
+    async def run_worker() -> None:
+        for job in queue:
+            await job()
+
+    await asyncio.gather(*(run_worker() for _ in range(limit)))
+
+
+async def repeat_query(recorder: Recorder, workload: Workload, first: Exchange) -> None:
+    deadline_s = read_clock() + TIMEOUT_S
+    while read_clock() < deadline_s:
+        node = workload.select_node(first.member)
+        exchange = await recorder.send_query(node, first.key, first.identifiers)
+        # One second covers the difference between the client's and the committee's clocks.
+        may_have_expired = read_clock() - first.sent_s > recorder.history.setup.retention_s - 1
+        if exchange.is_final() or (exchange.status == 410 and may_have_expired):
+            return
+        await asyncio.sleep(0.1)
+    raise TimeoutError(f"query {first.key} no longer gets its final answer: {exchange.body}")
+
+
+async def query_all_members(recorder: Recorder, workload: Workload, subjects: list[str]) -> None:
+    member_count = recorder.history.setup.member_count
+    deadline_s = read_clock() + TIMEOUT_S
+    while read_clock() < deadline_s:
+        exchange = await recorder.send_query(
+            workload.select_node(0), workload.create_query_id(), workload.probes + subjects
+        )
+        if exchange.parse_body().get("responders") == member_count:
+            return
+        await asyncio.sleep(0.1)
+    raise TimeoutError(f"no verdict counts all {member_count} members: {exchange.body}")
+
+
+async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
+    export = Export(member, node.name, {}, [])
+    prefix = after = recorder.history.setup.run_id
+    while after and after.startswith(prefix):
+        page = json.loads(await recorder.client.get_text(node, f"/v1/reports?after={quote(after)}"))
+        export.retracted += [name for name in page["retracted_ids"] if name.startswith(prefix)]
+        for report in page["reports"]:
+            if not report["report_id"].startswith(prefix):
+                continue
+            if report["state"] == "live":
+                export.live[report["report_id"]] = [item["value"] for item in report["identifiers"]]
+            elif report["state"] == "retracted":
+                export.retracted.append(report["report_id"])
+        after = page["next_after"]
+    recorder.history.exports.append(export)
+
+
+async def fetch_decisions(recorder: Recorder, query_ids: set[str], start_s: float) -> None:
+    for node in recorder.cluster.aggregators:
+        for from_ms in range(int(start_s * 1000), int(read_clock() * 1000), DECISION_PAGE_MS):
+            path = f"/v1/decisions?from_ms={from_ms}&to_ms={from_ms + DECISION_PAGE_MS}"
+            for line in (await recorder.client.get_text(node, path)).splitlines():
+                entry = json.loads(line)
+                own_ids = [query_id for _, query_id in entry["queries"] if query_id in query_ids]
+                if own_ids:
+                    recorder.history.decisions.append(
+                        Decision(
+                            node.name, entry["ballot"], entry["digest"], entry["answered"], own_ids
+                        )
+                    )
+
+
+async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int) -> None:
+    """Raises TimeoutError if the cluster does not recover completely."""
+    history = recorder.history
+    await recorder.client.wait_until_ready(recorder.cluster.list_nodes())
+    await asyncio.sleep(VISIBILITY_S)
+    for member, nodes in enumerate(recorder.cluster.members):
+        for node in nodes:
+            await export_reports(recorder, member, node)
+
+    finals = [item for item in history.exchanges if item.operation == "query" and item.is_final()]
+    first_finals = {exchange.key: exchange for exchange in reversed(finals)}
+    query_ids = {exchange.parse_body()["query_id"] for exchange in first_finals.values()}
+    # Before the retries, which write every value to the aggregators again.
+    await fetch_decisions(recorder, query_ids, history.phases[0].start_s)
+
+    recorder.record_phase("audit")
+    subjects, step = workload.subjects, workload.subjects_per_query
+    chunks = [subjects[index : index + step] for index in range(0, len(subjects), step)]
+    jobs = [partial(query_all_members, recorder, workload, chunk) for chunk in chunks]
+    jobs += [partial(repeat_query, recorder, workload, first) for first in first_finals.values()]
+    await run_concurrently(jobs, concurrency)

@@ -1,0 +1,141 @@
+"""Checks each response's form and latency (P1), and that a query ID has one answer (P2)."""
+
+from bisect import bisect_left
+from dataclasses import dataclass
+from typing import Any
+
+from .client import IDLE_TIMEOUT_S
+from .cluster import MAX_LEVEL
+from .findings import Findings
+from .history import NO_RESPONSE, NOT_CONNECTED, Exchange, History, Setup
+
+DEADLINE_S = 0.2
+# A client stall counts only from here on, where it can delay reading a timely response.
+EARLIEST_EXCUSED_S = 0.19
+VERDICTS = ("clear", "suspicious", "known_fraud")
+UNAVAILABLE = {(NO_RESPONSE, "no_response"), (NOT_CONNECTED, "not_connected")}
+WRITE_ERRORS = UNAVAILABLE | {(503, "not_saved"), (503, "not_ready"), (429, "quota_exceeded")}
+DOCUMENTED_RESPONSES = {
+    "query": UNAVAILABLE
+    | {(200, "verdict"), (200, "too_few_responders"), (200, "quorum_unreachable")}
+    | {(200, "overloaded"), (409, "conflict"), (410, "query_expired")}
+    | {(422, "query_id_in_future"), (429, "quota_exceeded")},
+    # A batch gives every outcome with status 200.
+    "save": WRITE_ERRORS
+    | {(201, "created"), (200, "created"), (200, "duplicate"), (200, "retracted")}
+    | {(409, "conflict"), (200, "conflict")},
+    "retract": WRITE_ERRORS | {(200, "retracted"), (404, "report_not_found")},
+    "read": UNAVAILABLE
+    | {(200, "live"), (404, "report_not_found"), (404, "report_retracted"), (503, "not_ready")},
+}
+
+
+@dataclass
+class Answer:
+    """A query ID's final answer. Members scored it between `start_s` and `end_s`."""
+
+    member: int
+    identifiers: list[str]
+    document: dict[str, Any]
+    start_s: float
+    end_s: float
+
+
+def classify_sums(setup: Setup, score_sum: int, flagged_by: int) -> str:
+    if score_sum >= setup.known_fraud_score_sum or flagged_by >= setup.known_fraud_flagged_by:
+        return "known_fraud"
+    return "suspicious" if flagged_by else "clear"
+
+
+def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
+    """Checks the body of a query response with status 200."""
+    document = exchange.parse_body()
+    if document.get("min_responders") != setup.min_responders:
+        return "wrong_min_responders"
+    if document["status"] != "verdict":
+        is_final = document["cause"] == "too_few_responders"
+        has_sums = "identifiers" in document or "verdict" in document
+        return "malformed_refusal" if has_sums or document["final"] != is_final else None
+    results = document["identifiers"]
+    if not setup.min_responders <= document["responders"] <= setup.member_count:
+        return "responders_out_of_range"
+    if not document["final"] or len(results) != len(exchange.identifiers):
+        return "malformed_verdict"
+    for result in results:
+        score_sum, flagged_by = result["score_sum"], result["flagged_by"]
+        if not flagged_by <= score_sum <= MAX_LEVEL * flagged_by:
+            return "malformed_verdict"
+        if result["verdict"] != classify_sums(setup, score_sum, flagged_by):
+            return "wrong_classification"
+    worst = max((result["verdict"] for result in results), key=VERDICTS.index)
+    return None if document["verdict"] == worst else "wrong_classification"
+
+
+def check_latencies(history: History, findings: Findings) -> None:
+    stall_ends_s = [stall.end_s for stall in history.stalls]
+    for exchange in history.exchanges:
+        latency_s = exchange.received_s - exchange.sent_s
+        is_lost = exchange.status == NO_RESPONSE
+        if exchange.operation != "query" or (latency_s <= DEADLINE_S and not is_lost):
+            continue
+        start_s = exchange.sent_s - (IDLE_TIMEOUT_S if is_lost else 0)
+        if any(
+            downtime.node == exchange.node
+            and downtime.start_s <= exchange.received_s
+            and start_s <= downtime.end_s
+            for downtime in history.downtimes
+        ):
+            findings.counts["late_at_stopped_node"] += 1
+            continue
+        excused_from_s = exchange.sent_s + EARLIEST_EXCUSED_S
+        for index in range(bisect_left(stall_ends_s, excused_from_s), len(stall_ends_s)):
+            stall = history.stalls[index]
+            if stall.start_s > exchange.received_s:
+                break
+            latency_s -= min(stall.end_s, exchange.received_s) - max(stall.start_s, excused_from_s)
+        if is_lost or latency_s > DEADLINE_S:
+            evidence = f"{latency_s * 1000:.0f} ms at {exchange.node}: {exchange.get_outcome()}"
+            findings.add_violation("P1", "late", exchange.sent_s, evidence)
+        else:
+            findings.counts["late_by_client_stall"] += 1
+
+
+def check_responses(history: History, findings: Findings) -> None:
+    for exchange in history.exchanges:
+        outcome = exchange.get_outcome()
+        findings.counts[f"{exchange.operation}.{outcome}"] += 1
+        if (exchange.status, outcome) not in DOCUMENTED_RESPONSES[exchange.operation]:
+            findings.add_violation("API", "undocumented_response", exchange.sent_s, exchange)
+            continue
+        is_answer = exchange.operation == "query" and exchange.status == 200
+        if is_answer and (rule := find_broken_rule(history.setup, exchange)):
+            findings.add_violation("P1", rule, exchange.sent_s, exchange)
+
+
+def collect_answers(history: History, findings: Findings) -> list[Answer]:
+    """Returns each query ID's first final answer, and checks all other responses against it."""
+    answers = []
+    for group in history.group_exchanges("query"):
+        finals = [exchange for exchange in group if exchange.is_final()]
+        first = min(finals, key=lambda exchange: exchange.received_s, default=None)
+        for exchange in group:
+            if exchange.status != 409:
+                continue
+            has_rival = any(
+                other.identifiers != exchange.identifiers and other.sent_s < exchange.received_s
+                for other in group
+            )
+            if not has_rival or (first and first.identifiers == exchange.identifiers):
+                findings.add_violation("P2", "false_query_conflict", exchange.sent_s, group)
+        if first is None:
+            continue
+        findings.counts["final_query_ids"] += 1
+        findings.counts["repeated_final_answers"] += len(finals) - 1
+        for exchange in finals:
+            if (exchange.body, exchange.identifiers) != (first.body, first.identifiers):
+                findings.add_violation("P2", "answer_changed", exchange.sent_s, [first, exchange])
+        start_s = min(item.sent_s for item in group if item.identifiers == first.identifiers)
+        answers.append(
+            Answer(first.member, first.identifiers, first.parse_body(), start_s, first.received_s)
+        )
+    return answers

@@ -1,0 +1,83 @@
+"""Checks responder sets: the cohort rule, differencing (P5), and the aggregators' records (P2)."""
+
+from collections.abc import Iterable
+from fractions import Fraction
+
+from .check_queries import Answer
+from .findings import Findings
+from .history import Decision, History, Setup
+
+
+def apply_cohort_rule(setup: Setup, querier: int, answered: Iterable[int]) -> frozenset[int]:
+    """Returns the members of `answered` that count in a query by `querier`."""
+    answered = set(answered)
+    whole = [cohort for cohort in setup.cohorts if answered.issuperset(cohort)]
+    index = next(index for index, cohort in enumerate(setup.cohorts) if querier in cohort)
+    tied = [setup.cohorts[index], setup.cohorts[(index + 1) % len(setup.cohorts)]]
+    if len(tied[0]) == 2 and not all(cohort in whole for cohort in tied):
+        whole = [cohort for cohort in whole if cohort not in tied]
+    return frozenset(member for cohort in whole for member in cohort)
+
+
+def find_isolated_members(
+    member_count: int, querier: int, counted_sets: Iterable[frozenset[int]]
+) -> list[int]:
+    """Returns the members whose level is a linear combination of the sums and the querier's level.
+
+    In reduced row echelon form, such a member is the only nonzero entry of its row.
+    """
+    rows: dict[int, list[Fraction]] = {}
+    for members in [frozenset([querier]), *counted_sets]:
+        row = [Fraction(member in members) for member in range(member_count)]
+        for pivot, other in rows.items():
+            row = [left - row[pivot] * right for left, right in zip(row, other, strict=True)]
+        column = next((column for column, value in enumerate(row) if value), None)
+        if column is None:
+            continue
+        row = [value / row[column] for value in row]
+        for pivot, other in rows.items():
+            rows[pivot] = [a - other[column] * b for a, b in zip(other, row, strict=True)]
+        rows[column] = row
+    return [pivot for pivot, row in rows.items() if pivot != querier and sum(map(bool, row)) == 1]
+
+
+def check_differencing(
+    setup: Setup, sets_by_querier: dict[int, set[frozenset[int]]], findings: Findings
+) -> None:
+    for querier, counted_sets in sets_by_querier.items():
+        findings.counts["distinct_responder_sets"] += len(counted_sets)
+        if isolated := find_isolated_members(setup.member_count, querier, counted_sets):
+            evidence = f"member {querier} isolates {isolated} with {counted_sets}"
+            findings.add_violation("P5", "member_isolated", 0, evidence)
+
+
+def find_chosen_decisions(
+    history: History, answers: list[Answer], findings: Findings
+) -> dict[str, Decision]:
+    """Returns the highest proposal of each query ID, and checks that the chosen ones equal it."""
+    listed: dict[str, list[Decision]] = {}
+    for decision in history.decisions:
+        for query_id in decision.query_ids:
+            listed.setdefault(query_id, []).append(decision)
+    majority = history.setup.aggregator_count // 2 + 1
+    audit_s = next((phase.start_s for phase in history.phases if phase.name == "audit"), None)
+    chosen = {}
+    for answer in answers:
+        query_id = answer.document["query_id"]
+        decisions = listed.get(query_id, [])
+        was_retained = audit_s and 0 < audit_s - answer.start_s < history.setup.retention_s - 1
+        if was_retained and len({decision.aggregator for decision in decisions}) < majority:
+            evidence = f"{query_id} is only in {decisions}"
+            findings.add_violation("P2", "decision_lost", answer.start_s, evidence)
+        if not decisions:
+            continue
+        findings.counts["decisions_compared"] += 1
+        highest = chosen[query_id] = max(decisions, key=lambda decision: decision.ballot)
+        for decision in decisions:
+            if (decision.digest, decision.answered) == (highest.digest, highest.answered):
+                continue
+            voters = {other.aggregator for other in decisions if other.ballot == decision.ballot}
+            if len(voters) >= majority:
+                findings.add_violation("P2", "two_values_chosen", answer.start_s, decisions)
+                break
+    return chosen

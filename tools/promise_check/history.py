@@ -1,0 +1,171 @@
+"""The records of one run, and their file format: gzip-compressed JSON Lines.
+
+All times are Unix seconds, read from the client's monotonic clock.
+"""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT_VERSION = 1
+NO_RESPONSE = 0
+NOT_CONNECTED = -1
+
+
+@dataclass
+class Setup:
+    """The run's name prefix, and the terms of the manifest."""
+
+    run_id: str
+    cohorts: list[list[int]]
+    min_responders: int
+    aggregator_count: int
+    retention_s: int
+    known_fraud_score_sum: int
+    known_fraud_flagged_by: int
+
+    @property
+    def member_count(self) -> int:
+        return sum(len(cohort) for cohort in self.cohorts)
+
+
+@dataclass
+class Exchange:
+    """One request to one node, with its response."""
+
+    operation: str  # query, save, retract or read
+    member: int
+    node: str
+    key: str  # the query ID, payment ID or report ID
+    identifiers: list[str]
+    sent_s: float
+    received_s: float
+    status: int  # an HTTP status, NO_RESPONSE or NOT_CONNECTED
+    body: str
+
+    def parse_body(self) -> dict[str, Any]:
+        try:
+            document = json.loads(self.body)
+        except ValueError:
+            return {}
+        return document if isinstance(document, dict) else {}
+
+    def get_outcome(self) -> str:
+        """Returns the response's problem code, outcome, report state, refusal cause or status."""
+        if self.status <= NO_RESPONSE:
+            return "no_response" if self.status == NO_RESPONSE else "not_connected"
+        document = self.parse_body()
+        names = ("code", "outcome", "state", "cause", "status")
+        outcome = next((str(document[name]) for name in names if name in document), "malformed")
+        return "conflict" if outcome.endswith("_conflict") else outcome
+
+    def is_final(self) -> bool:
+        return self.status == 200 and self.parse_body().get("final") is True
+
+
+@dataclass
+class Export:
+    """One node's reports of this run, after the last fault."""
+
+    member: int
+    node: str
+    live: dict[str, list[str]]
+    retracted: list[str]
+
+
+@dataclass
+class Decision:
+    """A proposal that an aggregator lists as accepted, reduced to this run's queries."""
+
+    aggregator: str
+    ballot: list[int]
+    digest: str | None
+    answered: list[int]
+    query_ids: list[str]
+
+
+@dataclass
+class Downtime:
+    """An interval in which a node's process was not running, so P1 does not apply to it."""
+
+    node: str
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Stall:
+    """An interval in which the client itself did not run, which inflates latencies."""
+
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Phase:
+    """The start of a named part of the run."""
+
+    name: str
+    start_s: float
+
+
+@dataclass
+class Failure:
+    """A violation that the client saw directly, such as a node that never recovered."""
+
+    promise: str
+    message: str
+    time_s: float
+
+
+RECORD_TYPES = {
+    "exchanges": Exchange,
+    "exports": Export,
+    "decisions": Decision,
+    "downtimes": Downtime,
+    "stalls": Stall,
+    "phases": Phase,
+    "failures": Failure,
+}
+
+
+@dataclass
+class History:
+    setup: Setup
+    exchanges: list[Exchange] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
+    decisions: list[Decision] = field(default_factory=list)
+    downtimes: list[Downtime] = field(default_factory=list)
+    stalls: list[Stall] = field(default_factory=list)
+    phases: list[Phase] = field(default_factory=list)
+    failures: list[Failure] = field(default_factory=list)
+
+    def group_exchanges(self, *operations: str) -> list[list[Exchange]]:
+        """Groups the exchanges of `operations` that reached a node by member and key."""
+        groups: dict[tuple[int, str], list[Exchange]] = {}
+        for exchange in self.exchanges:
+            if exchange.operation in operations and exchange.status != NOT_CONNECTED:
+                groups.setdefault((exchange.member, exchange.key), []).append(exchange)
+        return list(groups.values())
+
+
+def save_history(history: History, path: Path) -> None:
+    with gzip.open(path, "wt", compresslevel=3) as file:
+        print(json.dumps([FORMAT_VERSION, vars(history.setup)]), file=file)
+        for name in RECORD_TYPES:
+            for record in getattr(history, name):
+                print(json.dumps([name, vars(record)]), file=file)
+
+
+def load_history(path: Path) -> History:
+    with gzip.open(path, "rt") as file:
+        version, setup = json.loads(next(file))
+        if version != FORMAT_VERSION:
+            raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        history = History(Setup(**setup))
+        for line in file:
+            name, fields = json.loads(line)
+            getattr(history, name).append(RECORD_TYPES[name](**fields))
+    return history

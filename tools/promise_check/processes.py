@@ -1,0 +1,89 @@
+"""Starts, signals and damages the node processes of a cluster on this machine."""
+
+import asyncio
+import shutil
+import signal
+import subprocess
+from collections.abc import Sequence
+from math import inf
+from pathlib import Path
+
+from .client import read_clock
+from .cluster import Cluster, Node
+from .history import Downtime
+
+
+def get_backup_directory(node: Node) -> Path:
+    return node.data_directory.with_name("old-data")
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    shutil.rmtree(destination, ignore_errors=True)
+    # cp keeps the holes of preallocated files.
+    subprocess.run(["cp", "-a", source, destination], check=True)
+
+
+class Processes:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._children: dict[Node, subprocess.Popen[bytes]] = {}
+        self._open_downtimes: dict[Node, Downtime] = {}
+        self.downtimes: list[Downtime] = []
+
+    def _begin_downtime(self, node: Node) -> None:
+        if node not in self._open_downtimes:
+            self._open_downtimes[node] = Downtime(node.name, read_clock(), inf)
+            self.downtimes.append(self._open_downtimes[node])
+
+    def _end_downtime(self, node: Node) -> None:
+        if downtime := self._open_downtimes.pop(node, None):
+            downtime.end_s = read_clock()
+
+    def start_nodes(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            with self._cluster.get_log_path(node).open("ab") as log:
+                self._children[node] = subprocess.Popen(node.command, stdout=log, stderr=log)
+            self._end_downtime(node)
+
+    async def kill_nodes(self, nodes: Sequence[Node], number: int = signal.SIGKILL) -> None:
+        """Sends the signal `number`, and waits for the processes to exit."""
+        for node in nodes:
+            self._begin_downtime(node)
+            self._children[node].send_signal(number)
+        for node in nodes:
+            await asyncio.to_thread(self._children[node].wait)
+            del self._children[node]
+
+    def pause_nodes(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            self._begin_downtime(node)
+            self._children[node].send_signal(signal.SIGSTOP)
+
+    def resume_nodes(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            self._children[node].send_signal(signal.SIGCONT)
+            self._end_downtime(node)
+
+    async def back_up_disks(self, nodes: Sequence[Node]) -> None:
+        """Copies each data directory while its node is paused, like a volume snapshot."""
+        for node in nodes:
+            self.pause_nodes([node])
+            await asyncio.sleep(0.02)
+            await asyncio.to_thread(copy_directory, node.data_directory, get_backup_directory(node))
+            self.resume_nodes([node])
+
+    async def restore_disk(self, node: Node) -> None:
+        await asyncio.to_thread(copy_directory, get_backup_directory(node), node.data_directory)
+
+    async def erase_disk(self, node: Node) -> None:
+        await asyncio.to_thread(shutil.rmtree, node.data_directory)
+
+    def list_crashes(self) -> list[str]:
+        return [
+            f"{node.name} exited by itself with status {child.returncode}"
+            for node, child in self._children.items()
+            if child.poll() is not None
+        ]
+
+    async def kill_all_nodes(self) -> None:
+        await self.kill_nodes(list(self._children))

@@ -1,0 +1,108 @@
+"""The API operations, each recorded in the history."""
+
+import asyncio
+import json
+import secrets
+from typing import Any
+
+from .client import Client, Response, read_clock
+from .cluster import Cluster, Node
+from .history import Exchange, Failure, History, Phase, Setup, Stall
+
+QUERY_TIMEOUT_S = 2.0
+STALL_TICK_S = 0.002
+PAYMENT_PREFIX = "payment@"
+
+
+def encode_identifiers(identifiers: list[str]) -> list[dict[str, str]]:
+    return [{"type": "device", "value": value} for value in identifiers]
+
+
+def encode_report(report_id: str, identifiers: list[str]) -> dict[str, Any]:
+    return {
+        "report_id": report_id,
+        "identifiers": encode_identifiers(identifiers),
+        "category": "mule_account",
+        "confirmed_at": "2020-01-01T00:00:00Z",
+    }
+
+
+async def create_recorder(cluster: Cluster) -> "Recorder":
+    """Waits until every node is ready, and starts a history with the manifest's terms."""
+    client = Client(cluster.ca_file)
+    await client.wait_until_ready(cluster.list_nodes())
+    manifest = json.loads(await client.get_text(cluster.aggregators[0], "/v1/manifest"))["manifest"]
+    setup = Setup(
+        run_id=f"pc{secrets.token_hex(3)}",
+        cohorts=manifest["cohorts"],
+        min_responders=manifest["min_responders"],
+        aggregator_count=len(manifest["aggregators"]),
+        retention_s=manifest["retention_s"],
+        **manifest["policy"],
+    )
+    return Recorder(cluster, client, History(setup))
+
+
+class Recorder:
+    def __init__(self, cluster: Cluster, client: Client, history: History) -> None:
+        self.cluster = cluster
+        self.client = client
+        self.history = history
+
+    def _record_exchange(
+        self, operation: str, node: Node, key: str, identifiers: list[str], response: Response
+    ) -> Exchange:
+        assert node.member is not None, f"{node.name} is not a member node"
+        exchange = Exchange(operation, node.member, node.name, key, identifiers, **vars(response))
+        self.history.exchanges.append(exchange)
+        return exchange
+
+    def record_phase(self, name: str) -> None:
+        self.history.phases.append(Phase(name, read_clock()))
+        print(f"{read_clock():.1f} {name}", flush=True)
+
+    def record_failure(self, promise: str, message: str) -> None:
+        self.history.failures.append(Failure(promise, message, read_clock()))
+
+    async def record_stalls(self) -> None:
+        """Records the times at which the event loop runs late, until cancelled."""
+        while True:
+            due_s = read_clock() + STALL_TICK_S
+            await asyncio.sleep(STALL_TICK_S)
+            if read_clock() > due_s + STALL_TICK_S:
+                self.history.stalls.append(Stall(due_s, read_clock()))
+
+    async def send_query(self, node: Node, key: str, identifiers: list[str]) -> Exchange:
+        """`key` is a query ID, or a payment ID of the form payment@TIME@SUFFIX."""
+        document: dict[str, Any] = {"identifiers": encode_identifiers(identifiers)}
+        if key.startswith(PAYMENT_PREFIX):
+            document.update(payment_id=key, created_at=key.split("@")[1])
+        else:
+            document.update(query_id=key)
+        response = await self.client.send_request(
+            node, "POST", "/v1/verdicts", document, QUERY_TIMEOUT_S
+        )
+        return self._record_exchange("query", node, key, identifiers, response)
+
+    async def save_report(self, node: Node, report_id: str, identifiers: list[str]) -> Exchange:
+        document = encode_report(report_id, identifiers)
+        response = await self.client.send_request(node, "POST", "/v1/reports", document)
+        return self._record_exchange("save", node, report_id, identifiers, response)
+
+    async def save_batch(self, node: Node, report_ids: list[str], identifiers: list[str]) -> None:
+        """Records one exchange for each report, whose body is that report's receipt."""
+        document = {"reports": [encode_report(report_id, identifiers) for report_id in report_ids]}
+        response = await self.client.send_request(node, "POST", "/v1/reports/batch", document)
+        receipts = json.loads(response.body)["results"] if response.status == 200 else None
+        for index, report_id in enumerate(report_ids):
+            if receipts is not None:
+                response.body = json.dumps(receipts[index])
+            self._record_exchange("save", node, report_id, identifiers, response)
+
+    async def retract_report(self, node: Node, report_id: str) -> Exchange:
+        response = await self.client.send_request(node, "DELETE", f"/v1/reports/{report_id}")
+        return self._record_exchange("retract", node, report_id, [], response)
+
+    async def read_report(self, node: Node, report_id: str) -> Exchange:
+        response = await self.client.send_request(node, "GET", f"/v1/reports/{report_id}")
+        return self._record_exchange("read", node, report_id, [], response)

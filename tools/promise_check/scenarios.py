@@ -1,0 +1,125 @@
+"""Fault scenarios for a cluster on this machine. Each stays within the fault model."""
+
+import asyncio
+import json
+import random
+import signal
+from collections.abc import Awaitable, Callable
+
+from .cluster import Node
+from .processes import Processes
+from .recorder import Recorder
+
+
+class Scenarios:
+    def __init__(self, recorder: Recorder, processes: Processes, seed: int) -> None:
+        self._recorder = recorder
+        self._processes = processes
+        self._random = random.Random(seed)
+        self._members = recorder.cluster.members
+        self._aggregators = recorder.cluster.aggregators
+
+    async def _shuffle_groups(self) -> list[list[Node]]:
+        """Returns the committee, then each member's nodes, in random order with a leader first."""
+        groups = [self._random.sample(self._aggregators, len(self._aggregators))]
+        for nodes in self._members:
+            status = json.loads(await self._recorder.client.get_text(nodes[0], "/v1/status"))
+            leader = nodes[status["store"]["leader"] or 0]
+            shuffled = self._random.sample(nodes, len(nodes))
+            groups.append(sorted(shuffled, key=lambda node: node != leader))
+        return groups
+
+    async def _select_minorities(self) -> list[Node]:
+        return [node for group in await self._shuffle_groups() for node in group[: len(group) // 2]]
+
+    async def _restart_nodes(self, nodes: list[Node], downtime_s: float) -> None:
+        await self._processes.kill_nodes(nodes)
+        await asyncio.sleep(downtime_s)
+        self._processes.start_nodes(nodes)
+
+    async def _restart_with_bad_disks(self, restarts_whole_groups: bool) -> None:
+        """Gives each group an old and an empty disk; a committee of three gets the old one only."""
+        groups = await self._shuffle_groups()
+        old = [group[0] for group in groups]
+        empty = [group[1] for group in groups[len(self._aggregators) < 5 :]]
+        await self._processes.back_up_disks(old)
+        await asyncio.sleep(4)
+        nodes = self._recorder.cluster.list_nodes() if restarts_whole_groups else old + empty
+        await self._processes.kill_nodes(nodes)
+        for node in old:
+            await self._processes.restore_disk(node)
+        for node in empty:
+            await self._processes.erase_disk(node)
+        # The nodes with bad disks get a chance to form a group without the others.
+        self._processes.start_nodes(old + empty)
+        for node in self._random.sample(nodes, len(nodes)):
+            if node not in old + empty:
+                await asyncio.sleep(0.15)
+                self._processes.start_nodes([node])
+
+    async def _set_injection(self, nodes: list[Node], injection: dict[str, bool]) -> None:
+        for node in nodes:
+            client = self._recorder.client
+            response = await client.send_request(node, "PUT", "/v1/injection", injection)
+            if not 200 <= response.status < 300:
+                raise RuntimeError(f"PUT /v1/injection at {node.name} gave {response.status}")
+
+    async def _stop_mate_during(self, run_fault: Callable[[], Awaitable[None]]) -> None:
+        """Keeps member 1 down, and runs the fault once member 0 has reports in the fresh lane."""
+        await self._processes.kill_nodes(self._members[1])
+        await asyncio.sleep(12)
+        await run_fault()
+        await asyncio.sleep(8)
+        self._processes.start_nodes(self._members[1])
+
+    async def kill_minorities(self) -> None:
+        await self._restart_nodes(await self._select_minorities(), 4)
+
+    async def pause_minorities(self) -> None:
+        nodes = await self._select_minorities()
+        self._processes.pause_nodes(nodes)
+        await asyncio.sleep(8)
+        self._processes.resume_nodes(nodes)
+
+    async def partition_minorities(self) -> None:
+        for direction in ("partition_inbound", "partition_outbound"):
+            nodes = await self._select_minorities()
+            await self._set_injection(nodes, {direction: True})
+            await asyncio.sleep(7)
+            await self._set_injection(nodes, {})
+            await self._recorder.client.wait_until_ready(nodes)
+
+    async def replace_disks(self) -> None:
+        await self._restart_with_bad_disks(restarts_whole_groups=False)
+
+    async def restart_all_with_bad_disks(self) -> None:
+        await self._restart_with_bad_disks(restarts_whole_groups=True)
+
+    async def stop_too_many_members(self) -> None:
+        await self._restart_nodes([node for nodes in self._members[2::2] for node in nodes], 4)
+
+    async def roll_committee_in_outage(self) -> None:
+        async def roll_committee() -> None:
+            for node in self._aggregators:
+                await self._processes.kill_nodes([node], signal.SIGTERM)
+                self._processes.start_nodes([node])
+                await self._recorder.client.wait_until_ready([node])
+
+        await self._stop_mate_during(roll_committee)
+
+    async def restart_committee_in_outage(self) -> None:
+        await self._stop_mate_during(lambda: self._restart_nodes(self._aggregators, 1))
+
+    async def restart_all_in_outage(self) -> None:
+        nodes = [node for node in self._recorder.cluster.list_nodes() if node.member != 1]
+        await self._stop_mate_during(lambda: self._restart_nodes(nodes, 1))
+
+    async def interrupt_recoveries(self) -> None:
+        """Kills random nodes faster than they recover."""
+        nodes = self._recorder.cluster.list_nodes()
+        for _ in range(25):
+            await self._restart_nodes(self._random.sample(nodes, len(nodes) // 6), 0)
+            await asyncio.sleep(self._random.uniform(0, 0.8))
+
+
+SCENARIO_NAMES = [name for name in vars(Scenarios) if not name.startswith("_")]

@@ -1,0 +1,192 @@
+"""Open-loop traffic of queries and reports, with retries, races, conflicts and retractions.
+
+Each subject identifier belongs to one member and has at most three reports, so a lost or doubled
+report changes its sum.
+"""
+
+import asyncio
+import itertools
+import random
+import uuid
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine
+from datetime import datetime, timezone
+from functools import partial
+from typing import Any
+
+from .client import read_clock
+from .cluster import Node
+from .history import Exchange
+from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
+from .recorder import PAYMENT_PREFIX, Recorder
+from .report_model import VISIBILITY_S
+
+MAX_QUERY_IDENTIFIERS = 8
+# The fresh lane covers reports from up to 7 s before an outage.
+PROBE_AGE_S = 9.0
+RETRY_DELAY_S = 1.0
+RECENT_SUBJECT_COUNT = 300
+
+Operation = Callable[[Node], Awaitable[Exchange]]
+
+
+class Workload:
+    def __init__(self, recorder: Recorder, seed: int) -> None:
+        self._recorder = recorder
+        self._setup = recorder.history.setup
+        self._random = random.Random(seed)
+        self._serial_numbers = itertools.count()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._is_stopping = False
+        self._changed_subjects: deque[tuple[float, str]] = deque()
+        self._sent_queries: list[tuple[int, str, list[str]]] = []
+        self.probes = list_probes(self._setup)
+        self.subjects: list[str] = []
+        self.subjects_per_query = MAX_QUERY_IDENTIFIERS - len(self.probes)
+        if self.subjects_per_query < 2:
+            raise ValueError(f"member_count is {self._setup.member_count}, but the limit is 18")
+
+    def select_node(self, member: int) -> Node:
+        return self._random.choice(self._recorder.cluster.members[member])
+
+    def create_query_id(self) -> str:
+        # Unseeded, so that clients with equal seeds can share a cluster.
+        random_bits = uuid.uuid4().int & ((1 << 76) - 1)
+        return str(uuid.UUID(int=int(read_clock() * 1000) << 80 | 7 << 76 | random_bits))
+
+    def _create_name(self, kind: str) -> str:
+        return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
+
+    def _create_subject(self, member: int) -> str:
+        self.subjects.append(self._create_name(f"m{member:02}"))
+        return self.subjects[-1]
+
+    def _spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
+        def handle_done(task: asyncio.Task[Any]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and task.exception():
+                self._recorder.record_failure("API", f"client error: {task.exception()!r}")
+
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(handle_done)
+
+    async def _sleep_randomly(self, max_delay_s: float) -> None:
+        if not self._is_stopping:
+            await asyncio.sleep(self._random.uniform(0, max_delay_s))
+
+    async def _retry_write(self, member: int, subject: str, operation: Operation) -> None:
+        """Repeats a write at random nodes, and has `subject` queried as soon as it must show."""
+        while True:
+            exchange = await operation(self.select_node(member))
+            if 200 <= exchange.status < 500 and exchange.status != 429:
+                self._changed_subjects.append((exchange.received_s + VISIBILITY_S, subject))
+                return
+            if self._is_stopping:
+                return
+            await self._sleep_randomly(2 * RETRY_DELAY_S)
+
+    async def _save_report(self, member: int, report_id: str, subject: str) -> None:
+        operation = partial(self._recorder.save_report, report_id=report_id, identifiers=[subject])
+        await self._retry_write(member, subject, operation)
+
+    async def _retract_report(self, member: int, report_id: str, subject: str) -> None:
+        operation = partial(self._recorder.retract_report, report_id=report_id)
+        await self._retry_write(member, subject, operation)
+
+    async def _run_report_case(self) -> None:
+        member = self._random.randrange(self._setup.member_count)
+        subject, report_id = self._create_subject(member), self._create_name("r")
+        save = partial(self._save_report, member, report_id, subject)
+        retract = partial(self._retract_report, member, report_id, subject)
+        case = self._random.choice(["plain", "race", "conflict", "retract", "overtake", "batch"])
+        if case == "race":
+            await asyncio.gather(save(), save(), save())
+        elif case == "conflict":
+            other_subject = self._create_subject(member)
+            await asyncio.gather(save(), self._save_report(member, report_id, other_subject))
+        elif case == "overtake":
+            await asyncio.gather(retract(), save())
+        elif case == "batch":
+            report_ids = [report_id, self._create_name("r"), self._create_name("r")]
+            await self._recorder.save_batch(self.select_node(member), report_ids, [subject])
+        else:
+            await save()
+        if case == "retract" or (case == "batch" and self._random.random() < 0.5):
+            await self._sleep_randomly(20)
+            await retract()
+        await self._sleep_randomly(20)
+        await self._recorder.read_report(self.select_node(member), report_id)
+        # A repeated save would repair a lost report, so most reports get none.
+        if self._random.random() < 0.3:
+            await save()
+
+    def _select_identifiers(self) -> list[str]:
+        subjects: list[str] = []
+        changed = self._changed_subjects
+        while changed and changed[0][0] < read_clock() and len(subjects) < 2:
+            subjects.append(changed.popleft()[1])
+        while len(subjects) < self.subjects_per_query and self.subjects:
+            window = self._random.choice([RECENT_SUBJECT_COUNT, len(self.subjects)])
+            subjects.append(
+                self.subjects[-self._random.randint(1, min(window, len(self.subjects)))]
+            )
+        return self.probes + subjects
+
+    async def _retry_query(self, member: int, key: str, identifiers: list[str]) -> None:
+        for _ in range(3):
+            exchange = await self._recorder.send_query(self.select_node(member), key, identifiers)
+            if exchange.is_final() or exchange.status == 409:
+                return
+            await self._sleep_randomly(RETRY_DELAY_S)
+
+    async def _run_query_case(self) -> None:
+        cases = {"plain": 60, "payment": 5, "race": 10, "conflict": 5, "repeat": 20}
+        (case,) = self._random.choices(list(cases), list(cases.values()))
+        if case == "repeat" and self._sent_queries:
+            window = self._random.choice([self._sent_queries[-500:], self._sent_queries])
+            await self._retry_query(*self._random.choice(window))
+            return
+        member = self._random.randrange(self._setup.member_count)
+        key, identifiers = self.create_query_id(), self._select_identifiers()
+        if case == "payment":
+            created_at = datetime.fromtimestamp(read_clock(), timezone.utc).isoformat()
+            key = f"{PAYMENT_PREFIX}{created_at}@{self._create_name('p')}"
+        variants = [identifiers]
+        if case == "race":
+            variants = [identifiers] * 3
+        elif case == "conflict":
+            variants.append([*self.probes, self._create_name("unreported")])
+        self._sent_queries += [(member, key, variant) for variant in variants]
+        await asyncio.gather(*(self._retry_query(member, key, variant) for variant in variants))
+
+    async def _start_cases(
+        self, run_case: Callable[[], Coroutine[Any, Any, None]], rate: float
+    ) -> None:
+        due_s = read_clock()
+        while not self._is_stopping:
+            self._spawn_task(run_case())
+            due_s += self._random.expovariate(rate)
+            await asyncio.sleep(due_s - read_clock())
+
+    async def start_traffic(self, query_rate: float, report_rate: float) -> None:
+        """Saves the probes, waits until they are old, and starts the traffic in the background."""
+        await asyncio.gather(
+            *(
+                self._save_report(
+                    member, self._create_name("r"), self.probes[member // MEMBERS_PER_PROBE]
+                )
+                for member in range(self._setup.member_count)
+                for _ in range(get_probe_level(member))
+            )
+        )
+        self._changed_subjects.clear()
+        await asyncio.sleep(PROBE_AGE_S)
+        self._spawn_task(self._start_cases(self._run_report_case, report_rate))
+        self._spawn_task(self._start_cases(self._run_query_case, query_rate))
+
+    async def stop_traffic(self) -> None:
+        """Waits for the cases in progress, so that every request is in the history."""
+        self._is_stopping = True
+        while self._tasks:
+            await asyncio.wait(self._tasks)
