@@ -1,0 +1,380 @@
+//! Checks the protocol's promises against everything that was ever sent, delivered or not.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use itertools::Itertools as _;
+use nilhaven_crypto::sharing::{FieldElement, Nonce, reconstruct};
+use nilhaven_manifest::{Manifest, MemberId};
+use nilhaven_protocol::member::{AggregatorNode, Outcome};
+use nilhaven_protocol::member_set::MemberSet;
+use nilhaven_protocol::message::QueryShares;
+use nilhaven_protocol::query::{PerIdentifier, QueryKey};
+use nilhaven_protocol::tally::Tally;
+use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal};
+
+use crate::{Fixture, Request, Response};
+
+/// A broken promise or invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// P2.
+    #[error("TwoValuesChosen: two values got a quorum of votes for {0:?}")]
+    TwoValuesChosen(QueryKey),
+    /// P2.
+    #[error("UnchosenValueOpened: shares from different ballots open an unchosen value of {0:?}")]
+    UnchosenValueOpened(QueryKey),
+    /// The Paxos invariant behind P2, which fails a few steps before P2 itself.
+    #[error(
+        "ChosenValueOverridden: a ballot above the chosen one proposes another value for {0:?}"
+    )]
+    ChosenValueOverridden(QueryKey),
+    /// The other Paxos invariant behind P2.
+    #[error("BallotReused: one ballot proposes two values for {0:?}")]
+    BallotReused(QueryKey),
+    /// P1.
+    #[error(
+        "InvalidVote: a vote on {0:?} has no proposal, fewer than k responders or a wrong count"
+    )]
+    InvalidVote(QueryKey),
+    /// The shares do not open to the sum over the recorded set.
+    #[error("WrongSum: the chosen value of {0:?} does not open to the sum over its set")]
+    WrongSum(QueryKey),
+    /// P1, P2 or P6, as a client sees them.
+    #[error("WrongOutcome: a gateway returned {1:?} for {0:?}, which is not the chosen value")]
+    WrongOutcome(QueryKey, Box<Outcome>),
+    /// P1.
+    #[error("MissedDeadline: a gateway did not answer {0:?} at its timeout")]
+    MissedDeadline(QueryKey),
+    /// A state machine sent a frame that its receiver refuses, or misused its store.
+    #[error("BrokenContract: {0}")]
+    BrokenContract(String),
+    /// Liveness.
+    #[error("NoProgress: after the last fault, {0}")]
+    NoProgress(&'static str),
+}
+
+/// How much of the protocol a simulation has exercised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Frames sent.
+    pub frame_count: u64,
+    /// Registers with a chosen value.
+    pub chosen_count: u64,
+    /// Proposals of a second or later distinct value for a register.
+    pub rival_count: u64,
+    /// Proposals that repeat an earlier ballot's value.
+    pub adoption_count: u64,
+    /// Those of them whose value came from another committee.
+    pub handover_count: u64,
+    /// Final outcomes at gateways.
+    pub outcome_count: u64,
+    /// Completed recoveries.
+    pub recovery_count: u64,
+    /// Those of them that started from a bad disk.
+    pub bad_disk_count: u64,
+}
+
+impl std::ops::AddAssign for Statistics {
+    fn add_assign(&mut self, other: Self) {
+        self.frame_count += other.frame_count;
+        self.chosen_count += other.chosen_count;
+        self.rival_count += other.rival_count;
+        self.adoption_count += other.adoption_count;
+        self.handover_count += other.handover_count;
+        self.outcome_count += other.outcome_count;
+        self.recovery_count += other.recovery_count;
+        self.bad_disk_count += other.bad_disk_count;
+    }
+}
+
+/// An aggregator's number and its share of each sum.
+type Vote = (u8, PerIdentifier<FieldElement>);
+
+/// The responder count and the sums of a value that is not a refusal.
+type Sums = (u16, PerIdentifier<Tally>);
+
+struct Value {
+    basis: Arc<Basis>,
+    entry: Entry,
+    first_committee: u8,
+    /// `None` for a refusal, and for a set that is smaller than k.
+    expected: Option<Sums>,
+}
+
+struct Poll {
+    committee: u8,
+    ballot: Ballot,
+    value_index: usize,
+    votes: Vec<Vote>,
+}
+
+#[derive(Default)]
+struct Register {
+    values: Vec<Value>,
+    polls: Vec<Poll>,
+    /// The lowest ballot with a quorum of votes, and the index of its value.
+    chosen: Option<(Ballot, usize)>,
+}
+
+impl Register {
+    fn check_later_proposals(&self, key: QueryKey) -> Result<(), Violation> {
+        let is_overridden = self.chosen.is_some_and(|(ballot, value_index)| {
+            let mut polls = self.polls.iter();
+            polls.any(|poll| poll.ballot > ballot && poll.value_index != value_index)
+        });
+        require(!is_overridden, Violation::ChosenValueOverridden(key))
+    }
+}
+
+/// The history of every register.
+pub struct Checker {
+    fixture: Arc<Fixture>,
+    responses: BTreeMap<(usize, Nonce), Response>,
+    registers: BTreeMap<QueryKey, Register>,
+    /// The counts so far.
+    pub statistics: Statistics,
+}
+
+impl Checker {
+    /// Creates a checker with an empty history.
+    pub fn new(fixture: Arc<Fixture>) -> Self {
+        Self {
+            fixture,
+            responses: BTreeMap::new(),
+            registers: BTreeMap::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Records the plaintext behind the response of `member_index` that carries `nonce`.
+    pub fn record_response(&mut self, member_index: usize, nonce: Nonce, response: Response) {
+        self.responses.insert((member_index, nonce), response);
+    }
+
+    /// Returns the number of ballots in which `key` got a quorum of votes.
+    pub fn count_quorums(&self, key: &QueryKey) -> usize {
+        let polls = self
+            .registers
+            .get(key)
+            .into_iter()
+            .flat_map(|register| &register.polls);
+        polls
+            .filter(|poll| poll.votes.len() >= self.fixture.get_threshold())
+            .count()
+    }
+
+    /// Records a proposal that a coordinator of `committee` sent.
+    pub fn observe_proposal(
+        &mut self,
+        committee: u8,
+        proposal: &Proposal,
+    ) -> Result<(), Violation> {
+        let Proposal { ballot, basis, .. } = proposal;
+        for entry in &proposal.entries {
+            let register = self.registers.entry(entry.key).or_default();
+            let known_index = (register.values.iter())
+                .position(|value| value.basis == *basis && value.entry == *entry);
+            let mut polls = register.polls.iter();
+            if let Some(poll) =
+                polls.find(|poll| (poll.committee, poll.ballot) == (committee, *ballot))
+            {
+                require(
+                    known_index == Some(poll.value_index),
+                    Violation::BallotReused(entry.key),
+                )?;
+                continue;
+            }
+            register.polls.push(Poll {
+                committee,
+                ballot: *ballot,
+                value_index: known_index.unwrap_or(register.values.len()),
+                votes: Vec::new(),
+            });
+            if let Some(index) = known_index {
+                self.statistics.adoption_count += 1;
+                self.statistics.handover_count +=
+                    u64::from(register.values[index].first_committee != committee);
+            } else {
+                self.statistics.rival_count += u64::from(!register.values.is_empty());
+                register.values.push(Value {
+                    expected: compute_sums(&self.fixture, &self.responses, basis, entry),
+                    basis: basis.clone(),
+                    entry: entry.clone(),
+                    first_committee: committee,
+                });
+            }
+            register.check_later_proposals(entry.key)?;
+        }
+        Ok(())
+    }
+
+    /// Records shares that `acceptor` sent to a node of `member`.
+    pub fn observe_vote(
+        &mut self,
+        acceptor: AggregatorNode,
+        member: MemberId,
+        shares: &QueryShares,
+    ) -> Result<(), Violation> {
+        let key = QueryKey {
+            query_id: shares.query_id,
+            member,
+        };
+        let register = self.registers.entry(key).or_default();
+        let poll = (register.polls.iter_mut())
+            .find(|poll| (poll.committee, poll.ballot) == (acceptor.committee, shares.ballot))
+            .ok_or(Violation::InvalidVote(key))?;
+        let value = &register.values[poll.value_index];
+        require(
+            value.expected.is_some() == value.basis.scoring.is_some()
+                && value.expected.as_ref().map(|sums| sums.0) == shares.responder_count,
+            Violation::InvalidVote(key),
+        )?;
+        if poll.votes.iter().any(|vote| vote.0 == acceptor.aggregator) {
+            return Ok(());
+        }
+        poll.votes
+            .push((acceptor.aggregator, shares.shares.clone()));
+        let threshold = self.fixture.get_threshold();
+        if poll.votes.len() < threshold {
+            return Ok(());
+        }
+        let quorum = poll.votes.iter().rev().take(threshold).collect_vec();
+        let is_exact = value
+            .expected
+            .as_ref()
+            .is_none_or(|sums| opens_to(&quorum, sums));
+        require(is_exact, Violation::WrongSum(key))?;
+        self.statistics.chosen_count += u64::from(register.chosen.is_none());
+        let chosen = register
+            .chosen
+            .get_or_insert((poll.ballot, poll.value_index));
+        require(
+            chosen.1 == poll.value_index,
+            Violation::TwoValuesChosen(key),
+        )?;
+        chosen.0 = chosen.0.min(poll.ballot);
+        register.check_later_proposals(key)
+    }
+
+    /// Checks that a final `outcome` of `request` is the one that the chosen value gives.
+    pub fn observe_outcome(
+        &mut self,
+        request: Request,
+        outcome: &Outcome,
+    ) -> Result<(), Violation> {
+        if matches!(outcome, Outcome::Rejected(_) | Outcome::FutureId) {
+            return Ok(());
+        }
+        self.statistics.outcome_count += 1;
+        let register = self.registers.get(&request.key);
+        let chosen = register.and_then(|register| Some(&register.values[register.chosen?.1]));
+        let expected = chosen.map(|value| {
+            let manifest = self.fixture.get_manifest(value.basis.manifest_version);
+            let min_responders = manifest.min_responders;
+            let classify = |&tally: &Tally| {
+                (
+                    tally,
+                    manifest.policy.classify(tally.score_sum, tally.flagged_by),
+                )
+            };
+            match &value.expected {
+                _ if value.entry.fingerprint != request.fingerprint => Outcome::Conflict,
+                None => Outcome::TooFewResponders { min_responders },
+                Some((responder_count, tallies)) => Outcome::Verdict {
+                    identifiers: tallies.iter().map(classify).collect(),
+                    responder_count: *responder_count,
+                    min_responders,
+                },
+            }
+        });
+        let violation = Violation::WrongOutcome(request.key, Box::new(outcome.clone()));
+        require(expected.as_ref() == Some(outcome), violation)
+    }
+
+    /// Plays a member that kept every share: tries each quorum of shares of each unchosen value.
+    pub fn check_unchosen_values(&self) -> Result<(), Violation> {
+        for (&key, register) in &self.registers {
+            for (index, value) in register.values.iter().enumerate() {
+                let is_chosen = register.chosen.is_some_and(|chosen| chosen.1 == index);
+                let Some(sums) = value.expected.as_ref().filter(|_| !is_chosen) else {
+                    continue;
+                };
+                let polls = register
+                    .polls
+                    .iter()
+                    .filter(|poll| poll.value_index == index);
+                let is_opened = polls
+                    .flat_map(|poll| &poll.votes)
+                    .combinations(self.fixture.get_threshold())
+                    .filter(|votes| votes.iter().map(|vote| vote.0).all_unique())
+                    .any(|votes| opens_to(&votes, sums));
+                require(!is_opened, Violation::UnchosenValueOpened(key))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+    condition.then_some(()).ok_or(violation)
+}
+
+fn opens_to(votes: &[&Vote], (_, tallies): &Sums) -> bool {
+    tallies.iter().enumerate().all(|(position, tally)| {
+        let points = votes.iter().map(|vote| (vote.0, vote.1[position]));
+        Tally::decode(reconstruct(&points.collect_vec()), usize::MAX) == Some(*tally)
+    })
+}
+
+/// Lists the members that count for `querier`, independently of the protocol's cohort rule.
+fn list_counted(manifest: &Manifest, answered: &MemberSet, querier: MemberId) -> Vec<MemberId> {
+    let is_whole = |cohort: &Vec<MemberId>| cohort.iter().all(|id| answered.contains(id.0.into()));
+    let mut groups = manifest.cohorts.clone();
+    let own = groups.iter().position(|cohort| cohort.contains(&querier));
+    if let Some(own) = own.filter(|&own| groups[own].len() == 2) {
+        let tied = std::mem::take(&mut groups[(own + 1) % manifest.cohorts.len()]);
+        groups[own].extend(tied);
+    }
+    groups.into_iter().filter(is_whole).flatten().collect()
+}
+
+fn compute_sums(
+    fixture: &Fixture,
+    responses: &BTreeMap<(usize, Nonce), Response>,
+    basis: &Basis,
+    entry: &Entry,
+) -> Option<Sums> {
+    let (manifest, scoring) = (
+        fixture.get_manifest(basis.manifest_version),
+        basis.scoring.as_ref()?,
+    );
+    let counted = list_counted(manifest, &scoring.answered, entry.key.member);
+    if counted.len() < usize::from(manifest.min_responders) {
+        return None;
+    }
+    let request = Request {
+        key: entry.key,
+        fingerprint: entry.fingerprint,
+    };
+    let mut tallies = PerIdentifier::new();
+    for token in request.list_tokens() {
+        let (mut score_sum, mut flagged_by) = (0, 0);
+        for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
+            let response = responses.get(&(member_index, nonce))?;
+            let (level, age_s) = response.get_score(token);
+            let is_fresh = response
+                .fresh_window
+                .is_some_and(|window| window.contains(age_s));
+            if is_fresh || counted.contains(&MemberId(member_index as u16)) {
+                score_sum += u32::from(level);
+                flagged_by += u32::from(level > 0);
+            }
+        }
+        tallies.push(Tally {
+            score_sum,
+            flagged_by,
+        });
+    }
+    Some((counted.len() as u16, tallies))
+}

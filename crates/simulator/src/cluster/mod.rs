@@ -1,0 +1,309 @@
+//! A simulated consortium: its nodes, and the loop that delivers their events.
+
+mod control;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_protocol::aggregator::Position;
+use nilhaven_protocol::member::{AggregatorNode, Outcome};
+use nilhaven_protocol::message::{AcceptorMessage, AggregatorMessage, Message, Outbox};
+use nilhaven_protocol::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+
+use crate::aggregator_host::AggregatorHost;
+use crate::member_host::MemberHost;
+use crate::network::{Event, Network};
+use crate::{Checker, Fixture, Frame, Mode, Request, START_UNIX_MS, Scenario, Violation};
+
+/// The number of nodes of each member in [`Mode::System`].
+pub(crate) const NODES_PER_MEMBER: u8 = 2;
+
+/// What a node has in either role.
+struct Machine {
+    /// The newest manifest version on its disk.
+    manifest_version: u32,
+    clock_offset_ms: i64,
+    /// The origin of its monotonic clock.
+    started_at: Micros,
+    paused_until: Micros,
+    /// Counts its starts, and its store's.
+    run: u32,
+    next_tick_at: Micros,
+}
+
+/// Every node of a scenario, in virtual time.
+pub struct Cluster {
+    /// The manifests and secrets.
+    pub fixture: Arc<Fixture>,
+    /// The history so far.
+    pub checker: Checker,
+    /// Every query that has ended at a gateway, in order.
+    pub outcomes: Vec<(Request, Outcome)>,
+    network: Network,
+    machines: BTreeMap<NodeId, Machine>,
+    aggregators: BTreeMap<NodeId, AggregatorHost>,
+    /// The member nodes that run.
+    members: BTreeMap<NodeId, MemberHost>,
+    /// What a correct wall clock showed at time 0.
+    origin_unix_ms: u64,
+    first_violation: Option<Violation>,
+}
+
+impl Cluster {
+    /// Starts every node of `scenario`, with an empty disk and manifest version 1.
+    pub fn new(scenario: Scenario, seed: u64) -> Self {
+        let fixture = Fixture::load(scenario);
+        let mut aggregators = BTreeMap::new();
+        for committee in 0..scenario.committee_count {
+            for aggregator in 0..scenario.aggregator_count {
+                let position = Position {
+                    aggregator,
+                    committee,
+                    aggregator_count: scenario.aggregator_count,
+                };
+                aggregators.insert(position.get_node(aggregator), AggregatorHost::new(position));
+            }
+        }
+        let mut nodes = Vec::from_iter(aggregators.keys().copied());
+        if scenario.mode == Mode::System {
+            for member in (0..fixture.member_secrets.len() as u16).map(MemberId) {
+                nodes.extend((0..NODES_PER_MEMBER).map(|node| NodeId::Member { member, node }));
+            }
+        }
+        let create_machine = || Machine {
+            manifest_version: 1,
+            clock_offset_ms: 0,
+            started_at: 0,
+            paused_until: 0,
+            run: 0,
+            next_tick_at: 0,
+        };
+        let mut cluster = Self {
+            checker: Checker::new(fixture.clone()),
+            fixture,
+            outcomes: Vec::new(),
+            network: Network::new(seed),
+            machines: nodes.iter().map(|&node| (node, create_machine())).collect(),
+            aggregators,
+            members: BTreeMap::new(),
+            origin_unix_ms: START_UNIX_MS,
+            first_violation: None,
+        };
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster
+    }
+
+    /// Returns the virtual time.
+    pub fn get_time(&self) -> Micros {
+        self.network.now
+    }
+
+    /// Returns what a correct wall clock shows.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.origin_unix_ms + self.network.now / MILLISECOND
+    }
+
+    /// Returns the first violation so far.
+    pub fn check_history(&self) -> Result<(), Violation> {
+        self.first_violation.clone().map_or(Ok(()), Err)?;
+        self.checker.check_unchosen_values()
+    }
+
+    /// Handles every event of the next `duration`.
+    pub fn run_for(&mut self, duration: Micros) {
+        self.run_until_frame(duration, |_| false);
+    }
+
+    /// Runs until a frame that satisfies `is_last` has been handled, or for `timeout`. Returns that
+    /// frame's sender and receiver.
+    pub fn run_until_frame(
+        &mut self,
+        timeout: Micros,
+        mut is_last: impl FnMut(&Frame) -> bool,
+    ) -> Option<(NodeId, NodeId)> {
+        let deadline = self.network.now + timeout;
+        while let Some((node, event)) = self.network.pop_event(deadline) {
+            // In `Mode::Registers` shares are addressed to member nodes that do not exist.
+            let Some(machine) = self.machines.get(&node) else {
+                continue;
+            };
+            if machine.paused_until > self.network.now {
+                self.network
+                    .schedule_event(node, machine.paused_until - self.network.now, event);
+                continue;
+            }
+            let last_link = match event {
+                Event::Tick { run } | Event::Synced { run, .. } if run != machine.run => continue,
+                Event::Tick { .. } if self.network.now < machine.next_tick_at => continue,
+                Event::Frame(ref frame) if is_last(frame) => Some((frame.sender, node)),
+                _ => None,
+            };
+            let result = match node {
+                NodeId::Aggregator { .. } => self.handle_aggregator_event(node, event),
+                NodeId::Member { .. } => self.handle_member_event(node, event),
+            };
+            self.record_result(result);
+            if last_link.is_some() {
+                return last_link;
+            }
+        }
+        None
+    }
+
+    fn record_result(&mut self, result: Result<(), Violation>) {
+        if let Err(violation) = result {
+            self.first_violation.get_or_insert(violation);
+        }
+    }
+
+    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines
+            .get_mut(&node)
+            .expect("node is in the scenario")
+    }
+
+    fn read_clocks(&self, node: NodeId) -> Now {
+        let machine = &self.machines[&node];
+        Now {
+            monotonic: self.network.now - machine.started_at,
+            unix_ms: self
+                .get_unix_ms()
+                .saturating_add_signed(machine.clock_offset_ms),
+        }
+    }
+
+    /// Makes the node's next tick happen after at most `delay`.
+    fn schedule_tick(&mut self, node: NodeId, delay: Micros) {
+        let now = self.network.now;
+        let machine = self.get_machine(node);
+        if now + delay < machine.next_tick_at {
+            machine.next_tick_at = now + delay;
+            let run = machine.run;
+            self.network
+                .schedule_event(node, delay, Event::Tick { run });
+        }
+    }
+
+    fn handle_aggregator_event(&mut self, node: NodeId, event: Event) -> Result<(), Violation> {
+        let now = self.read_clocks(node);
+        if let Event::Tick { .. } = event {
+            self.get_machine(node).next_tick_at = Micros::MAX;
+        }
+        let host = self
+            .aggregators
+            .get_mut(&node)
+            .expect("node is in the scenario");
+        let Some(process) = &mut host.process else {
+            return Ok(());
+        };
+        let mut outbox = Outbox::default();
+        let result = match event {
+            Event::Frame(frame) => process.handle_frame(*frame, now, &mut outbox),
+            Event::Tick { .. } => process.handle_tick(now, &mut outbox),
+            Event::Synced { sequence, .. } => {
+                process.synced_sequence = process.synced_sequence.max(sequence);
+                process.acceptor.handle_synced(sequence, &mut outbox);
+                Ok(())
+            }
+            Event::Connected(_) | Event::Timeout(_) => unreachable!("these are a member node's"),
+        };
+        process.publish_state();
+        if !process.has_voted && process.acceptor.get_state().is_voting {
+            process.has_voted = true;
+            self.checker.statistics.recovery_count += 1;
+            self.checker.statistics.bad_disk_count +=
+                u64::from(std::mem::take(&mut host.has_bad_disk));
+        }
+        let sequence = process.acceptor.get_store().get_last_sequence();
+        if sequence > process.requested_sequence && !host.is_disk_stalled {
+            process.requested_sequence = sequence;
+            let run = self.machines[&node].run;
+            self.network
+                .schedule_delayed(node, Event::Synced { run, sequence });
+        }
+        let tick_delay = process.get_tick_delay(now.monotonic);
+        self.schedule_tick(node, tick_delay);
+        self.send_frames(node, outbox);
+        result.map_err(|error| Violation::BrokenContract(error.to_string()))
+    }
+
+    fn handle_member_event(&mut self, node: NodeId, event: Event) -> Result<(), Violation> {
+        let now = self.read_clocks(node);
+        let Some(host) = self.members.get_mut(&node) else {
+            return Ok(());
+        };
+        let mut outbox = Outbox::default();
+        let mut result = Ok(());
+        match event {
+            Event::Frame(frame) => {
+                if let (Some(sender), Message::Aggregator(message)) =
+                    (AggregatorNode::from_node_id(frame.sender), frame.message)
+                {
+                    host.handle_message(sender, message, now, &mut self.checker, &mut outbox);
+                }
+            }
+            Event::Connected(peer) => host
+                .gateway
+                .handle_connect(peer, now.monotonic, &mut outbox),
+            Event::Timeout(ticket) => {
+                host.gateway
+                    .handle_timeout(ticket, now.monotonic, &mut outbox);
+                if host.gateway.get_timeout(ticket).is_some() {
+                    result = Err(Violation::MissedDeadline(host.requests[&ticket].key));
+                }
+            }
+            Event::Tick { .. } => {
+                host.gateway.handle_tick(true, now.monotonic, &mut outbox);
+                self.get_machine(node).next_tick_at = Micros::MAX;
+                self.schedule_tick(node, PING_INTERVAL / 2);
+            }
+            Event::Synced { .. } => unreachable!("a member node has no decision store"),
+        }
+        self.send_frames(node, outbox);
+        result
+    }
+
+    /// Decodes, checks and sends the frames of `sender`, and checks the outcomes at its gateway.
+    fn send_frames(&mut self, sender: NodeId, outbox: Outbox) {
+        for (receiver, bytes) in outbox.frames {
+            self.checker.statistics.frame_count += 1;
+            let result = Message::decode(sender, receiver, &bytes)
+                .map_err(|error| Violation::BrokenContract(error.to_string()))
+                .and_then(|message| {
+                    let frame = Frame {
+                        sender,
+                        receiver,
+                        message,
+                    };
+                    let result = self.observe_frame(&frame);
+                    self.network.send_frame(frame);
+                    result
+                });
+            self.record_result(result);
+        }
+        let outcomes = self.members.get_mut(&sender).map(MemberHost::take_outcomes);
+        for (request, outcome) in outcomes.into_iter().flatten() {
+            let result = self.checker.observe_outcome(request, &outcome);
+            self.record_result(result);
+            self.outcomes.push((request, outcome));
+        }
+    }
+
+    fn observe_frame(&mut self, frame: &Frame) -> Result<(), Violation> {
+        let Some(sender) = AggregatorNode::from_node_id(frame.sender) else {
+            return Ok(());
+        };
+        match (&frame.message, frame.receiver) {
+            (Message::Acceptor(AcceptorMessage::Accept(accept)), _) => self
+                .checker
+                .observe_proposal(sender.committee, &accept.proposal),
+            (
+                Message::Aggregator(AggregatorMessage::Shares(votes)),
+                NodeId::Member { member, .. },
+            ) => (votes.iter())
+                .try_for_each(|shares| self.checker.observe_vote(sender, member, shares)),
+            _ => Ok(()),
+        }
+    }
+}

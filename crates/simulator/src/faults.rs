@@ -1,0 +1,123 @@
+//! Random network conditions, partitions and disk faults.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::message::{
+    AcceptorMessage, CoordinatorMessage, Message, RecoveryReply, RecoveryRequest,
+};
+use nilhaven_protocol::time::{MILLISECOND, SECOND};
+use rand::RngExt as _;
+
+use crate::{Conditions, DiskFault, Frame, SimulationRng};
+
+/// Returns one of `options`, each with the same probability.
+pub(crate) fn pick_one<T: Copy>(options: &[T], rng: &mut SimulationRng) -> T {
+    options[rng.random_range(0..options.len())]
+}
+
+pub(crate) fn draw_conditions(rng: &mut SimulationRng) -> Conditions {
+    Conditions {
+        max_delay: pick_one(&[1, 5, 20], rng) * MILLISECOND,
+        outlier_probability: pick_one(&[0.0, 0.005, 0.03, 0.1], rng),
+        max_outlier_delay: pick_one(&[60 * MILLISECOND, SECOND / 2, 2 * SECOND], rng),
+        loss_probability: pick_one(&[0.0, 0.0, 0.002, 0.02], rng),
+        duplicate_probability: pick_one(&[0.0, 0.02, 0.1], rng),
+    }
+}
+
+pub(crate) fn draw_disk_fault(tolerates_bad_disk: bool, rng: &mut SimulationRng) -> DiskFault {
+    use DiskFault::{Damaged, Replaced, Restored, TailLost, UnsyncedLost};
+    if tolerates_bad_disk && rng.random_bool(0.7) {
+        pick_one(&[Replaced, Replaced, Restored, Damaged], rng)
+    } else {
+        pick_one(&[UnsyncedLost, TailLost], rng)
+    }
+}
+
+/// A bitmap of protocol steps.
+pub(crate) type Steps = u16;
+
+const PHASE_1: Steps = 0b11;
+const ACCEPT: Steps = 1 << 2;
+const RECOVERY: Steps = 0xff << 3;
+
+/// Returns the bit of the protocol step that `frame` belongs to.
+pub(crate) fn get_step(frame: &Frame) -> Steps {
+    let bit = match &frame.message {
+        Message::Acceptor(AcceptorMessage::Prepare(_)) => 0,
+        Message::Coordinator(CoordinatorMessage::Promise(_)) => 1,
+        Message::Acceptor(AcceptorMessage::Accept(_)) => 2,
+        Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match request {
+            RecoveryRequest::ReadEpoch => 3,
+            RecoveryRequest::SyncEpoch(_) => 4,
+            RecoveryRequest::Confirm => 5,
+            RecoveryRequest::Fence(_) | RecoveryRequest::ListBuckets => 6,
+            RecoveryRequest::ReadValues { .. } => 7,
+            RecoveryRequest::ReadWatermark => 8,
+        },
+        Message::Acceptor(AcceptorMessage::RecoveryReply { reply, .. }) => match reply {
+            RecoveryReply::Epoch(_) => 9,
+            _ => 10,
+        },
+        _ => 11,
+    };
+    1 << bit
+}
+
+/// Draws a step of Paxos or of recovery.
+pub(crate) fn draw_step(rng: &mut SimulationRng) -> Steps {
+    1 << rng.random_range(0..=10)
+}
+
+/// Holds the frames of some steps from some nodes to some others.
+#[derive(Clone, Copy)]
+pub(crate) struct Partition {
+    senders: u64,
+    receivers: u64,
+    steps: Steps,
+}
+
+impl Partition {
+    pub fn draw(nodes: &[NodeId], rng: &mut SimulationRng) -> Self {
+        let (one_node, half) = (get_node_bit(pick_one(nodes, rng)), rng.random::<u64>());
+        let (senders, receivers) = pick_one(
+            &[
+                (one_node, !one_node),
+                (!one_node, one_node),
+                (half, !half),
+                (u64::MAX, half),
+                (u64::MAX, half | rng.random::<u64>()),
+            ],
+            rng,
+        );
+        let steps = [
+            Steps::MAX,
+            PHASE_1,
+            ACCEPT,
+            ACCEPT,
+            PHASE_1 | ACCEPT,
+            RECOVERY,
+            draw_step(rng),
+        ];
+        Self {
+            senders,
+            receivers,
+            steps: pick_one(&steps, rng),
+        }
+    }
+
+    pub fn holds_frame(&self, frame: &Frame) -> bool {
+        self.senders & get_node_bit(frame.sender) != 0
+            && self.receivers & get_node_bit(frame.receiver) != 0
+            && self.steps & get_step(frame) != 0
+    }
+}
+
+fn get_node_bit(node: NodeId) -> u64 {
+    match node {
+        NodeId::Aggregator {
+            aggregator,
+            committee,
+        } => 1 << (8 * committee + aggregator),
+        NodeId::Member { member, node } => 1 << (32 + 2 * member.0 + u16::from(node)),
+    }
+}

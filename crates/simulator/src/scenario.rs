@@ -1,0 +1,124 @@
+//! The shape of a simulated consortium, and its manifests and secrets.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberSecrets, RoutingEntry};
+use nilhaven_protocol::consortium::{Consortium, Version, Versions};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+/// The wall-clock time at which a simulation starts.
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// Which state machines run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mode {
+    /// Proposers and acceptors. The simulator supplies the values, so a schedule needs no heartbeats.
+    Registers,
+    /// Gateways, responders, coordinators and acceptors.
+    System,
+}
+
+/// The parameters that are fixed during one simulation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Scenario {
+    /// Which state machines run.
+    pub mode: Mode,
+    /// The size of each committee.
+    pub aggregator_count: u8,
+    /// Manifest version v routes to v committees, for IDs from v - 1 seconds after the start.
+    pub committee_count: u8,
+    /// The retention period.
+    pub retention_s: u32,
+}
+
+/// The manifests and secrets of a scenario.
+pub struct Fixture {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// Every manifest, from version 1.
+    pub manifests: Vec<Manifest>,
+    /// Each member's secrets, which are the same in every version.
+    pub member_secrets: Vec<MemberSecrets>,
+    /// For each member, its chains that end at version 1, 2 and so on.
+    pub(crate) member_chains: Vec<Vec<Versions<MemberSecrets>>>,
+    /// The same for each aggregator.
+    pub(crate) aggregator_chains: Vec<Vec<Versions<AggregatorSecrets>>>,
+}
+
+impl Fixture {
+    /// Returns the fixture of `scenario`. It is cached, because a key ceremony costs more than a
+    /// whole schedule.
+    pub fn load(scenario: Scenario) -> Arc<Self> {
+        static FIXTURES: Mutex<BTreeMap<Scenario, Arc<Fixture>>> = Mutex::new(BTreeMap::new());
+        let mut fixtures = FIXTURES
+            .lock()
+            .expect("generating a fixture does not panic");
+        let generate = || Arc::new(Self::generate(scenario));
+        fixtures.entry(scenario).or_insert_with(generate).clone()
+    }
+
+    fn generate(scenario: Scenario) -> Self {
+        // Seven members form cohorts of 2, 2 and 3, which covers every case of the cohort rule.
+        let (member_count, cohort_size, min_responders) = match scenario.mode {
+            Mode::Registers => (2, 1, 2),
+            Mode::System => (7, 2, 4),
+        };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let consortium = generate_consortium(
+            member_count,
+            scenario.aggregator_count,
+            cohort_size,
+            min_responders,
+            rng,
+        );
+        let mut manifests = vec![Manifest {
+            retention_s: scenario.retention_s,
+            ..consortium.manifest
+        }];
+        for committee in 1..scenario.committee_count {
+            let mut manifest = manifests[usize::from(committee) - 1].draft_successor();
+            manifest.routing.push(RoutingEntry {
+                from_ms: START_UNIX_MS + 1000 * u64::from(committee),
+                committee_count: committee + 1,
+            });
+            manifests.push(manifest);
+        }
+        Self {
+            scenario,
+            member_chains: build_chains(&manifests, &consortium.member_secrets),
+            aggregator_chains: build_chains(&manifests, &consortium.aggregator_secrets),
+            member_secrets: consortium.member_secrets,
+            manifests,
+        }
+    }
+
+    /// Returns the manifest numbered `version`.
+    pub fn get_manifest(&self, version: u32) -> &Manifest {
+        &self.manifests[version as usize - 1]
+    }
+
+    /// Returns the size of a quorum.
+    pub fn get_threshold(&self) -> usize {
+        usize::from(self.manifests[0].threshold())
+    }
+}
+
+fn build_chains<S: Clone>(manifests: &[Manifest], all_secrets: &[S]) -> Vec<Vec<Versions<S>>> {
+    let build_party_chains = |secrets: &S| {
+        let create_version = |manifest: &Manifest| Version {
+            consortium: Consortium::new(manifest.clone()),
+            secrets: secrets.clone(),
+            installed_at: None,
+        };
+        let mut chain = Versions::new(create_version(&manifests[0]));
+        let extend_chain = |manifest| {
+            chain.insert(create_version(manifest));
+            chain.clone()
+        };
+        manifests.iter().map(extend_chain).collect()
+    };
+    all_secrets.iter().map(build_party_chains).collect()
+}

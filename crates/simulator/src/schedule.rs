@@ -1,0 +1,395 @@
+//! One random schedule: faults and queries, then a fault-free phase that must make progress.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::time::{MILLISECOND, Micros, QUERY_DEADLINE, SECOND};
+use rand::seq::IndexedRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::cluster::NODES_PER_MEMBER;
+use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
+use crate::{Cluster, Conditions, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
+
+/// How long each stage of the fault-free phase may take. A recovery round expires after 4 s, and a
+/// third committee may wait for such a round in each of the other two.
+const PROGRESS_TIMEOUT: Micros = 20 * SECOND;
+const DAY_MS: i64 = 86_400_000;
+
+#[derive(Clone, Copy)]
+enum Action {
+    StartQuery,
+    RetryQuery,
+    /// Crashes a random node.
+    Crash,
+    /// Crashes one end of the next frame of a random protocol step.
+    CrashAtStep,
+    /// Crashes several nodes of one committee, so that their recoveries overlap.
+    CrashGroup,
+    ReopenStore,
+    AddPartition,
+    HealPartition,
+    Pause,
+    StallDisk,
+    StallTimer,
+    JumpClock,
+    SpreadManifest,
+    ChangeScores,
+    ResetLinks,
+}
+
+/// Each action with its mean weight. A schedule scales each weight, and switches some actions off.
+const WEIGHTS: [(Action, u32); 15] = [
+    (Action::StartQuery, 14),
+    (Action::RetryQuery, 24),
+    (Action::Crash, 3),
+    (Action::CrashAtStep, 4),
+    (Action::CrashGroup, 1),
+    (Action::ReopenStore, 1),
+    (Action::AddPartition, 8),
+    (Action::HealPartition, 6),
+    (Action::Pause, 1),
+    (Action::StallDisk, 2),
+    (Action::StallTimer, 2),
+    (Action::JumpClock, 2),
+    (Action::SpreadManifest, 6),
+    (Action::ChangeScores, 2),
+    (Action::ResetLinks, 1),
+];
+
+/// Runs the schedule that `seed` determines, and returns its first violation.
+pub fn run_schedule(mode: Mode, seed: u64) -> Result<Statistics, Violation> {
+    let mut rng = SimulationRng::seed_from_u64(seed);
+    let aggregator_count = pick_one(&[3, 3, 3, 3, 5, 5, 5, 7], &mut rng);
+    let committee_counts: &[u8] = match aggregator_count {
+        3 => &[1, 1, 2, 2, 3],
+        _ => &[1, 1, 1, 1, 2],
+    };
+    let scenario = Scenario {
+        mode,
+        aggregator_count,
+        committee_count: pick_one(committee_counts, &mut rng),
+        retention_s: pick_one(&[1, 3600], &mut rng),
+    };
+    let cluster = Cluster::new(scenario, rng.random());
+    let mut schedule = Schedule {
+        nodes: cluster.list_nodes(),
+        cluster,
+        scenario,
+        rng,
+        requests: Vec::new(),
+        partitions: Vec::new(),
+    };
+    schedule.inject_faults();
+    schedule.end_faults();
+    let progress = schedule.check_progress();
+    schedule.cluster.check_history()?;
+    progress.map(|()| schedule.cluster.checker.statistics)
+}
+
+struct Schedule {
+    cluster: Cluster,
+    scenario: Scenario,
+    rng: SimulationRng,
+    nodes: Vec<NodeId>,
+    requests: Vec<Request>,
+    partitions: Vec<Partition>,
+}
+
+impl Schedule {
+    fn inject_faults(&mut self) {
+        let rng = &mut self.rng;
+        let weights = WEIGHTS.map(|(action, weight)| match action {
+            Action::StartQuery
+            | Action::RetryQuery
+            | Action::HealPartition
+            | Action::SpreadManifest => (action, weight * rng.random_range(1..=3)),
+            _ => (action, weight * pick_one(&[0, 1, 2, 4], rng)),
+        });
+        // One schedule in eight has faults during the first start too.
+        if rng.random_bool(7.0 / 8.0) {
+            self.cluster.run_for(match self.scenario.mode {
+                Mode::Registers => SECOND / 2,
+                Mode::System => 3 * SECOND / 2,
+            });
+        }
+        self.cluster.set_conditions(draw_conditions(rng));
+        let max_gap = pick_one(&[30, 100, 250], rng) * MILLISECOND;
+        for _ in 0..rng.random_range(20..100) {
+            let action = weights.choose_weighted(&mut self.rng, |entry| entry.1);
+            self.perform_action(action.expect("some weights are positive").0);
+            let gap = self.rng.random_range(0..max_gap);
+            self.cluster.run_for(gap);
+            for &node in &self.nodes {
+                if self.rng.random_bool(0.15) {
+                    self.cluster.start_node(node);
+                    self.cluster.set_disk_stalled(node, false);
+                }
+            }
+        }
+    }
+
+    fn pick_aggregator(&mut self, committee: u8) -> NodeId {
+        NodeId::Aggregator {
+            aggregator: self.rng.random_range(0..self.scenario.aggregator_count),
+            committee,
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let committee = self.rng.random_range(0..self.scenario.committee_count);
+        let nodes = [
+            self.pick_aggregator(committee),
+            pick_one(&self.nodes, &mut self.rng),
+        ];
+        let node = pick_one(&nodes, &mut self.rng);
+        match action {
+            Action::StartQuery => {
+                let offset_ms = pick_one(&[0, 0, 0, -900, 2000], &mut self.rng);
+                let request = self.create_request(offset_ms);
+                for _ in 0..self.rng.random_range(1..=3) {
+                    self.send_request(request);
+                }
+            }
+            Action::RetryQuery => {
+                let recent_count = pick_one(&[1, 1, 3, usize::MAX], &mut self.rng);
+                let recent = &self.requests[self.requests.len().saturating_sub(recent_count)..];
+                if let Some(&request) = recent.choose(&mut self.rng) {
+                    let is_conflict = self.rng.random_bool(0.1);
+                    self.send_request(if is_conflict {
+                        request.create_conflict()
+                    } else {
+                        request
+                    });
+                }
+            }
+            Action::Crash => self.crash_node(node),
+            Action::CrashAtStep => {
+                let (step, rng) = (draw_step(&mut self.rng), &mut self.rng);
+                let link = self
+                    .cluster
+                    .run_until_frame(SECOND / 2, |frame| get_step(frame) == step && rng.random());
+                if let Some(link) = link {
+                    let node = pick_one(&[link.0, link.1], &mut self.rng);
+                    self.crash_node(node);
+                }
+            }
+            Action::CrashGroup => {
+                for _ in 0..self.scenario.aggregator_count {
+                    let node = self.pick_aggregator(committee);
+                    self.crash_node(node);
+                }
+            }
+            Action::ReopenStore => self.cluster.reopen_store(node),
+            Action::AddPartition => {
+                self.partitions.truncate(2);
+                self.partitions
+                    .insert(0, Partition::draw(&self.nodes, &mut self.rng));
+                self.apply_partitions();
+            }
+            Action::HealPartition => {
+                self.partitions.retain(|_| self.rng.random_bool(0.3));
+                self.apply_partitions();
+            }
+            Action::Pause => self
+                .cluster
+                .pause_node(node, self.rng.random_range(0..SECOND)),
+            Action::StallDisk => self.cluster.set_disk_stalled(node, true),
+            Action::StallTimer => self
+                .cluster
+                .set_timer_stalled(node, self.rng.random_bool(0.8)),
+            Action::JumpClock => {
+                let max_offset_ms = pick_one(&[1000, 3000, 3000, DAY_MS], &mut self.rng);
+                let offset_ms = self.rng.random_range(-max_offset_ms..=max_offset_ms);
+                let is_shared = self.rng.random_bool(0.2);
+                for &other in self
+                    .nodes
+                    .iter()
+                    .filter(|&&other| other == node || is_shared)
+                {
+                    self.cluster.set_clock_offset(other, offset_ms);
+                }
+            }
+            Action::SpreadManifest => {
+                let versions = self
+                    .nodes
+                    .iter()
+                    .map(|&node| self.cluster.get_manifest_version(node));
+                let version = versions.max().unwrap_or(1) + u32::from(self.rng.random_bool(0.5));
+                let version = version.min(self.scenario.committee_count.into());
+                for &node in &self.nodes {
+                    // The first committee is the slowest, which leaves it open for longer.
+                    let is_first = matches!(node, NodeId::Aggregator { committee: 0, .. });
+                    if self.rng.random_bool(if is_first { 0.3 } else { 0.8 }) {
+                        self.cluster.install_manifest(node, version);
+                    }
+                }
+            }
+            Action::ChangeScores => self
+                .nodes
+                .iter()
+                .for_each(|&node| self.cluster.change_scores(node)),
+            Action::ResetLinks => self.cluster.reset_links(node),
+        }
+    }
+
+    fn crash_node(&mut self, node: NodeId) {
+        if self.rng.random() {
+            self.cluster.reset_links(node);
+        }
+        let fault = draw_disk_fault(self.cluster.tolerates_bad_disk(node), &mut self.rng);
+        self.cluster.crash_node(node, fault);
+        if matches!(node, NodeId::Aggregator { .. }) && self.rng.random_bool(0.8) {
+            self.cluster.start_node(node);
+        }
+    }
+
+    fn apply_partitions(&mut self) {
+        if self.rng.random_bool(0.3) {
+            self.cluster.drop_held_frames();
+        }
+        let partitions = self.partitions.clone();
+        self.cluster.hold_frames(move |frame| {
+            partitions
+                .iter()
+                .any(|partition| partition.holds_frame(frame))
+        });
+    }
+
+    fn create_request(&mut self, offset_ms: i64) -> Request {
+        let member = self
+            .rng
+            .random_range(0..self.cluster.fixture.member_secrets.len() as u16);
+        let unix_ms = self.cluster.get_unix_ms().saturating_add_signed(offset_ms);
+        let request = Request::new(member, unix_ms, self.requests.len() as u16);
+        self.requests.push(request);
+        request
+    }
+
+    /// Returns a proposer in the committee that owns `request` under manifest `version`, after
+    /// telling it the epochs of a random part of its committee.
+    fn prepare_proposer(&mut self, request: Request, version: u32) -> NodeId {
+        let committee = request
+            .key
+            .select_committee(self.cluster.fixture.get_manifest(version));
+        let node = self.pick_aggregator(committee);
+        for _ in 0..pick_one(&[0, 2, 8], &mut self.rng) {
+            let peer = self.pick_aggregator(committee);
+            self.cluster.share_epoch(peer, node);
+        }
+        node
+    }
+
+    fn send_request(&mut self, request: Request) {
+        if self.scenario.mode == Mode::System {
+            return self
+                .cluster
+                .submit_request(request, self.rng.random_range(0..NODES_PER_MEMBER));
+        }
+        let version = self.rng.random_range(1..=self.scenario.committee_count);
+        let node = self.prepare_proposer(request, version.into());
+        // Mostly both members; sometimes a refusal, or a faulty coordinator's set below k.
+        let responder_count = pick_one(&[2, 2, 2, 2, 2, 2, 2, 2, 0, 1], &mut self.rng);
+        let requests = [request, pick_one(&self.requests, &mut self.rng)];
+        let requests = &requests[..pick_one(&[1, 1, 1, 2], &mut self.rng)];
+        self.cluster
+            .propose_values(node, requests, responder_count, self.rng.random_bool(0.7));
+    }
+
+    fn end_faults(&mut self) {
+        self.cluster.set_conditions(Conditions::FAULT_FREE);
+        self.partitions.clear();
+        self.apply_partitions();
+        for &node in &self.nodes {
+            self.cluster.start_node(node);
+            self.cluster.set_disk_stalled(node, false);
+            self.cluster.set_timer_stalled(node, false);
+            self.cluster.set_clock_offset(node, 0);
+            self.cluster
+                .install_manifest(node, self.scenario.committee_count.into());
+        }
+    }
+
+    /// Calls `attempt` until it returns true.
+    fn repeat_until(
+        &mut self,
+        failure: &'static str,
+        mut attempt: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Violation> {
+        let deadline = self.cluster.get_time() + PROGRESS_TIMEOUT;
+        while !attempt(self) {
+            if self.cluster.get_time() > deadline {
+                return Err(Violation::NoProgress(failure));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_progress(&mut self) -> Result<(), Violation> {
+        let mut aggregators = self.nodes.clone();
+        aggregators.retain(|node| matches!(node, NodeId::Aggregator { .. }));
+        self.repeat_until("an acceptor does not vote", |schedule| {
+            schedule.cluster.run_for(50 * MILLISECOND);
+            aggregators
+                .iter()
+                .all(|&node| schedule.cluster.is_voting(node))
+        })?;
+        // Wrong clocks may have moved a watermark, which costs availability until time passes it.
+        let marks = aggregators
+            .iter()
+            .filter_map(|&node| self.cluster.get_marks(node));
+        let watermark_ms = marks.map(|marks| marks.watermark_ms).max();
+        self.cluster
+            .advance_unix_time(watermark_ms.unwrap_or_default());
+        match self.scenario.mode {
+            Mode::Registers => self.check_register_progress(),
+            Mode::System => self.check_system_progress(),
+        }
+    }
+
+    /// Retries every request, which exposes a lost value, and then has a new value chosen.
+    fn check_register_progress(&mut self) -> Result<(), Violation> {
+        let version = self.scenario.committee_count.into();
+        for request in self.requests.clone() {
+            let node = self.prepare_proposer(request, version);
+            self.cluster.propose_values(node, &[request], 2, true);
+        }
+        self.repeat_until("no new value is chosen", |schedule| {
+            let request = schedule.create_request(0);
+            let node = schedule.prepare_proposer(request, version);
+            schedule.cluster.propose_values(node, &[request], 2, false);
+            schedule.cluster.run_for(100 * MILLISECOND);
+            schedule.cluster.checker.count_quorums(&request.key) > 0
+        })
+    }
+
+    /// Has a new query answered by all members, and every earlier one answered finally.
+    fn check_system_progress(&mut self) -> Result<(), Violation> {
+        let mut unanswered = self.requests.clone();
+        let member_count = self.cluster.fixture.member_secrets.len() as u16;
+        self.repeat_until("no new query gets a verdict of all members", |schedule| {
+            let request = schedule.create_request(0);
+            schedule.run_queries(&[request]).iter().any(|(answered, outcome)| {
+                *answered == request
+                    && matches!(outcome, Outcome::Verdict { responder_count, .. } if *responder_count == member_count)
+            })
+        })?;
+        self.repeat_until("a retry gets no final answer", |schedule| {
+            for (answered, outcome) in schedule.run_queries(&unanswered) {
+                if !matches!(outcome, Outcome::Rejected(rejection) if rejection != Rejection::Expired) {
+                    unanswered.retain(|&request| request != answered);
+                }
+            }
+            unanswered.is_empty()
+        })
+    }
+
+    fn run_queries(&mut self, requests: &[Request]) -> Vec<(Request, Outcome)> {
+        self.cluster.outcomes.clear();
+        requests
+            .iter()
+            .for_each(|&request| self.send_request(request));
+        self.cluster.run_for(QUERY_DEADLINE);
+        std::mem::take(&mut self.cluster.outcomes)
+    }
+}
