@@ -20,7 +20,12 @@ use crate::node::Node;
 /// Runs a member node until SIGTERM or SIGINT, and then drains it.
 pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(config.worker_threads, tuning.member_wake_interval_us, &tuning)?.block_on(async {
+    build_runtime(
+        config.worker_threads,
+        tuning.member_wake_interval_us,
+        &tuning,
+    )?
+    .block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         nilhaven_identifier::warm_up();

@@ -40,6 +40,14 @@ impl QueryKey {
         self.query_id.get_timestamp_ms() / 1000
     }
 
+    /// Returns the lowest key of `bucket`.
+    pub fn create_first_in_bucket(bucket: u64) -> Self {
+        Self {
+            query_id: QueryId((u128::from(bucket.saturating_mul(1000)) << 80).to_be_bytes()),
+            member: MemberId(0),
+        }
+    }
+
     /// Returns the committee that owns the register. The result depends only on the routing entry
     /// for the ID's timestamp, and an entry with more committees moves keys to the new ones only.
     pub fn select_committee(&self, manifest: &Manifest) -> u8 {

@@ -211,17 +211,17 @@ impl Recovery {
                 Request::ReadValues { buckets, .. },
                 Reply::Values {
                     proposals,
-                    resume_after,
+                    resume_from,
                 },
             ) => {
                 for proposal in &proposals {
                     registers.merge(proposal)?;
                 }
-                if let Some(last_key) = resume_after {
+                if let Some(next_key) = resume_from {
                     let mut buckets = std::mem::take(buckets);
-                    buckets.retain(|&bucket| bucket >= last_key.get_bucket());
-                    let after = Some(last_key);
-                    self.start_round(Request::ReadValues { buckets, after }, 1 << sender, now);
+                    buckets.retain(|&bucket| bucket >= next_key.get_bucket());
+                    let from = Some(next_key);
+                    self.start_round(Request::ReadValues { buckets, from }, 1 << sender, now);
                     return Ok(());
                 }
             }
@@ -316,8 +316,8 @@ impl Recovery {
             | RecoveryRequest::ReadValues { .. } => {
                 match self.take_differing_buckets(&registers.store) {
                     Some((source, buckets)) => {
-                        let after = None;
-                        let request = RecoveryRequest::ReadValues { buckets, after };
+                        let from = None;
+                        let request = RecoveryRequest::ReadValues { buckets, from };
                         self.start_round(request, 1 << source, now);
                     }
                     // Last, because a source may drop values that expire during the merge.

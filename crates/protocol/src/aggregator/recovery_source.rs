@@ -7,8 +7,11 @@ use crate::decision_store::DecisionStore;
 use crate::message::{RecoveryReply, RecoveryRequest, SourceState};
 use crate::query::QueryKey;
 
-/// The most values that one request reads. A page takes the acceptor a few milliseconds to read.
-const PAGE_VALUE_COUNT: usize = 16_384;
+/// A page ends with the bucket that takes it to this many values. Live votes wait while the acceptor
+/// reads a page, so a busy second is a page of its own.
+const TARGET_PAGE_VALUES: usize = 2_048;
+/// A bucket is split only above this size, since each of its pages reads all of it.
+const MAX_PAGE_VALUES: usize = 65_536;
 
 /// Applies `request` and returns its reply. The caller holds back [`RecoveryReply::Synced`] until
 /// the epoch is on disk. `is_requested` selects the values that the requester gets.
@@ -40,8 +43,8 @@ pub(super) fn answer_request<S: DecisionStore>(
         RecoveryRequest::ListBuckets => {
             RecoveryReply::Buckets(registers.store.get_bucket_digests())
         }
-        RecoveryRequest::ReadValues { buckets, after } => {
-            read_page(&registers.store, buckets, *after, is_requested)?
+        RecoveryRequest::ReadValues { buckets, from } => {
+            read_page(&registers.store, buckets, *from, is_requested)?
         }
         RecoveryRequest::ReadWatermark => RecoveryReply::Watermark(marks.watermark_ms),
     })
@@ -50,32 +53,35 @@ pub(super) fn answer_request<S: DecisionStore>(
 fn read_page(
     store: &impl DecisionStore,
     buckets: &[u64],
-    after: Option<QueryKey>,
+    from: Option<QueryKey>,
     is_requested: impl Fn(&QueryKey) -> bool,
 ) -> io::Result<RecoveryReply> {
     let (mut proposals, mut keys) = (Vec::new(), Vec::new());
-    let mut resume_after = None;
+    let mut resume_from = None;
     for &bucket in buckets {
-        for proposal in store.read_bucket(bucket)? {
-            let proposal_keys = proposal.entries.iter().map(|entry| entry.key);
-            keys.extend(proposal_keys.filter(|&key| Some(key) > after));
-            proposals.push(proposal);
-        }
-        if keys.len() >= PAGE_VALUE_COUNT {
-            resume_after = Some(*keys.select_nth_unstable(PAGE_VALUE_COUNT - 1).1);
+        if keys.len() >= TARGET_PAGE_VALUES {
+            resume_from = Some(QueryKey::create_first_in_bucket(bucket));
             break;
         }
+        for proposal in store.read_bucket(bucket)? {
+            let proposal_keys = proposal.entries.iter().map(|entry| entry.key);
+            keys.extend(proposal_keys.filter(|&key| Some(key) >= from));
+            proposals.push(proposal);
+        }
+    }
+    if keys.len() > MAX_PAGE_VALUES {
+        resume_from = Some(*keys.select_nth_unstable(MAX_PAGE_VALUES).1);
     }
     proposals.retain_mut(|proposal| {
         proposal.entries.retain(|entry| {
-            Some(entry.key) > after
-                && resume_after.is_none_or(|last| entry.key <= last)
+            Some(entry.key) >= from
+                && resume_from.is_none_or(|next| entry.key < next)
                 && is_requested(&entry.key)
         });
         !proposal.entries.is_empty()
     });
     Ok(RecoveryReply::Values {
         proposals,
-        resume_after,
+        resume_from,
     })
 }

@@ -125,8 +125,8 @@ pub enum RecoveryRequest {
     ReadValues {
         /// The buckets to read, ascending.
         buckets: Vec<u64>,
-        /// Skip keys up to this one, which an earlier page held.
-        after: Option<QueryKey>,
+        /// Skip keys below this one, which earlier pages held.
+        from: Option<QueryKey>,
     },
     /// Round 4, after all values.
     ReadWatermark,
@@ -162,8 +162,8 @@ pub enum RecoveryReply {
     Values {
         /// The values.
         proposals: Vec<Proposal>,
-        /// The highest key in the page, if requested values remain after it.
-        resume_after: Option<QueryKey>,
+        /// The key at which the next page starts, if requested values remain.
+        resume_from: Option<QueryKey>,
     },
     /// The acceptor's watermark, in Unix milliseconds.
     Watermark(u64),
