@@ -479,6 +479,7 @@ impl Coordinator {
                 echo: self.peers.get_echo(aggregator, now.monotonic),
                 manifest_version: newest.manifest.version,
                 is_voting: self.peers.acceptor.is_voting,
+                is_isolated: self.suspected & (1 << self.position.aggregator) != 0,
                 is_idle: now.monotonic >= self.idle_at,
                 usable_epoch: self.proposer.get_epoch(),
                 absences: absences.clone(),
@@ -493,6 +494,7 @@ impl Coordinator {
     /// Tells every member node at once when the committee's state changes, so that gateways hedge.
     fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
         self.suspected = self.peers.get_suspected(now.monotonic);
+        self.proposer.may_preempt = self.suspected != 0 || self.peers.is_any_isolated();
         let state = (
             self.peers.acceptor.is_voting,
             self.is_coordinating(now.monotonic),

@@ -13,7 +13,7 @@ use crate::time::{
 pub(super) const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
 /// The same while the committee has no queries to lose.
 pub(super) const IDLE_HEARTBEAT_INTERVAL: Micros = 100 * MILLISECOND;
-/// The bounds of the silence after which a peer is suspected. Within them the timeout is twice the
+/// The bounds of the silence after which a peer is suspected. Within them the timeout is a little over the
 /// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
 const SUSPICION_TIMEOUTS: (Micros, Micros) = (3 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
 /// The silence of a quorum after which the node assumes that it has lost its member links too.
@@ -25,11 +25,12 @@ const WARM_UP_TIME: Micros = SECOND;
 struct Peer {
     /// The peer's clocks in its last heartbeat, and the local time of its arrival.
     last_heartbeat: Option<(Now, Micros)>,
-    /// The longest recent gap between heartbeats; it decays by 1/256 with each one.
+    /// The longest recent gap between heartbeats; it decays by 1/128 with each one.
     longest_gap: Micros,
     round_trip: RoundTripEstimator,
     is_voting: bool,
     is_idle: bool,
+    is_isolated: bool,
 }
 
 impl Peer {
@@ -78,7 +79,7 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(usize::from(sender)) else {
             return;
         };
-        peer.longest_gap -= peer.longest_gap / 256;
+        peer.longest_gap -= peer.longest_gap / 128;
         if let Some((_, heard_at)) = peer.last_heartbeat
             && !peer.is_idle
             && now.saturating_sub(heard_at) < SUSPICION_TIMEOUTS.1
@@ -91,6 +92,7 @@ impl Peers {
         peer.last_heartbeat = Some((heartbeat.now, now));
         peer.is_voting = heartbeat.is_voting;
         peer.is_idle = heartbeat.is_idle;
+        peer.is_isolated = heartbeat.is_isolated;
     }
 
     pub fn handle_disconnect(&mut self, aggregator: u8) {
@@ -125,7 +127,8 @@ impl Peers {
     /// Returns the silent peers. The local bit is set if the fault is more likely the local node's.
     pub fn get_suspected(&self, now: Micros) -> NodeBits {
         let is_on_time = |peer: &Peer| {
-            let timeout = (2 * peer.longest_gap).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1);
+            let timeout =
+                (peer.longest_gap * 5 / 4).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1);
             peer.is_heard_within(
                 if peer.is_idle {
                     SUSPICION_TIMEOUTS.1
@@ -140,6 +143,10 @@ impl Peers {
         }
         let silent_peers = self.list_others().filter(|(_, peer)| !is_on_time(peer));
         silent_peers.map(|(number, _)| 1 << number).sum()
+    }
+
+    pub fn is_any_isolated(&self) -> bool {
+        self.list_others().any(|(_, peer)| peer.is_isolated)
     }
 
     pub fn get_echo(&self, aggregator: u8, now: Micros) -> Option<Micros> {

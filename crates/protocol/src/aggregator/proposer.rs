@@ -60,6 +60,9 @@ pub struct Proposer {
     starts: VecDeque<(Micros, QueryKey)>,
     unprepared: Vec<QueryKey>,
     attempts: BTreeMap<Ballot, Attempt>,
+    /// Whether some peer looks failed. Otherwise a hedge was a false alarm, and overriding the first
+    /// coordinator would only delay the query.
+    pub(super) may_preempt: bool,
 }
 
 impl Proposer {
@@ -77,6 +80,7 @@ impl Proposer {
             starts: VecDeque::new(),
             unprepared: Vec::new(),
             attempts: BTreeMap::new(),
+            may_preempt: true,
         }
     }
 
@@ -158,10 +162,12 @@ impl Proposer {
                 let Some(query) = self.queries.get_mut(key) else {
                     return false;
                 };
-                if query.preparation.is_some() || (query.preemption_count > 0) != preempts {
+                if query.preparation.is_some()
+                    || (self.may_preempt && query.preemption_count > 0) != preempts
+                {
                     return false;
                 }
-                query.preemption_count = query.preemption_count.saturating_sub(1);
+                query.preemption_count -= u8::from(preempts);
                 query.preparation = Some(Preparation {
                     ballot,
                     promise_count: 0,

@@ -54,6 +54,8 @@ pub struct Heartbeat {
     pub manifest_version: u32,
     /// Whether the sender's acceptor votes.
     pub is_voting: bool,
+    /// Whether the sender hears no quorum, and so cannot finish the queries that it has prepared.
+    pub is_isolated: bool,
     /// Whether the sender has seen no recent query, and so sends fewer heartbeats.
     pub is_idle: bool,
     /// The highest epoch that the sender knows to be synced on a quorum.
