@@ -13,10 +13,10 @@ pub const SECOND: Micros = 1_000_000;
 /// The time within which a client gets its response.
 pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
 /// When a gateway stops waiting. The rest of the deadline covers the HTTP exchange and scheduling.
-pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - 6 * MILLISECOND;
+pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - 9 * MILLISECOND;
 /// When the last share should reach the gateway if a batch closes at its cut-off. The rest of the
 /// gateway's timeout covers jitter and the acceptors' disk sync.
-pub const OPENING_TARGET: Micros = GATEWAY_TIMEOUT - 9 * MILLISECOND;
+pub const OPENING_TARGET: Micros = GATEWAY_TIMEOUT - 11 * MILLISECOND;
 
 /// How often a member node pings each aggregator node.
 pub const PING_INTERVAL: Micros = 500 * MILLISECOND;

@@ -20,7 +20,7 @@ use crate::value::{Basis, Entry, Scoring};
 /// How many more nodes a hedge asks. With two, a stall of a whole member shows after one hedge.
 const HEDGE_WIDTH: usize = 2;
 /// How much earlier than the cut-off a query stops waiting for a hedge.
-const HEDGE_MARGIN: Micros = 16 * MILLISECOND;
+const HEDGE_MARGIN: Micros = 14 * MILLISECOND;
 /// Queries whose cut-offs are this close are closed together, and share one proposal.
 const CLOSING_WINDOW: Micros = 6 * MILLISECOND;
 

@@ -277,7 +277,8 @@ impl Links {
                         .get(..threshold)?
                         .iter()
                         .map(|acceptor| acceptor.1)
-                        .max()?,
+                        .max()?
+                        + self.links[&coordinator].queue_time,
                     share_senders: senders.map(|acceptor| 1 << acceptor.2).sum(),
                 })
             });
