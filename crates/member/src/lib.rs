@@ -27,9 +27,10 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
     )?
     .block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let (listener, tls, options) = bind_http(&config.http).await?;
         nilhaven_identifier::warm_up();
         let node = Node::start(&config, tuning)?;
+        node.wait_for_quorums().await;
+        let (listener, tls, options) = bind_http(&config.http).await?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::FingerprintKey;
@@ -24,6 +24,9 @@ use crate::tokenizer::Tokenizer;
 
 /// How often the store's readiness is checked and pings are considered.
 const TICK_INTERVAL: Duration = Duration::from_micros(PING_INTERVAL / 2);
+
+/// The longest that a starting node delays its HTTP server for its links.
+const LINK_START_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running member node.
 pub struct Node {
@@ -187,6 +190,19 @@ impl Node {
         loop {
             self.handle_tick();
             tokio::time::sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Gives the links a moment to come up. Until the node listens, clients fail over to its siblings
+    /// at once; a listening node without links would refuse their queries.
+    pub async fn wait_for_quorums(&self) {
+        let deadline = Instant::now() + LINK_START_TIMEOUT;
+        while Instant::now() < deadline
+            && !self
+                .exchange
+                .read_gateway(|gateway| gateway.has_quorums(read_clocks()))
+        {
+            tokio::time::sleep(LINK_START_TIMEOUT / 50).await;
         }
     }
 
