@@ -1,11 +1,13 @@
 //! Scores coordinators' batches against the member's reports.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_manifest::NodeId;
-use nilhaven_node::clock::read_clocks;
+use nilhaven_node::clock::{read_clocks, read_monotonic};
 use nilhaven_protocol::member::{BatchError, OpenedBatch};
 use nilhaven_protocol::message::{Batch, MemberMessage, Scores};
+use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_scoring::{Scorer, ScoringError};
 use nilhaven_store::{Stale, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,6 +16,9 @@ use crate::exchange::Exchange;
 
 /// The most batches that wait for the scorer: more than a second of every coordinator's traffic.
 const MAX_PENDING_BATCHES: usize = 2_048;
+
+/// The least time between two warnings of a declined batch.
+const WARNING_INTERVAL: Micros = 10 * SECOND;
 
 /// Why the node declines a batch. Its member is then left out, never counted as 0.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +50,7 @@ pub struct Responder {
     store: Store,
     pub scorer: Scorer,
     capacity: Arc<Semaphore>,
+    next_warning_at: AtomicU64,
 }
 
 impl Responder {
@@ -54,6 +60,7 @@ impl Responder {
             store,
             scorer,
             capacity: Arc::new(Semaphore::new(MAX_PENDING_BATCHES)),
+            next_warning_at: AtomicU64::new(0),
         })
     }
 
@@ -66,7 +73,7 @@ impl Responder {
             let message = match responder.score_batch(batch, permit).await {
                 Ok(scores) => MemberMessage::Scores(scores),
                 Err(cause) => {
-                    tracing::debug!(%coordinator, %cause, "declining a batch");
+                    responder.log_decline(coordinator, &cause);
                     metrics::counter!("nilhaven_batches_declined_total", "cause" => cause.get_label()).increment(1);
                     MemberMessage::Decline { batch_id }
                 }
@@ -76,6 +83,15 @@ impl Responder {
                 .network
                 .send_message(coordinator, message);
         });
+    }
+
+    fn log_decline(&self, coordinator: NodeId, cause: &Decline) {
+        let now = read_monotonic();
+        if now >= self.next_warning_at.load(Ordering::Relaxed) {
+            self.next_warning_at
+                .store(now + WARNING_INTERVAL, Ordering::Relaxed);
+            tracing::warn!(%coordinator, %cause, "declining a batch");
+        }
     }
 
     async fn score_batch(
