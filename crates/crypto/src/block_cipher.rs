@@ -31,6 +31,11 @@ impl AesKey {
         block.into()
     }
 
+    /// Derives the subkey numbered `number`. A key that has subkeys must have no other use.
+    pub fn derive_subkey(&self, number: u32) -> Self {
+        SecretBytes(self.encrypt_block(u128::from(number).to_le_bytes())).into()
+    }
+
     pub fn encrypt_blocks(&self, blocks: &mut [[u8; 16]]) {
         self.cipher
             .encrypt_blocks(Block::cast_slice_from_core_mut(blocks));

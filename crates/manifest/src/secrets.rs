@@ -56,7 +56,7 @@ pub struct SealedSealingKey {
 pub struct MemberSecrets {
     /// Seals and unseals tokens.
     pub sealing_key: SealingKey,
-    /// Masks the member's scores.
+    /// Masks the member's scores. They differ in each version, even if the sealed seeds do not.
     pub seeds: MemberSeeds,
 }
 
@@ -181,6 +181,8 @@ impl Manifest {
         let entry = &self.members[index];
         let context = self.format_context(SEEDS, member);
         let seeds = decrypt_secret(secret_key, &context, &entry.get_seeds()?.for_member)
+            .filter(|seeds: &MemberSeeds| seeds.aggregator_count() == self.aggregator_count())
+            .map(|seeds| seeds.bind_to_version(self.version))
             .ok_or_else(|| entry.create_unreadable_error(SEEDS))?;
 
         let sealed = self.get_sealing_key()?;
@@ -210,6 +212,11 @@ impl Manifest {
                 .for_aggregators
                 .get(usize::from(aggregator)))
             .and_then(|ciphertext| decrypt_secret(secret_key, &context, ciphertext))
+            .filter(|seeds: &AggregatorSeeds| {
+                seeds.aggregator() == aggregator
+                    && seeds.aggregator_count() == self.aggregator_count()
+            })
+            .map(|seeds| seeds.bind_to_version(self.version))
             .ok_or_else(|| entry.create_unreadable_error(SEEDS))
         };
         let seeds = self

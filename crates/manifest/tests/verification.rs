@@ -1,8 +1,12 @@
 //! What a manifest chain accepts and refuses.
 
+use nilhaven_crypto::{
+    Label,
+    sharing::{Lanes, MemberSeeds, Nonce, reconstruct},
+};
 use nilhaven_manifest::{
     AggregatorEntry, Blob, Manifest, ManifestError, MemberEntry, MemberId, Policy, Quotas, Role,
-    RoutingEntry, SecretKeys, SignedManifest, Statement, SuccessionError, Verdict,
+    RoutingEntry, SecretKeys, SignedManifest, Statement, SuccessionError, Verdict, encrypt_secret,
     testing::{Consortium, create_enrolment, fill_missing_secrets, generate_consortium},
 };
 use rand::rng;
@@ -404,4 +408,47 @@ fn the_last_routing_entry_at_or_before_a_timestamp_applies() {
         [0, 999, 1000, u64::MAX].map(|time_ms| manifest.get_committee_count_at(time_ms)),
         [1, 1, 2, 2]
     );
+}
+
+/// A coordinator names the version under which acceptors open a response. With equal masks in two
+/// versions, it could open current scores under superseded cohorts.
+#[test]
+fn masks_cancel_only_under_the_version_of_the_response() {
+    let consortium = create_consortium();
+    let (genesis, successor) = (&consortium.manifest, consortium.manifest.draft_successor());
+    let (digest, nonce, labels) = ([1; 32], Nonce([2; 8]), [Label([3; 16])]);
+    let mut masks = [Lanes::default()];
+    let member_key = &consortium.member_keys[0].encryption;
+    let secrets = successor.open_member_secrets(MemberId(0), member_key).unwrap();
+    secrets.seeds.add_masks(&digest, nonce, &labels, &mut masks);
+
+    let reconstruct_mask = |manifest: &Manifest| {
+        let shares = [0, 2, 4].map(|aggregator| {
+            let key = &consortium.aggregator_keys[usize::from(aggregator)].encryption;
+            let secrets = manifest.open_aggregator_secrets(aggregator, key).unwrap();
+            let mut shares = [Lanes::default()];
+            secrets.seeds[0].derive_mask_shares(&digest, nonce, &labels, &mut shares);
+            (aggregator, shares[0][0])
+        });
+        reconstruct(&shares)
+    };
+    assert_eq!(reconstruct_mask(&successor), masks[0][0]);
+    assert_ne!(reconstruct_mask(genesis), masks[0][0]);
+}
+
+#[test]
+fn seeds_for_another_aggregator_or_committee_size_are_refused() {
+    let consortium = create_consortium();
+    let keys = &consortium.aggregator_keys[1];
+    let can_open = |aggregator_count, aggregator| {
+        let seeds = MemberSeeds::generate(aggregator_count, &mut rng()).select_for(aggregator);
+        let context = "nilhaven v1 mask seeds of member 0 in test";
+        let sealed = encrypt_secret(&keys.encryption.public_key(), context, &seeds, &mut rng());
+        let mut manifest = consortium.manifest.clone();
+        manifest.members[0].seeds.as_mut().unwrap().for_aggregators[1] = sealed.unwrap();
+        manifest.open_aggregator_secrets(1, &keys.encryption).is_ok()
+    };
+    assert!(can_open(5, 1));
+    assert!(!can_open(5, 2));
+    assert!(!can_open(9, 1));
 }

@@ -90,6 +90,14 @@ impl MemberSeeds {
         self.aggregator_count
     }
 
+    /// Replaces each seed by its subkey for `manifest_version`, so that a response opens only under
+    /// the cohorts and k of the version that it was made for.
+    #[must_use]
+    pub fn bind_to_version(mut self, manifest_version: u32) -> Self {
+        replace_with_subkeys(&mut self.seeds, manifest_version);
+        self
+    }
+
     /// Returns the seeds that `aggregator` is to know.
     ///
     /// # Panics
@@ -139,6 +147,13 @@ impl AggregatorSeeds {
     /// Returns the size of the committee that the seeds are for.
     pub fn aggregator_count(&self) -> u8 {
         self.aggregator_count
+    }
+
+    /// The counterpart of [`MemberSeeds::bind_to_version`].
+    #[must_use]
+    pub fn bind_to_version(mut self, manifest_version: u32) -> Self {
+        replace_with_subkeys(&mut self.seeds, manifest_version);
+        self
     }
 
     /// Overwrites `output` with this aggregator's degree t - 1 shares of the masks of `labels`.
@@ -207,6 +222,12 @@ impl TryFrom<EncodedAggregatorSeeds> for AggregatorSeeds {
             seeds,
             weights,
         })
+    }
+}
+
+fn replace_with_subkeys(seeds: &mut [AesKey], number: u32) {
+    for seed in seeds {
+        *seed = seed.derive_subkey(number);
     }
 }
 
