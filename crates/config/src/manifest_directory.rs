@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilhaven_manifest::SignedManifest;
+use nilhaven_manifest::{MAX_MANIFEST_BYTES, ManifestError, SignedManifest};
 
 use crate::{
     ConfigError,
@@ -86,6 +86,24 @@ impl ManifestDirectory {
     /// Verifies that `manifest` extends the chain, and stores it durably before returning `true`.
     /// Returns `false` if it was installed before. An empty directory accepts any valid genesis.
     pub fn install(&self, manifest: &SignedManifest) -> Result<bool, ConfigError> {
+        if !self.verify_candidate(manifest)? {
+            return Ok(false);
+        }
+        let (path, bytes) = (
+            self.get_file_path(manifest.manifest().version),
+            manifest.to_bytes(),
+        );
+        // The stored form is indented, so it can exceed a limit that the received form met.
+        if bytes.len() > MAX_MANIFEST_BYTES {
+            let cause = ManifestError::TooLarge(bytes.len());
+            return Err(ConfigError::Manifest { path, cause });
+        }
+        create_file(&path, &bytes, Access::Public)?;
+        Ok(true)
+    }
+
+    /// Returns `true` if `manifest` extends the chain, and `false` if it is already in it.
+    pub fn verify_candidate(&self, manifest: &SignedManifest) -> Result<bool, ConfigError> {
         let version = manifest.manifest().version;
         let path = self.get_file_path(version);
         if path.exists() {
@@ -95,7 +113,6 @@ impl ManifestDirectory {
             return Ok(false);
         }
         self.verify_link(manifest, self.read_latest()?.as_ref())?;
-        create_file(&path, &manifest.to_bytes(), Access::Public)?;
         Ok(true)
     }
 

@@ -114,3 +114,21 @@ fn a_broken_chain_names_the_file() {
             .contains("000002.json")
     );
 }
+
+#[test]
+fn a_manifest_with_repeated_signatures_is_not_stored() {
+    let [first, second, ..] = create_versions();
+    let path = tempfile::tempdir().unwrap();
+    let directory = ManifestDirectory::open(path.path()).unwrap();
+    directory.install(&first).unwrap();
+
+    // In this compact form the file is within the size limit. Indented, it would not be.
+    let mut json: serde_json::Value = serde_json::from_slice(&second.to_bytes()).unwrap();
+    let signatures = json["signatures"].as_array_mut().unwrap();
+    signatures.resize(75_000, signatures[0].clone());
+    let padded = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();
+    assert!(padded.to_bytes().len() > nilhaven_manifest::MAX_MANIFEST_BYTES);
+    assert!(directory.install(&padded).is_err());
+    assert!(directory.install(&second).unwrap());
+    assert_eq!(directory.load_chain().unwrap().len(), 2);
+}

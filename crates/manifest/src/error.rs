@@ -39,6 +39,9 @@ pub enum ManifestError {
     /// An aggregator's signature of the manifest is invalid.
     #[error("the manifest signature of aggregator {0} is invalid")]
     InvalidSignature(u8),
+    /// The file lists several signatures of one aggregator.
+    #[error("the manifest has more than one signature of aggregator {0}")]
+    RepeatedSignature(u8),
     /// Fewer than a majority of aggregators signed.
     #[error("manifest is signed by {found} aggregators; {required} are required")]
     TooFewSignatures {

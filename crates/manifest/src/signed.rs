@@ -138,10 +138,12 @@ impl SignedManifest {
     fn verify_majority(&self, authority: &Manifest) -> Result<(), ManifestError> {
         let mut signers = Vec::new();
         for signature in &self.signatures {
-            if !signers.contains(&signature.aggregator) {
-                self.verify_signature(authority, signature)?;
-                signers.push(signature.aggregator);
+            // No signature covers this list, so whoever relays the file could otherwise pad it.
+            if signers.contains(&signature.aggregator) {
+                return Err(ManifestError::RepeatedSignature(signature.aggregator));
             }
+            self.verify_signature(authority, signature)?;
+            signers.push(signature.aggregator);
         }
         let (found, required) = (signers.len(), authority.threshold());
         if found < usize::from(required) {

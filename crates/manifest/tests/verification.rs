@@ -88,10 +88,7 @@ fn a_majority_of_distinct_aggregators_is_required() {
     let padded = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();
     assert!(matches!(
         padded.verify_genesis(),
-        Err(ManifestError::TooFewSignatures {
-            found: 2,
-            required: 3
-        })
+        Err(ManifestError::RepeatedSignature(_))
     ));
 
     signed.add_signature(third).unwrap();
@@ -419,7 +416,9 @@ fn masks_cancel_only_under_the_version_of_the_response() {
     let (digest, nonce, labels) = ([1; 32], Nonce([2; 8]), [Label([3; 16])]);
     let mut masks = [Lanes::default()];
     let member_key = &consortium.member_keys[0].encryption;
-    let secrets = successor.open_member_secrets(MemberId(0), member_key).unwrap();
+    let secrets = successor
+        .open_member_secrets(MemberId(0), member_key)
+        .unwrap();
     secrets.seeds.add_masks(&digest, nonce, &labels, &mut masks);
 
     let reconstruct_mask = |manifest: &Manifest| {
@@ -446,7 +445,9 @@ fn seeds_for_another_aggregator_or_committee_size_are_refused() {
         let sealed = encrypt_secret(&keys.encryption.public_key(), context, &seeds, &mut rng());
         let mut manifest = consortium.manifest.clone();
         manifest.members[0].seeds.as_mut().unwrap().for_aggregators[1] = sealed.unwrap();
-        manifest.open_aggregator_secrets(1, &keys.encryption).is_ok()
+        manifest
+            .open_aggregator_secrets(1, &keys.encryption)
+            .is_ok()
     };
     assert!(can_open(5, 1));
     assert!(!can_open(5, 2));
