@@ -9,11 +9,11 @@ use nilhaven_protocol::decision_store::Sequence;
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox};
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
-use nilhaven_protocol::tuning::Tuning;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::disk::{Disk, SimulatedStore};
+use crate::faults::draw_tuning;
 use crate::{DiskFault, Frame, Mode, SimulationRng};
 
 /// The tick interval without a coordinator.
@@ -70,14 +70,9 @@ impl AggregatorHost {
                 StdRng::from_seed(seed),
             )));
         }
-        let tuning = Tuning {
-            replicas_asked: rng.random_range(1..=2),
-            fixed_cut_off: rng.random_bool(0.2),
-            ..Tuning::default()
-        };
         Front::Coordinator(Box::new(Coordinator::new(
             self.position,
-            tuning,
+            draw_tuning(rng),
             versions.clone(),
             seed,
             0,

@@ -1,10 +1,11 @@
-//! Random network conditions, partitions and disk faults.
+//! Random network conditions, partitions, disk faults and tunings.
 
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::message::{
     AcceptorMessage, CoordinatorMessage, Message, RecoveryReply, RecoveryRequest,
 };
 use nilhaven_protocol::time::{MILLISECOND, SECOND};
+use nilhaven_protocol::tuning::Tuning;
 use rand::RngExt as _;
 
 use crate::{Conditions, DiskFault, Frame, SimulationRng};
@@ -21,6 +22,17 @@ pub(crate) fn draw_conditions(rng: &mut SimulationRng) -> Conditions {
         max_outlier_delay: pick_one(&[60 * MILLISECOND, SECOND / 2, 2 * SECOND], rng),
         loss_probability: pick_one(&[0.0, 0.0, 0.002, 0.02], rng),
         duplicate_probability: pick_one(&[0.0, 0.02, 0.1], rng),
+    }
+}
+
+/// Nodes get different tunings, so that gateways of one member prefer different coordinators.
+pub(crate) fn draw_tuning(rng: &mut SimulationRng) -> Tuning {
+    Tuning {
+        replicas_asked: rng.random_range(1..=2),
+        fixed_cut_off: rng.random_bool(0.2),
+        spare_share_senders: rng.random_range(0..=2),
+        preferred_coordinator_count: pick_one(&[1, 2, 7], rng),
+        ..Tuning::default()
     }
 }
 

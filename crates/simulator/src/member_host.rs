@@ -12,6 +12,7 @@ use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Now};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
+use crate::faults::draw_tuning;
 use crate::{Checker, Request, Response, SimulationRng};
 
 /// A running member node.
@@ -30,9 +31,11 @@ impl MemberHost {
         versions: &Versions<MemberSecrets>,
         rng: &mut SimulationRng,
     ) -> Self {
+        let mut gateway = Gateway::new(member, versions.clone(), rng.random());
+        gateway.set_tuning(&draw_tuning(rng));
         Self {
             member,
-            gateway: Gateway::new(member, versions.clone(), rng.random()),
+            gateway,
             requests: BTreeMap::new(),
             report_seed: rng.random(),
             rng: StdRng::from_seed(rng.random()),

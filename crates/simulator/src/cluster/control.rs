@@ -4,8 +4,8 @@ use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
 use nilhaven_protocol::member::AggregatorNode;
-use nilhaven_protocol::message::Outbox;
-use nilhaven_protocol::query::QueryKey;
+use nilhaven_protocol::message::{NodeBits, Outbox, Submit};
+use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Micros};
 use rand::RngExt as _;
 
@@ -342,8 +342,19 @@ impl Cluster {
             return;
         }
         for &request in requests {
-            if !proposer.join_query(request.key, 0, preempts) {
-                proposer.start_query(request.key, 0, preempts, now);
+            // A proposer reads only the last two fields.
+            let submit = Submit {
+                query_id: request.key.query_id,
+                fingerprint: request.fingerprint,
+                manifest_version: 1,
+                sealed_tokens: PerIdentifier::new(),
+                cut_off: now,
+                expires_at: now,
+                preempts,
+                share_senders: NodeBits::MAX,
+            };
+            if !proposer.join_query(request.key, 0, &submit) {
+                proposer.start_query(request.key, 0, &submit, now);
                 let (basis, entry) = create_value(
                     &self.fixture,
                     request,
