@@ -29,15 +29,15 @@ static MEAN_OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
 }
 
 /// Makes the threads of `builder` wake at most once per `interval` while they are busy.
-/// If `is_adaptive`, the interval grows up to fourfold while the machine is short of cores.
+/// If `is_adaptive`, the interval grows up to sixfold while the machine is short of cores.
 pub fn pace_wakes(builder: &mut Builder, base_interval: Micros, is_adaptive: bool) {
     let get_interval = move || {
         let extension = if is_adaptive {
-            4 * MEAN_OVERSLEEP.get()
+            6 * MEAN_OVERSLEEP.get()
         } else {
             0
         };
-        base_interval + extension.min(3 * base_interval)
+        base_interval + extension.min(5 * base_interval)
     };
     builder.on_thread_park(move || {
         let (interval, mut wake_at) = (get_interval(), read_monotonic());
