@@ -11,11 +11,17 @@ use parking_lot::Mutex;
 pub struct AdmissionControl(Mutex<Admission>);
 
 /// Held by an admitted query.
-pub struct Permit<'a>(&'a AdmissionControl);
+pub struct Permit<'a> {
+    control: &'a AdmissionControl,
+    admitted_at: Micros,
+}
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().release();
+        self.control
+            .0
+            .lock()
+            .release(self.admitted_at, read_monotonic());
     }
 }
 
@@ -31,6 +37,9 @@ impl AdmissionControl {
         let now = read_monotonic();
         let queue_time = aggregator_queue_time.max(get_busy_time(now));
         let is_admitted = self.0.lock().try_admit(queue_time, now);
-        is_admitted.then(|| Permit(self))
+        is_admitted.then(|| Permit {
+            control: self,
+            admitted_at: now,
+        })
     }
 }

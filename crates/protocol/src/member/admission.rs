@@ -1,42 +1,54 @@
 //! Refuses queries at the gateway while the exchange is overloaded, before they cost any work.
 
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{MILLISECOND, Micros, OPENING_TARGET, smooth_queue_time};
 
-/// How often the limit changes.
-const ADJUSTMENT_INTERVAL: Micros = 40 * MILLISECOND;
-/// How long queues must stay above the target before anything is refused. Shorter spikes come from
-/// scheduling, and pass by themselves.
-const CONGESTION_TIME: Micros = 80 * MILLISECOND;
-/// How long queues must stay below the target before the limit grows quickly.
-const CALM_TIME: Micros = 400 * MILLISECOND;
+/// How often the limit changes. A change shows in latencies only after about this long.
+const ADJUSTMENT_INTERVAL: Micros = 120 * MILLISECOND;
+/// How long congestion must last before anything is refused. Shorter episodes come from scheduling
+/// or from a node's failure, and pass by themselves.
+const CONGESTION_TIME: Micros = 150 * MILLISECOND;
+/// How long congestion must be absent before the limit grows quickly.
+const CALM_TIME: Micros = 700 * MILLISECOND;
+/// A latency that the cut-off rules out, unless work waits in queues.
+const OVERDUE_LATENCY: Micros = OPENING_TARGET + 2 * MILLISECOND;
+/// How long an overdue query counts as evidence of congestion.
+const OVERDUE_MEMORY: Micros = 80 * MILLISECOND;
 const MIN_LIMIT: usize = 4;
 const MAX_LIMIT: usize = 8_192;
 
 /// A limit on a gateway's queries in flight, with additive increase and multiplicative decrease.
 ///
-/// Every gateway reacts to the same aggregators' queues, so their limits converge: each gets an
-/// equal share, and one that needs less than that is not refused.
+/// There is congestion if threads wait for longer than the target, or for over a sixth of it while
+/// queries finish overdue: a query passes a dozen queues. Overdue queries alone are no evidence,
+/// since refusing queries does not help against a slow link or disk.
+///
+/// Every gateway meets the same aggregators' queues, so their limits converge: each gets an equal
+/// share, and one that needs less than that is not refused.
 #[derive(Debug)]
 pub struct Admission {
     queue_target: Micros,
+    queue_time: Micros,
     in_flight_count: usize,
     limit: usize,
     /// The most queries in flight since the last adjustment.
     peak_count: usize,
     adjusted_at: Micros,
+    overdue_until: Micros,
     congested_at: Micros,
     uncongested_at: Micros,
 }
 
 impl Admission {
-    /// Creates a limit that keeps queueing times near `queue_target`.
+    /// Creates a limit that keeps queueing times below `queue_target`.
     pub fn new(queue_target: Micros) -> Self {
         Self {
             queue_target,
+            queue_time: 0,
             in_flight_count: 0,
             limit: MAX_LIMIT,
             peak_count: 0,
             adjusted_at: 0,
+            overdue_until: 0,
             congested_at: 0,
             uncongested_at: 0,
         }
@@ -45,15 +57,18 @@ impl Admission {
     /// Admits a query unless the limit is reached. `queue_time` is the current wait for a thread, at
     /// this node or at the aggregators. Each admission needs one call of [`Self::release`].
     pub fn try_admit(&mut self, queue_time: Micros, now: Micros) -> bool {
+        self.queue_time = smooth_queue_time(self.queue_time, queue_time);
+        let threshold = self.queue_target / if now < self.overdue_until { 6 } else { 1 };
         // A gap without queries is no evidence of congestion.
-        let is_first_after_gap = now >= self.congested_at.max(self.uncongested_at) + CALM_TIME;
-        if queue_time <= self.queue_target || is_first_after_gap {
+        let is_first_after_gap =
+            now >= self.congested_at.max(self.uncongested_at) + CONGESTION_TIME;
+        if self.queue_time <= threshold || is_first_after_gap {
             self.uncongested_at = now;
         } else {
             self.congested_at = now;
         }
         if now >= self.adjusted_at + ADJUSTMENT_INTERVAL {
-            self.adjust_limit(queue_time, now);
+            self.adjust_limit(now);
         }
         let is_admitted = self.in_flight_count < self.limit;
         self.in_flight_count += usize::from(is_admitted);
@@ -61,15 +76,25 @@ impl Admission {
         is_admitted
     }
 
-    /// Ends an admitted query.
-    pub fn release(&mut self) {
+    /// Ends a query that was admitted at `admitted_at`.
+    pub fn release(&mut self, admitted_at: Micros, now: Micros) {
         self.in_flight_count -= 1;
+        if now >= admitted_at + OVERDUE_LATENCY {
+            self.overdue_until = now + OVERDUE_MEMORY;
+        }
     }
 
-    fn adjust_limit(&mut self, queue_time: Micros, now: Micros) {
-        let limit = if now >= self.uncongested_at + CONGESTION_TIME {
-            let percent = if queue_time > 3 * self.queue_target {
-                70
+    fn adjust_limit(&mut self, now: Micros) {
+        // A gateway that already refuses queries needs less evidence.
+        let is_limiting = self.peak_count >= self.limit;
+        let congestion_time = if is_limiting {
+            CONGESTION_TIME / 4
+        } else {
+            CONGESTION_TIME
+        };
+        let limit = if now >= self.uncongested_at + congestion_time {
+            let percent = if self.queue_time > self.queue_target / 2 {
+                75
             } else {
                 90
             };
@@ -77,7 +102,7 @@ impl Admission {
         } else if now >= self.congested_at + CALM_TIME {
             self.limit + self.limit / 4 + 1
         } else {
-            self.limit + usize::from(queue_time <= self.queue_target)
+            self.limit + usize::from(is_limiting && now >= self.congested_at + ADJUSTMENT_INTERVAL)
         };
         self.limit = limit.clamp(MIN_LIMIT, MAX_LIMIT);
         self.peak_count = self.in_flight_count;
@@ -87,25 +112,35 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+    use std::ops::Range;
+
     use super::*;
-    use crate::time::SECOND;
+    use crate::time::{GATEWAY_TIMEOUT, SECOND};
 
-    const TARGET: Micros = 10 * MILLISECOND;
+    const TARGET: Micros = 12 * MILLISECOND;
+    const EPISODE: Range<Micros> = 2 * SECOND..3 * SECOND;
 
-    /// Offers one query per millisecond, each lasting 100 ms, and returns the times of refusals.
-    fn list_refusals(get_queue_time: impl Fn(Micros) -> Micros) -> Vec<Micros> {
+    /// Offers one query per millisecond, and returns the times of refusals. While `is_episode`
+    /// holds, queues and queries take the given times.
+    fn list_refusals(
+        is_episode: impl Fn(Micros) -> bool,
+        queue_time: Micros,
+        latency: Micros,
+    ) -> Vec<Micros> {
         let mut admission = Admission::new(TARGET);
-        let mut end_times = std::collections::VecDeque::new();
-        let mut refusals = Vec::new();
-        for now in (SECOND..6 * SECOND).step_by(MILLISECOND as usize) {
-            while end_times
-                .pop_front_if(|end_time| *end_time <= now)
-                .is_some()
-            {
-                admission.release();
+        let (mut in_flight, mut refusals) = (VecDeque::new(), Vec::new());
+        for now in (SECOND..8 * SECOND).step_by(MILLISECOND as usize) {
+            let (queue_time, latency) = if is_episode(now) {
+                (queue_time, latency)
+            } else {
+                (0, 100 * MILLISECOND)
+            };
+            while let Some(admitted_at) = in_flight.pop_front_if(|time| now >= *time + latency) {
+                admission.release(admitted_at, now);
             }
-            if admission.try_admit(get_queue_time(now), now) {
-                end_times.push_back(now + 100 * MILLISECOND);
+            if admission.try_admit(queue_time, now) {
+                in_flight.push_back(now);
             } else {
                 refusals.push(now);
             }
@@ -116,18 +151,35 @@ mod tests {
     #[test]
     fn short_spikes_refuse_nothing() {
         let is_spike = |now| now % (300 * MILLISECOND) < 60 * MILLISECOND;
+        assert_eq!(list_refusals(is_spike, 5 * TARGET, 150 * MILLISECOND), []);
+    }
+
+    #[test]
+    fn timeouts_without_queueing_refuse_nothing() {
         assert_eq!(
-            list_refusals(|now| 5 * TARGET * Micros::from(is_spike(now))),
+            list_refusals(|now| EPISODE.contains(&now), 0, GATEWAY_TIMEOUT),
+            []
+        );
+    }
+
+    #[test]
+    fn short_queues_without_timeouts_refuse_nothing() {
+        assert_eq!(
+            list_refusals(|now| EPISODE.contains(&now), TARGET / 2, 150 * MILLISECOND),
             []
         );
     }
 
     #[test]
     fn lasting_congestion_refuses_until_shortly_after_it_ends() {
-        let congestion = 2 * SECOND..3 * SECOND;
-        let refusals = list_refusals(|now| 2 * TARGET * Micros::from(congestion.contains(&now)));
-        assert!(refusals.len() > 500, "{} refusals", refusals.len());
-        assert!((congestion.start..congestion.start + SECOND / 5).contains(&refusals[0]));
-        assert!(refusals[refusals.len() - 1] < congestion.end + SECOND);
+        for (queue_time, latency) in [
+            (2 * TARGET, 100 * MILLISECOND),
+            (TARGET / 2, GATEWAY_TIMEOUT),
+        ] {
+            let refusals = list_refusals(|now| EPISODE.contains(&now), queue_time, latency);
+            assert!(refusals.len() > 100, "{} refusals", refusals.len());
+            assert!((EPISODE.start..EPISODE.start + SECOND / 2).contains(&refusals[0]));
+            assert!(refusals[refusals.len() - 1] < EPISODE.end + 2 * SECOND);
+        }
     }
 }
