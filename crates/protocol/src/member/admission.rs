@@ -120,6 +120,7 @@ mod tests {
 
     const TARGET: Micros = 12 * MILLISECOND;
     const EPISODE: Range<Micros> = 2 * SECOND..3 * SECOND;
+    const NO_REFUSALS: [Micros; 0] = [];
 
     /// Offers one query per millisecond, and returns the times of refusals. While `is_episode`
     /// holds, queues and queries take the given times.
@@ -151,14 +152,17 @@ mod tests {
     #[test]
     fn short_spikes_refuse_nothing() {
         let is_spike = |now| now % (300 * MILLISECOND) < 60 * MILLISECOND;
-        assert_eq!(list_refusals(is_spike, 5 * TARGET, 150 * MILLISECOND), []);
+        assert_eq!(
+            list_refusals(is_spike, 5 * TARGET, 150 * MILLISECOND),
+            NO_REFUSALS
+        );
     }
 
     #[test]
     fn timeouts_without_queueing_refuse_nothing() {
         assert_eq!(
             list_refusals(|now| EPISODE.contains(&now), 0, GATEWAY_TIMEOUT),
-            []
+            NO_REFUSALS
         );
     }
 
@@ -166,7 +170,7 @@ mod tests {
     fn short_queues_without_timeouts_refuse_nothing() {
         assert_eq!(
             list_refusals(|now| EPISODE.contains(&now), TARGET / 2, 150 * MILLISECOND),
-            []
+            NO_REFUSALS
         );
     }
 
