@@ -1,0 +1,46 @@
+# Hedging and failure detection
+
+## Member nodes
+
+A stalled scorer is found only by a missing response. With 4% node stalls, and about 15% of each stall passing before it
+is noticed, leaving those batches unhedged would cost 0.4 responders of a margin of 0.2 (arithmetic).
+
+- The timeout is the median plus three times the distance to the 88th percentile of the last 64 samples. A moving average
+  was rejected on paper: the end of an 800 ms stall delivers 80 late samples at once. Late samples count once per 25 ms.
+- A node is stalled only if no *later* request has been answered. Otherwise each slow sample in the log-normal tail would
+  hedge every batch in flight at that node. Measured: 7,700 batch frames a second for 191 batches and 38 members, 6% extra.
+- A hedge asks two nodes, so that a stall of a whole member shows after one hedge instead of two.
+
+tuning.md compares hedging with always asking two replicas, and the adaptive cut-off with a fixed one.
+
+## Coordinators
+
+A gateway with 30 queries/s cannot notice a failure quickly, and heartbeats to 120 gateways every 10 ms would cost more
+than the queries. So only aggregators exchange fast heartbeats, and tell all gateways when their suspicions change. While
+the committee is idle, heartbeats slow to 100 ms.
+
+The first timeout was twice the longest recent gap between heartbeats. On 129 virtual machines, a power loss then lost 865
+queries, about all that the coordinator held: on such machines the gap reaches tens of milliseconds. The factor is now
+1.25. A false alarm used to be expensive, because its hedges preempted a coordinator that was about to finish. Now the
+second coordinator preempts only if it still suspects someone when it prepares.
+
+A silent failure still loses queries, by arithmetic about 65 ms of that coordinator's traffic. The news takes about 57 ms
+to reach a gateway and the second attempt about 75 ms, so a query older than 60 ms at the failure cannot be saved.
+
+| option | estimated loss | cost | outcome |
+|---|---|---|---|
+| gateways hedge on the peers' word | 65 ms of traffic | none in normal operation | chosen |
+| a peer takes over from the prepares, which would carry the tokens | 45 ms | larger prepares | not built |
+| members send their scores to a standby too | 25 ms | 50% more batch frames | not built |
+
+None reaches 99.99% on `faults.toml`, which allows 150 lost queries in all. Its two kills of member nodes alone make about
+130 late at the peak rate (44 measured at 4,000/s), because their clients must start again.
+
+Two coordinators instead of five do not change the expected loss, only its variance.
+
+## Recovery pages
+
+While two aggregators recovered from empty disks, about 1,400 queries were late in five seconds at 9,000/s on a loaded
+machine. All three sources were needed for every vote, and each page made one of them read up to three buckets. A page is
+now one busy bucket. A restarted member node also refused 27 queries because it listened before its links were up; it
+now waits for them for up to a second.
