@@ -21,9 +21,9 @@ successor, and so the querier's cohort rule, unchanged.
 ## Tolerance
 
 The obvious formula, (members − k) / cohort size, gives 10 absences for 40 members and k = 20. The answer is 9. For a
-querier in a cohort of two, its cohort and the next count together, so one absence excludes four members. The tool takes
+querier in a cohort of two, its mate and the next cohort count together, so one absence excludes three members. The tool takes
 the largest units first for each querier. A test compares it with an exhaustive search over all absence sets for up to
 10 members.
 
 The rule matters most in small consortia. The set-up tests first used 6 members with k = 3 as a healthy example, and
-failed on the tool's own warning: that choice tolerates no absence at all.
+failed on the tool's own warning: under the first cohort rule (see `cohorts.md`), that choice tolerated no absence at all.

@@ -51,8 +51,8 @@ pub fn assign_cohorts(
 /// Returns how many members, whichever they are, may be absent while every querier still gets
 /// `min_responders` responders, or `None` if `min_responders` exceeds the member count.
 ///
-/// An absent member excludes its whole cohort. For a querier in a cohort of two, that cohort and
-/// its cyclic successor are counted or excluded together, so one absence can exclude both.
+/// An absent member excludes its whole cohort, except the querier, which counts by itself. A
+/// querier's only mate is counted or excluded together with the cyclic successor of its cohort.
 pub fn count_tolerated_absences(cohorts: &[Vec<MemberId>], min_responders: u16) -> Option<usize> {
     let sizes: Vec<usize> = cohorts.iter().map(Vec::len).collect();
     let member_count: usize = sizes.iter().sum();
@@ -63,12 +63,14 @@ pub fn count_tolerated_absences(cohorts: &[Vec<MemberId>], min_responders: u16) 
             let successor = (querier_cohort + 1) % sizes.len();
             units[querier_cohort] += std::mem::take(&mut units[successor]);
         }
+        units[querier_cohort] = units[querier_cohort].saturating_sub(1);
+        units.push(1);
         // The worst case places each absence in the largest unit that is still counted.
         units.sort_unstable_by(|left, right| right.cmp(left));
         let mut excluded_count = 0;
         let affordable = units.iter().take_while(|&&unit| {
             excluded_count += unit;
-            excluded_count <= spare_count
+            unit > 0 && excluded_count <= spare_count
         });
         affordable.count()
     };

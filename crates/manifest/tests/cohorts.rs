@@ -51,29 +51,29 @@ fn tolerance_includes_the_queriers_coupled_cohort() {
             min_responders,
         )
     };
-    // One absence excludes 4 members and 8 more exclude 2 each: 40 - 20 = k.
+    // One absence excludes 3 members and 8 more exclude 2 each; a tenth leaves 19.
     assert_eq!(count(2, 20), Some(9));
     assert_eq!(count(1, 20), Some(20));
     assert_eq!(count(3, 20), Some(6));
-    assert_eq!(count(2, 37), Some(0));
+    assert_eq!(count(2, 38), Some(0));
     assert_eq!(count(2, 41), None);
 }
 
-/// Counts the responders of a query from `querier_cohort`, when bit i of `absent` marks member i.
-fn count_responders(cohorts: &[Vec<MemberId>], querier_cohort: usize, absent: u32) -> usize {
-    let is_whole = |cohort: &Vec<MemberId>| cohort.iter().all(|member| absent >> member.0 & 1 == 0);
-    let mut counted: Vec<bool> = cohorts.iter().map(is_whole).collect();
-    if cohorts[querier_cohort].len() == 2 {
-        let successor = (querier_cohort + 1) % cohorts.len();
-        let are_both_whole = counted[querier_cohort] && counted[successor];
-        (counted[querier_cohort], counted[successor]) = (are_both_whole, are_both_whole);
-    }
-    cohorts
+/// Counts the responders of a query from `querier`, when bit i of `absent` marks member i.
+fn count_responders(cohorts: &[Vec<MemberId>], querier: MemberId, absent: u32) -> usize {
+    let mut units = cohorts.to_vec();
+    let own = units
         .iter()
-        .zip(counted)
-        .filter(|(_, is_counted)| *is_counted)
-        .map(|(cohort, _)| cohort.len())
-        .sum()
+        .position(|unit| unit.contains(&querier))
+        .unwrap();
+    units[own].retain(|&member| member != querier);
+    if units[own].len() == 1 {
+        let mate = units[own].remove(0);
+        units[(own + 1) % cohorts.len()].push(mate);
+    }
+    units.push(vec![querier]);
+    units.retain(|unit| unit.iter().all(|member| absent >> member.0 & 1 == 0));
+    units.concat().len()
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn tolerance_matches_an_exhaustive_search() {
             let cohorts = assign_cohorts(&[], &list_members(0..member_count), cohort_size);
             for min_responders in 1..=member_count {
                 let causes_refusal = |absent: &u32| {
-                    (0..cohorts.len()).any(|querier| {
+                    (0..member_count).map(MemberId).any(|querier| {
                         count_responders(&cohorts, querier, *absent) < min_responders.into()
                     })
                 };

@@ -1,8 +1,12 @@
 //! The cohort rule: which of the members that answered count in a query's sum.
 //!
+//! Each querier sees the other members as fixed *units* of at least two, which count whole or not
+//! at all. A unit is a cohort, except near the querier. It knows its own level and so hides nobody:
+//! it counts by itself, and its mates form a unit without it. A single mate joins the next cohort.
+//!
 //! A counted member adds its history lane. A member that answered and is not counted adds its fresh
 //! lane. Coordinators apply the rule to masked values and acceptors to mask shares, so the masks
-//! cancel only for a set that obeys it.
+//! cancel only for a set that obeys it. `journal/cohorts.md` compares other rules.
 
 use nilhaven_crypto::sharing::{FieldElement, Lanes};
 
@@ -14,17 +18,23 @@ pub const HISTORY_LANE: usize = 0;
 /// The index in [`Lanes`] of the level of tokens reported during a neighbour's outage.
 pub const FRESH_LANE: usize = 1;
 
-/// The cohorts whose members have all answered.
+/// The members that answered a batch, and the cohorts that they complete.
 pub struct WholeCohorts<'a> {
     consortium: &'a Consortium,
-    is_whole: Vec<bool>,
+    answered: MemberSet,
+    /// The number of each cohort's members that did not answer.
+    missing_counts: Vec<usize>,
+    /// The number of members in whole cohorts.
     member_count: usize,
 }
 
-/// One query's responder set: the whole cohorts, less at most one.
+/// One query's responder set: how it differs from the whole cohorts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResponderSet {
-    dropped_cohort: Option<usize>,
+    querier_index: usize,
+    /// The cohorts that make up the unit of the querier's mates. The two may be equal.
+    mate_cohorts: [usize; 2],
+    is_mate_unit_whole: bool,
     /// The number of counted members.
     pub responder_count: usize,
 }
@@ -33,39 +43,44 @@ impl<'a> WholeCohorts<'a> {
     /// Finds the cohorts that lie within `answered`.
     pub fn new(consortium: &'a Consortium, answered: &MemberSet) -> Self {
         let cohorts = consortium.cohorts.iter();
-        let is_whole: Vec<bool> = cohorts
+        let is_missing = |member: &&usize| !answered.contains(**member);
+        let missing_counts: Vec<usize> = cohorts
             .clone()
-            .map(|cohort| cohort.iter().all(|&member| answered.contains(member)))
+            .map(|cohort| cohort.iter().filter(is_missing).count())
             .collect();
         let member_count = cohorts
-            .zip(&is_whole)
-            .map(|(cohort, &is_whole)| if is_whole { cohort.len() } else { 0 })
+            .zip(&missing_counts)
+            .map(|(cohort, &missing_count)| if missing_count == 0 { cohort.len() } else { 0 })
             .sum();
         Self {
             consortium,
-            is_whole,
+            answered: answered.clone(),
+            missing_counts,
             member_count,
         }
     }
 
     /// Returns the responder set of a query by `querier_index`, or `None` if it is smaller than k.
-    ///
-    /// A querier knows its own level, so a cohort of two would expose its mate. Such a cohort is
-    /// tied to the next one: both count, or neither.
     pub fn select_set(&self, querier_index: usize) -> Option<ResponderSet> {
         let cohorts = &self.consortium.cohorts;
         let own = self.consortium.cohort_indices[querier_index];
-        let next = (own + 1) % cohorts.len();
-        let dropped_cohort = match (self.is_whole[own], self.is_whole[next]) {
-            (true, false) if cohorts[own].len() == 2 => Some(own),
-            (false, true) if cohorts[own].len() == 2 => Some(next),
-            _ => None,
-        };
-        let responder_count =
-            self.member_count - dropped_cohort.map_or(0, |cohort| cohorts[cohort].len());
+        let joined = get_joined_cohort(self.consortium, own);
+        let (mut size, mut missing_count, mut responder_count) = (0, 0, self.member_count);
+        for cohort in std::iter::once(own).chain(joined) {
+            size += cohorts[cohort].len();
+            missing_count += self.missing_counts[cohort];
+            if self.missing_counts[cohort] == 0 {
+                responder_count -= cohorts[cohort].len();
+            }
+        }
+        let querier_count = usize::from(self.answered.contains(querier_index));
+        let is_mate_unit_whole = missing_count == 1 - querier_count;
+        responder_count += querier_count + if is_mate_unit_whole { size - 1 } else { 0 };
         let min_responders = usize::from(self.consortium.manifest.min_responders);
         (responder_count >= min_responders).then_some(ResponderSet {
-            dropped_cohort,
+            querier_index,
+            mate_cohorts: [own, joined.unwrap_or(own)],
+            is_mate_unit_whole,
             responder_count,
         })
     }
@@ -80,12 +95,22 @@ impl<'a> WholeCohorts<'a> {
         sums: &mut [FieldElement],
     ) {
         let cohort = self.consortium.cohort_indices[member_index];
-        let is_whole = self.is_whole[cohort];
+        let is_whole = self.missing_counts[cohort] == 0;
         for ((sum, set), lanes) in sums.iter_mut().zip(sets).zip(values) {
-            let is_counted = is_whole && set.dropped_cohort != Some(cohort);
+            let is_counted = if set.mate_cohorts.contains(&cohort) {
+                set.is_mate_unit_whole || set.querier_index == member_index
+            } else {
+                is_whole
+            };
             *sum += lanes[if is_counted { HISTORY_LANE } else { FRESH_LANE }];
         }
     }
+}
+
+/// Returns the cohort that a single mate joins in queries from cohort `own`.
+fn get_joined_cohort(consortium: &Consortium, own: usize) -> Option<usize> {
+    let next = (own + 1) % consortium.cohorts.len();
+    (consortium.cohorts[own].len() == 2 && next != own).then_some(next)
 }
 
 /// Returns the other members whose absence can leave `member_index` out of some query's set.
@@ -96,15 +121,34 @@ pub fn list_neighbours(
     let cohorts = &consortium.cohorts;
     let own = consortium.cohort_indices[member_index];
     let previous = (own + cohorts.len() - 1) % cohorts.len();
-    let next = (own + 1) % cohorts.len();
-    let tied_cohorts = [
+    let neighbour_cohorts = [
         Some(own),
-        (cohorts[own].len() == 2).then_some(next),
-        (cohorts[previous].len() == 2).then_some(previous),
+        get_joined_cohort(consortium, own),
+        get_joined_cohort(consortium, previous).map(|_| previous),
     ];
-    tied_cohorts
+    neighbour_cohorts
         .into_iter()
         .flatten()
         .flat_map(|cohort| cohorts[cohort].iter().copied())
         .filter(move |&neighbour| neighbour != member_index)
+}
+
+/// Returns the members of `responded` whose responses a coordinator may use.
+///
+/// It drops a member whose mate has only missed this batch, if another cohort's outage has opened
+/// its fresh lane. Adding that lane would let every querier subtract it from the cohort's sum and
+/// obtain the mate's level (`journal/fresh-lane.md`).
+pub fn select_usable_responses(
+    consortium: &Consortium,
+    responded: &MemberSet,
+    is_in_outage: impl Fn(usize) -> bool,
+) -> MemberSet {
+    let is_usable = |&member_index: &usize| {
+        let cohort = &consortium.cohorts[consortium.cohort_indices[member_index]];
+        let mut missing_mates = cohort.iter().filter(|&&mate| !responded.contains(mate));
+        missing_mates.clone().next().is_none()
+            || missing_mates.any(|&mate| is_in_outage(mate))
+            || !list_neighbours(consortium, member_index).any(&is_in_outage)
+    };
+    responded.iter().filter(is_usable).collect()
 }

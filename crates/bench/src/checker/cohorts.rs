@@ -20,8 +20,10 @@ pub(super) struct ResponderSet<'a> {
     cohorts: &'a Cohorts<'a>,
     /// In ascending order.
     pub(super) answered: &'a [u16],
-    /// Cohorts that are out whether or not they are whole, to hide the querier's only mate from it.
-    excluded_cohorts: Option<[usize; 2]>,
+    querier: u16,
+    /// The cohorts whose members other than the querier count together: its own, and the next if it has only one mate.
+    tied_cohorts: [usize; 2],
+    are_tied_cohorts_counted: bool,
 }
 
 impl<'a> Cohorts<'a> {
@@ -39,17 +41,18 @@ impl<'a> Cohorts<'a> {
     }
 
     pub(super) fn derive_set(&'a self, answered: &'a [u16], querier: u16) -> ResponderSet<'a> {
-        let mut set = ResponderSet {
+        let own = self.cohort_of_member[usize::from(querier)];
+        let has_one_mate = self.cohorts[own].len() == 2;
+        let tied_cohorts = [own, (own + usize::from(has_one_mate)) % self.cohorts.len()];
+        let mut tied_members = tied_cohorts.iter().flat_map(|&index| &self.cohorts[index]);
+        ResponderSet {
             cohorts: self,
             answered,
-            excluded_cohorts: None,
-        };
-        let own = self.cohort_of_member[usize::from(querier)];
-        let next = (own + 1) % self.cohorts.len();
-        if self.cohorts[own].len() == 2 && !(set.is_whole(own) && set.is_whole(next)) {
-            set.excluded_cohorts = Some([own, next]);
+            querier,
+            tied_cohorts,
+            are_tied_cohorts_counted: tied_members
+                .all(|member| *member == querier || answered.binary_search(member).is_ok()),
         }
-        set
     }
 
     pub(super) fn iter_mates(&self, member: u16) -> impl Iterator<Item = u16> {
@@ -81,22 +84,30 @@ impl ResponderSet<'_> {
     }
 
     fn is_counted(&self, cohort: usize) -> bool {
-        !self
-            .excluded_cohorts
-            .is_some_and(|excluded| excluded.contains(&cohort))
-            && self.is_whole(cohort)
+        if self.tied_cohorts.contains(&cohort) {
+            self.are_tied_cohorts_counted
+        } else {
+            self.is_whole(cohort)
+        }
     }
 
     pub(super) fn count_responders(&self) -> usize {
         let cohorts = self.cohorts.cohorts.iter().enumerate();
-        cohorts
+        let member_count: usize = cohorts
             .filter(|(index, _)| self.is_counted(*index))
             .map(|(_, members)| members.len())
-            .sum()
+            .sum();
+        member_count + usize::from(self.has_answered(self.querier))
+            - usize::from(self.are_tied_cohorts_counted)
     }
 
     pub(super) fn get_participation(&self, member: u16) -> Participation {
-        if self.is_counted(self.cohorts.cohort_of_member[usize::from(member)]) {
+        let is_counted = if member == self.querier {
+            self.has_answered(member)
+        } else {
+            self.is_counted(self.cohorts.cohort_of_member[usize::from(member)])
+        };
+        if is_counted {
             Participation::Counted
         } else if self.has_answered(member) {
             Participation::LeftOut

@@ -7,8 +7,9 @@ use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::{AggregatorSecrets, NodeId};
 use smallvec::SmallVec;
 
+use super::absences::Absences;
 use super::responders::{Replicas, Responders};
-use crate::cohort_rule::{ResponderSet, WholeCohorts};
+use crate::cohort_rule::{ResponderSet, WholeCohorts, select_usable_responses};
 use crate::consortium::Version;
 use crate::member_set::MemberSet;
 use crate::message::{AggregatorMessage, Batch, Message, NodeBits, Outbox, Scores, Submit};
@@ -52,6 +53,7 @@ struct MemberProgress {
 /// What a batch needs from its coordinator in order to make progress.
 pub(super) struct Context<'a> {
     pub responders: &'a mut Responders,
+    pub absences: &'a Absences,
     pub tuning: &'a Tuning,
     /// Whether a missing member is known to be at fault, so that a refusal may become final.
     pub may_refuse: bool,
@@ -239,6 +241,10 @@ impl Collection {
                 })
                 .map(|(index, _)| index)
                 .collect();
+            let set = select_usable_responses(consortium, &set, |index| {
+                let member = consortium.manifest.members[index].id;
+                context.absences.get_outage(member, context.now).is_some()
+            });
             (WholeCohorts::new(consortium, &set), set)
         };
         let (cohorts, answered) = collect_cohorts(&|_, _| false);
@@ -289,25 +295,25 @@ impl Collection {
             groups.push((create_basis(None), refused));
         }
         if !scored.is_empty() {
-            let responses = self
-                .members
+            let responses = answered
                 .iter()
-                .filter_map(|progress| progress.scores.as_ref());
+                .filter_map(|index| Some((index, self.members[index].scores.as_ref()?)))
+                .collect::<Vec<_>>();
             let scoring = Scoring {
                 digest: self.digest,
                 answered,
-                nonces: responses.map(|scores| scores.nonce).collect(),
+                nonces: responses.iter().map(|(_, scores)| scores.nonce).collect(),
             };
             groups.push((
                 create_basis(Some(scoring)),
-                self.add_responses(&cohorts, &scored),
+                Self::add_responses(&responses, &cohorts, &scored),
             ));
         }
         groups
     }
 
     fn add_responses(
-        &self,
+        responses: &[(usize, &Scores)],
         cohorts: &WholeCohorts<'_>,
         queries: &[(OpenQuery, ResponderSet)],
     ) -> Vec<Entry> {
@@ -316,13 +322,11 @@ impl Collection {
             .flat_map(|(query, set)| query.slots.iter().map(|&slot| (slot, *set)))
             .unzip();
         let mut sums = vec![FieldElement::default(); slots.len()];
-        for (member_index, progress) in self.members.iter().enumerate() {
-            if let Some(scores) = &progress.scores {
-                let values = slots
-                    .iter()
-                    .map(|&slot| scores.masked_values[slot as usize]);
-                cohorts.add_member(member_index, values, &sets, &mut sums);
-            }
+        for &(member_index, scores) in responses {
+            let values = slots
+                .iter()
+                .map(|&slot| scores.masked_values[slot as usize]);
+            cohorts.add_member(member_index, values, &sets, &mut sums);
         }
         let mut sums = sums.into_iter();
         queries

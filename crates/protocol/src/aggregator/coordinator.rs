@@ -395,6 +395,7 @@ impl Coordinator {
     ) {
         let mut context = Context {
             responders: &mut self.responders,
+            absences: &self.absences,
             tuning: &self.tuning,
             may_refuse: self.peers.is_warm(now)
                 && now >= self.caught_up_at

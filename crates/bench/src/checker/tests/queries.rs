@@ -8,10 +8,11 @@ fn responder_count_follows_the_cohort_rule() {
     for (querier, absent, responders) in [
         (0, &[][..], 8),
         (0, &[5], 6),
-        (0, &[3], 4),
-        (0, &[1], 4),
+        (0, &[3], 5),
+        (0, &[1], 5),
+        (0, &[0], 7),
         (2, &[1], 6),
-        (7, &[0], 4),
+        (7, &[0], 5),
     ] {
         for (stated, expected) in [
             (responders, &[][..]),
@@ -36,7 +37,7 @@ fn cohort_of_three_is_not_tied_to_the_next() {
 fn verdict_over_fewer_than_k_members_breaks_p1() {
     for (outcome, expected) in [
         (REFUSAL, &[][..]),
-        (create_verdict(2, 0, 0), &[TooFewResponders]),
+        (create_verdict(3, 0, 0), &[TooFewResponders]),
         (create_verdict(4, 0, 0), &[TooFewResponders]),
     ] {
         assert_violations(expected, |scenario| {
@@ -138,7 +139,7 @@ fn history_counts_exactly_when_its_holder_is_in_the_set() {
         holdings[0].member ^ 1,
         holdings[0].iter_profiles().count().min(4) as u32,
     );
-    let remaining = if mate < 4 { 4 } else { 6 };
+    let remaining = if mate < 4 { 5 } else { 6 };
     for (absent, outcome, expected_count, expected_recalled) in [
         (&[][..], create_verdict(8, level, 1), 0, 1),
         (&[], create_verdict(8, level + 1, 1), 1, 1),
