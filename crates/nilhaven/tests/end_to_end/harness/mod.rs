@@ -5,6 +5,7 @@ mod process;
 mod slots;
 
 use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use nilhaven_cluster::{ClusterFile, ClusterSpec, LocalCluster};
@@ -37,6 +38,19 @@ pub fn wait_until<T, E: std::fmt::Debug>(
     }
 }
 
+/// Lists the files under `directory`, recursively and in sorted order.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for entry in std::fs::read_dir(directory).unwrap() {
+        match entry.unwrap().path() {
+            path if path.is_dir() => files.extend(list_files(&path)),
+            path => files.push(path),
+        }
+    }
+    files.sort();
+    files
+}
+
 /// A temporary directory that is kept, and named, if its test fails.
 pub struct TestDirectory(TempDir);
 
@@ -47,7 +61,7 @@ impl TestDirectory {
 }
 
 impl Deref for TestDirectory {
-    type Target = std::path::Path;
+    type Target = Path;
 
     fn deref(&self) -> &Self::Target {
         self.0.path()

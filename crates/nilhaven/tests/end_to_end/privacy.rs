@@ -1,0 +1,488 @@
+//! What each organization can see: captured frames, disks, logs, metrics and opened sums.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aho_corasick::AhoCorasick;
+use nilhaven_cluster::{LocalCluster, NodeInfo};
+use nilhaven_config::{AggregatorConfig, MemberConfig};
+use nilhaven_crypto::Token;
+use nilhaven_crypto::sharing::{FieldElement, Lanes, reconstruct};
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
+use nilhaven_manifest::NodeId;
+use nilhaven_privacy_model::QuerierView;
+use nilhaven_protocol::cohort_rule::HISTORY_LANE;
+use nilhaven_protocol::message::{
+    AggregatorMessage, Batch, MemberMessage, Message, Scores, WIRE_PROTOCOL,
+};
+use nilhaven_protocol::tally::{Tally, encode_level};
+use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
+use serde_json::{Value, json};
+use sha2::{Digest as _, Sha256, Sha512};
+
+use crate::fresh_lane::wait_until_reports_are_old;
+use crate::harness::{TestCluster, build_query, build_report, list_files, wait_until};
+
+fn read_frames(node: &NodeInfo) -> Vec<CapturedFrame> {
+    read_capture(node.capture_file.as_ref().unwrap()).unwrap()
+}
+
+/// Returns the peer, the content and the size of each message between organizations.
+fn read_messages(node: &NodeInfo) -> Vec<(NodeId, Message, usize)> {
+    let decode_frame = |frame: CapturedFrame| {
+        let (sender, receiver) = match frame.direction {
+            Direction::Sent => (node.node_id, frame.peer),
+            Direction::Received => (frame.peer, node.node_id),
+        };
+        let message = Message::decode(sender, receiver, &frame.payload).unwrap();
+        (frame.peer, message, frame.payload.len())
+    };
+    let frames = read_frames(node).into_iter();
+    frames
+        .filter(|frame| frame.protocol == WIRE_PROTOCOL)
+        .map(decode_frame)
+        .collect()
+}
+
+fn compute_token(cluster: &TestCluster, identifier: &NormalizedIdentifier) -> Token {
+    let key = cluster.processes.get_prepared().get_combined_key().unwrap();
+    key.tokenize(&[identifier.as_bytes()])[0]
+}
+
+/// Returns a matcher for the first 8 bytes of any of `secrets`, raw, in hexadecimal or as `Debug`
+/// prints bytes. Only a truncated prefix is needed, so that truncated hashes match too.
+fn build_matcher(secrets: impl IntoIterator<Item = Vec<u8>>) -> AhoCorasick {
+    let list_encodings = |secret: Vec<u8>| {
+        let prefix = &secret[..8];
+        let decimal = format!("{prefix:?}").replace(['[', ']'], "");
+        [
+            prefix.to_vec(),
+            hex::encode(prefix).into(),
+            hex::encode_upper(prefix).into(),
+            decimal.into(),
+        ]
+    };
+    AhoCorasick::new(secrets.into_iter().flat_map(list_encodings)).unwrap()
+}
+
+/// Identifiers that one member uses, with matchers for what must not leave it.
+struct PlantedIdentifiers {
+    request: Value,
+    plaintexts_and_hashes: AhoCorasick,
+    tokens: AhoCorasick,
+}
+
+impl PlantedIdentifiers {
+    fn new(cluster: &TestCluster, spellings: &[(IdentifierType, &str)]) -> Self {
+        let (mut secrets, mut tokens) = (Vec::new(), Vec::new());
+        for &(identifier_type, spelling) in spellings {
+            let identifier = normalize(identifier_type, spelling, None).unwrap();
+            tokens.push(compute_token(cluster, &identifier).0.to_vec());
+            for text in [
+                spelling.as_bytes(),
+                identifier.value().as_bytes(),
+                identifier.as_bytes(),
+            ] {
+                secrets.extend([
+                    text.to_vec(),
+                    Sha256::digest(text).to_vec(),
+                    Sha512::digest(text).to_vec(),
+                    blake3::hash(text).as_bytes().to_vec(),
+                ]);
+            }
+        }
+        let build_entry =
+            |(name, value): &(IdentifierType, &str)| json!({"type": name, "value": value});
+        Self {
+            request: spellings.iter().map(build_entry).collect(),
+            plaintexts_and_hashes: build_matcher(secrets),
+            tokens: build_matcher(tokens),
+        }
+    }
+}
+
+#[test]
+fn planted_identifiers_their_hashes_and_tokens_stay_in_their_organization() {
+    use IdentifierType::{Device, Email, Iban, Phone};
+    let cluster = TestCluster::start_with(|spec| spec.capture_frames = true);
+    let reported = [
+        (Device, "qzv7-reported-device"),
+        (Iban, "DE89 3704 0044 0532 0130 00"),
+        (Email, "Xk4mule@example.com"),
+    ];
+    let queried = [(Device, "wjx3-queried-device"), (Phone, "+44 20 7946 0958")];
+    let [reported, queried] =
+        [&reported[..], &queried].map(|spellings| PlantedIdentifiers::new(&cluster, spellings));
+
+    let mut report = build_report("case-1", &[]);
+    report["identifiers"] = reported.request.clone();
+    let response =
+        cluster.send_until_available("m02-0", "POST", "/v1/reports", &report.to_string());
+    assert!(matches!(response.status, 200 | 201), "{response:?}");
+    for (node, planted, flagged_by) in [("m02-1", &reported, 1), ("m00-0", &queried, 0)] {
+        wait_until("a verdict over all members", || {
+            let query = json!({"identifiers": planted.request});
+            let body = cluster.query_once(node, &query).json;
+            let is_expected =
+                body["responders"] == 6 && body["identifiers"][0]["flagged_by"] == flagged_by;
+            is_expected.then_some(()).ok_or(body)
+        });
+    }
+
+    // Each finding is (organization, source, whose identifiers, what was found).
+    let mut findings = BTreeSet::new();
+    let mut search = |node: &NodeInfo, source: &'static str, bytes: &[u8]| {
+        let organization = node.name.split('-').next().unwrap().to_owned();
+        for (owner, planted) in [("m02", &reported), ("m00", &queried)] {
+            let matchers = [
+                ("identifier", &planted.plaintexts_and_hashes),
+                ("token", &planted.tokens),
+            ];
+            for (kind, _) in matchers
+                .iter()
+                .filter(|(_, matcher)| matcher.is_match(bytes))
+            {
+                findings.insert((organization.clone(), source, owner, *kind));
+            }
+        }
+    };
+    for node in cluster.file.iter_nodes() {
+        let is_aggregator = matches!(node.node_id, NodeId::Aggregator { .. });
+        let decisions = "/v1/decisions?from_ms=0&to_ms=100000000000000";
+        let paths = [
+            "/metrics",
+            "/v1/status",
+            if is_aggregator {
+                decisions
+            } else {
+                "/v1/reports"
+            },
+        ];
+        for path in paths {
+            let response = cluster.send_until_available(&node.name, "GET", path, "");
+            assert_eq!(response.status, 200, "{path}: {response:?}");
+            search(node, path, response.text.as_bytes());
+        }
+    }
+    for node in cluster.file.iter_nodes() {
+        // Stopping an aggregator flushes its audit log.
+        match node.node_id {
+            NodeId::Aggregator { .. } => cluster.processes.stop_node(&node.name).unwrap(),
+            NodeId::Member { .. } => cluster.processes.kill_node(&node.name).unwrap(),
+        }
+        let (frames, files) = (read_frames(node), list_files(&node.data_dir));
+        assert!(!frames.is_empty() && !files.is_empty(), "{}", node.name);
+        frames
+            .iter()
+            .for_each(|frame| search(node, "frames", &frame.payload));
+        files
+            .iter()
+            .for_each(|path| search(node, "disk", &std::fs::read(path).unwrap()));
+        search(node, "log", &std::fs::read(&node.log).unwrap());
+    }
+
+    // The positive control: the same search finds the report within its own member.
+    let sources = ["/v1/reports", "disk", "frames"].into_iter();
+    let expected: BTreeSet<_> = sources
+        .flat_map(|source| {
+            ["identifier", "token"].map(|kind| ("m02".to_owned(), source, "m02", kind))
+        })
+        .collect();
+    assert_eq!(findings, expected);
+}
+
+#[test]
+fn aggregators_see_no_repeated_value_when_one_identifier_is_queried_again() {
+    let cluster = TestCluster::start_with(|spec| spec.capture_frames = true);
+    for node in ["m00-0", "m00-0", "m00-1", "m03-0"] {
+        cluster.wait_for_responders(node, &["mule"], 6);
+    }
+    // The requests in which each blinded element, and each sealed token, was seen.
+    let (mut elements, mut sealed_tokens) = (BTreeMap::new(), BTreeMap::new());
+    for (_, message, _) in cluster
+        .file
+        .aggregators
+        .iter()
+        .flat_map(|entry| read_messages(&entry.node))
+    {
+        match message {
+            Message::Member(MemberMessage::Evaluate(request)) => {
+                let first_id = *elements
+                    .entry(request.elements[0])
+                    .or_insert(request.request_id);
+                assert_eq!(first_id, request.request_id);
+            }
+            Message::Member(MemberMessage::Submit(submit)) => {
+                let entry = sealed_tokens.entry(submit.sealed_tokens[0].0);
+                assert_eq!(*entry.or_insert(submit.query_id), submit.query_id);
+            }
+            _ => {}
+        }
+    }
+    assert!(elements.len() >= 3 && sealed_tokens.len() >= 4);
+}
+
+/// A batch of one token, and a member's response to it.
+struct ScoredBatch {
+    coordinator: NodeId,
+    batch: Batch,
+    is_match: bool,
+    scores: Scores,
+    response_size: usize,
+}
+
+/// Returns what `member_index` answered to queries for one device. Only `flagged_device` matches.
+fn read_scored_batches(
+    cluster: &TestCluster,
+    member_index: usize,
+    flagged_device: &str,
+) -> Vec<ScoredBatch> {
+    let nodes = &cluster.file.members[member_index].nodes;
+    let config = MemberConfig::load(&nodes[0].config).unwrap();
+    let encryption_key = config.load_identity().unwrap().encryption_key;
+    let manifest = cluster.processes.get_prepared().manifest.manifest();
+    let secrets = manifest
+        .open_member_secrets(config.member, &encryption_key)
+        .unwrap();
+    let token = compute_token(
+        cluster,
+        &normalize(IdentifierType::Device, flagged_device, None).unwrap(),
+    );
+
+    let (mut batches, mut scored) = (BTreeMap::new(), Vec::new());
+    for (coordinator, message, response_size) in nodes.iter().flat_map(read_messages) {
+        match message {
+            Message::Aggregator(AggregatorMessage::Batch(batch)) => {
+                drop(batches.insert(batch.batch_id, batch))
+            }
+            Message::Member(MemberMessage::Scores(scores)) if scores.masked_values.len() == 1 => {
+                let batch = batches[&scores.batch_id].clone();
+                let is_match = secrets
+                    .sealing_key
+                    .unseal_all(&batch.labels, &batch.sealed_tokens)
+                    == [token];
+                scored.push(ScoredBatch {
+                    coordinator,
+                    batch,
+                    is_match,
+                    scores,
+                    response_size,
+                });
+            }
+            _ => {}
+        }
+    }
+    scored
+}
+
+/// Starts a cluster with 5 aggregators in which m02 has level 2 for `mule`. Returns a verdict on it.
+fn start_with_one_flagger() -> (TestCluster, Value) {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.capture_frames, spec.aggregators, spec.nodes_per_member) = (true, 5, 1);
+    });
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    cluster.save_report("m02-0", "case-2", &["mule"]);
+    let verdict = wait_until("both reports to count", || {
+        let verdict = cluster.wait_for_responders("m00-0", &["mule"], 6);
+        (verdict["identifiers"][0]["score_sum"] == 2)
+            .then(|| verdict.clone())
+            .ok_or(verdict)
+    });
+    (cluster, verdict)
+}
+
+fn list_subsets<T: Copy>(items: &[T], size: usize) -> Vec<Vec<T>> {
+    let Some(rest_size) = size.checked_sub(1) else {
+        return vec![Vec::new()];
+    };
+    let list_starting_at = |index: usize| {
+        let rests = list_subsets(&items[index + 1..], rest_size).into_iter();
+        rests.map(move |rest| [vec![items[index]], rest].concat())
+    };
+    (0..items.len()).flat_map(list_starting_at).collect()
+}
+
+#[test]
+fn only_three_shares_of_one_ballot_open_a_sum() {
+    let (cluster, verdict) = start_with_one_flagger();
+    let mut retry = build_query(&["mule"]);
+    retry["query_id"] = verdict["query_id"].clone();
+    let query_id: uuid::Uuid = serde_json::from_value(verdict["query_id"].clone()).unwrap();
+
+    // Each retry proposes the chosen value again under a new ballot.
+    let shares = wait_until(
+        "two ballots with at least three shares each",
+        || {
+            assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
+            let mut ballots = BTreeMap::<_, BTreeMap<u8, FieldElement>>::new();
+            for (peer, message, _) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
+                if let Message::Aggregator(AggregatorMessage::Shares(votes)) = message
+                    && let NodeId::Aggregator { aggregator, .. } = peer
+                {
+                    for vote in votes
+                        .iter()
+                        .filter(|vote| vote.query_id.0 == query_id.into_bytes())
+                    {
+                        ballots
+                            .entry(vote.ballot)
+                            .or_default()
+                            .insert(aggregator, vote.shares[0]);
+                    }
+                }
+            }
+            ballots.retain(|_, shares| shares.len() >= 3);
+            let ballot_count = ballots.len();
+            let shares = (ballots.into_iter().take(2))
+                .flat_map(|(ballot, shares)| shares.into_iter().map(move |share| (ballot, share)));
+            (ballot_count >= 2)
+                .then(|| shares.collect::<Vec<_>>())
+                .ok_or(ballot_count)
+        },
+    );
+
+    for subset in (1..=5).flat_map(|size| list_subsets(&shares, size)) {
+        let (ballots, points): (BTreeSet<_>, Vec<_>) = subset.into_iter().unzip();
+        let aggregators: BTreeSet<u8> = points.iter().map(|point| point.0).collect();
+        if aggregators.len() == points.len() {
+            // A uniform element is one of the 70 valid tallies with probability 2^-25.
+            let is_quorum = ballots.len() == 1 && points.len() >= 3;
+            let expected = is_quorum.then_some(Tally {
+                score_sum: 2,
+                flagged_by: 1,
+            });
+            assert_eq!(
+                Tally::decode(reconstruct(&points), 6),
+                expected,
+                "{ballots:?} {aggregators:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn seeds_of_two_aggregators_do_not_unmask_a_response() {
+    let (cluster, _) = start_with_one_flagger();
+    let ScoredBatch { batch, scores, .. } = read_scored_batches(&cluster, 2, "mule").pop().unwrap();
+    let manifest = &cluster.processes.get_prepared().manifest;
+    let derive_share = |node: &NodeInfo| {
+        let config = AggregatorConfig::load(&node.config).unwrap();
+        let key = config.load_identity().unwrap().encryption_key;
+        let secrets = manifest
+            .manifest()
+            .open_aggregator_secrets(config.aggregator, &key)
+            .unwrap();
+        let (digest, mut masks) = (batch.compute_digest(&manifest.hash()), [Lanes::default()]);
+        secrets.seeds[2].derive_mask_shares(&digest, scores.nonce, &batch.labels, &mut masks);
+        (config.aggregator, masks[0][HISTORY_LANE])
+    };
+    let mask_shares: Vec<_> = cluster
+        .file
+        .aggregators
+        .iter()
+        .map(|entry| derive_share(&entry.node))
+        .collect();
+    for subset in (0..=3).flat_map(|size| list_subsets(&mask_shares, size)) {
+        let unmasked = scores.masked_values[0][HISTORY_LANE] - reconstruct(&subset);
+        let level = (0..=4).find(|&level| encode_level(level) == unmasked);
+        assert_eq!(level, (subset.len() == 3).then_some(2));
+    }
+}
+
+#[test]
+fn response_size_is_the_same_for_a_match_and_a_miss() {
+    let (cluster, _) = start_with_one_flagger();
+    // The batch ID has a variable length, and each coordinator has its own range of IDs.
+    let sizes = wait_until("a coordinator that got both a match and a miss", || {
+        for device in ["mule", "unreported-device-with-a-longer-name"] {
+            cluster.wait_for_responders("m00-0", &[device], 6);
+        }
+        let mut sizes = BTreeMap::<NodeId, [BTreeSet<usize>; 2]>::new();
+        for scored in read_scored_batches(&cluster, 2, "mule") {
+            let by_outcome = sizes.entry(scored.coordinator).or_default();
+            by_outcome[usize::from(scored.is_match)].insert(scored.response_size);
+        }
+        sizes.retain(|_, by_outcome| by_outcome.iter().all(|sizes| !sizes.is_empty()));
+        (!sizes.is_empty()).then_some(sizes).ok_or("none")
+    });
+    for [miss_sizes, match_sizes] in sizes.values() {
+        assert_eq!((miss_sizes, miss_sizes.len()), (match_sizes, 1));
+    }
+}
+
+/// Kills or pauses each of 7 members in turn while the others query, and returns each one's view.
+///
+/// Every member flags a device of its own, so a verdict on all 7 devices shows exactly whose levels
+/// the cluster added, without relying on the cohort rule or on the aggregators' records.
+fn observe_fault_run(cohort_size: u16) -> Vec<QuerierView> {
+    const DEVICES: [&str; 7] = ["d-0", "d-1", "d-2", "d-3", "d-4", "d-5", "d-6"];
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member) = (7, 1);
+        (spec.cohort_size, spec.min_responders) = (cohort_size, 2);
+    });
+    let nodes: Vec<&str> = cluster
+        .file
+        .members
+        .iter()
+        .map(|member| member.nodes[0].name.as_str())
+        .collect();
+    for (node, device) in nodes.iter().zip(DEVICES) {
+        cluster.save_report(node, "case-1", &[device]);
+    }
+    wait_until_reports_are_old(&cluster);
+
+    let mut views: Vec<_> = (0..7).map(|querier| QuerierView::new(7, querier)).collect();
+    let mut observe_until = |querier: usize, min_count: usize| {
+        wait_until("a verdict with enough responders", || {
+            let body = cluster
+                .query_once(nodes[querier], &build_query(&DEVICES))
+                .json;
+            let is_added = |&index: &usize| body["identifiers"][index]["flagged_by"] == 1;
+            let added: Vec<usize> = (0..7).filter(is_added).collect();
+            assert_eq!(
+                body["responders"].as_u64().unwrap_or(0),
+                added.len() as u64,
+                "{body}"
+            );
+            views[querier].add_sum(&added);
+            (added.len() >= min_count).then_some(()).ok_or(body)
+        });
+    };
+    (0..7).for_each(|querier| observe_until(querier, 7));
+    for (absent, &node) in nodes.iter().enumerate() {
+        let is_killed = absent % 2 == 0;
+        let stop_node = if is_killed {
+            LocalCluster::kill_node
+        } else {
+            LocalCluster::pause_node
+        };
+        stop_node(&cluster.processes, node).unwrap();
+        for querier in (0..7).filter(|&querier| querier != absent) {
+            // An absence leaves out at most a querier's mate and the cohort of three.
+            observe_until(querier, if cohort_size == 1 { 6 } else { 3 });
+        }
+        if is_killed {
+            cluster.restart_nodes(&[node]);
+        } else {
+            cluster.processes.resume_node(node).unwrap();
+        }
+        observe_until(absent, 7);
+    }
+    views
+}
+
+#[test]
+fn differencing_isolates_nobody_with_default_cohorts() {
+    for view in observe_fault_run(2) {
+        assert!(view.get_rank() >= 3, "the sets did not vary: {view:?}");
+        assert_eq!(
+            (view.list_isolated(), view.list_identifiable()),
+            (vec![], vec![])
+        );
+    }
+}
+
+#[test]
+fn differencing_isolates_every_member_with_cohort_size_one() {
+    for view in observe_fault_run(1) {
+        assert_eq!(view.list_isolated().len(), 6);
+    }
+}

@@ -1,0 +1,173 @@
+//! Per-member quotas, and the aggregators' audit log.
+
+use std::collections::BTreeSet;
+
+use nilhaven_setup::{ManifestChanges, QuotaChange};
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, build_query, build_report, list_files, wait_until};
+
+/// Starts a cluster, and installs manifest version 2, which applies `quotas` to m00 alone.
+fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let changes = ManifestChanges {
+        quotas: QuotaChange {
+            members: vec!["m00".to_owned()],
+            ..quotas
+        },
+        ..ManifestChanges::default()
+    };
+    let mut consortium = cluster.processes.get_prepared().consortium.clone();
+    let file = consortium.sign_successor(&changes).unwrap().to_bytes();
+    for node in cluster.file.iter_nodes() {
+        let response = cluster.send(
+            &node.name,
+            "PUT",
+            "/v1/manifest",
+            str::from_utf8(&file).unwrap(),
+        );
+        assert_eq!(response.json["version"], 2, "{response:?}");
+    }
+    cluster
+}
+
+/// Stops the aggregators, which flushes their audit logs, and returns the records of each.
+fn read_audit_logs(cluster: &TestCluster) -> Vec<Vec<Value>> {
+    let read_records = |node: &nilhaven_cluster::NodeInfo| {
+        cluster.processes.stop_node(&node.name).unwrap();
+        let files = list_files(&node.data_dir.join("audit"));
+        let text: String = files
+            .iter()
+            .map(|path| std::fs::read_to_string(path).unwrap())
+            .collect();
+        text.lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    };
+    cluster
+        .file
+        .aggregators
+        .iter()
+        .map(|entry| read_records(&entry.node))
+        .collect()
+}
+
+/// Adds up `field` in the usage records of `member` and `resource`.
+fn sum_usage(logs: &[Vec<Value>], member: &str, resource: &str, field: &str) -> u64 {
+    (logs.iter().flatten())
+        .filter(|record| record["member"] == member && record["resource"] == resource)
+        .map(|record| record[field].as_u64().unwrap())
+        .sum()
+}
+
+/// Sends one batch of 100 new reports, and returns the HTTP status.
+fn send_batch(cluster: &TestCluster, node: &str, allowance: &str) -> u16 {
+    let batch_id = uuid::Uuid::now_v7();
+    let names = (0..100).map(|index| format!("d-{batch_id}-{index}"));
+    let reports: Value = names.map(|name| build_report(&name, &[&name])).collect();
+    let body = json!({"reports": reports, "allowance": allowance}).to_string();
+    cluster
+        .send_until_available(node, "POST", "/v1/reports/batch", &body)
+        .status
+}
+
+fn exhaust_allowance(cluster: &TestCluster, allowance: &str) {
+    wait_until("status 429", || {
+        match send_batch(cluster, "m00-0", allowance) {
+            429 => Ok(()),
+            status => Err(status),
+        }
+    });
+}
+
+#[test]
+fn query_quota_refuses_only_its_member_and_the_audit_log_records_it() {
+    let cluster = start_with_quotas(QuotaChange {
+        queries_per_s: Some(1),
+        ..QuotaChange::default()
+    });
+    cluster.save_report("m00-0", "case-1", &["mule"]);
+    let (query, refusal) = wait_until("status 429", || {
+        let query = build_query(&["mule"]);
+        match cluster.query_once("m00-0", &query) {
+            response if response.status == 429 => Ok((query, response)),
+            response => Err(response),
+        }
+    });
+    refusal.assert_problem(429, "quota_exceeded");
+
+    // Other members are not limited, and m00 still answers them.
+    for _ in 0..20 {
+        assert_eq!(
+            cluster.query_once("m03-0", &build_query(&["mule"])).status,
+            200
+        );
+    }
+    cluster.wait_for_flags("m03-0", "mule", 6, 1);
+    wait_until("the refused query ID to be decided", || {
+        let response = cluster.query_once("m00-0", &query);
+        (response.json["final"] == true)
+            .then_some(())
+            .ok_or(response)
+    });
+
+    let logs = read_audit_logs(&cluster);
+    assert!(sum_usage(&logs, "m00", "queries", "refused") >= 1);
+    assert!(sum_usage(&logs, "m00", "queries", "granted") >= 1);
+    assert!(sum_usage(&logs, "m03", "queries", "granted") >= 1);
+    assert_eq!(sum_usage(&logs, "m03", "queries", "refused"), 0);
+    assert_eq!(sum_usage(&logs, "m05", "queries", "granted"), 0);
+    for records in &logs {
+        let manifests = records
+            .iter()
+            .filter(|record| record["event"] == "manifest");
+        assert_eq!(
+            manifests
+                .map(|record| &record["version"])
+                .collect::<Vec<_>>(),
+            [1, 2]
+        );
+        // No other field exists that could hold an identifier, a query ID or a score.
+        let fields = records
+            .iter()
+            .flat_map(|record| record.as_object().unwrap().keys());
+        let expected = "event format granted hash member member_count members_added members_removed \
+                        min_responders policy refused resource time version";
+        assert_eq!(
+            fields.map(String::as_str).collect::<BTreeSet<_>>(),
+            expected.split_whitespace().collect()
+        );
+    }
+}
+
+#[test]
+fn exhausted_import_allowance_leaves_live_traffic_alone() {
+    let cluster = start_with_quotas(QuotaChange {
+        import_per_s: Some(1),
+        ..QuotaChange::default()
+    });
+    exhaust_allowance(&cluster, "import");
+    assert_eq!(send_batch(&cluster, "m00-0", "live"), 200);
+    assert_eq!(send_batch(&cluster, "m01-0", "import"), 200);
+    cluster.wait_for_responders("m00-0", &["uncached"], 6);
+
+    let logs = read_audit_logs(&cluster);
+    assert!(sum_usage(&logs, "m00", "import", "refused") >= 100);
+    assert_eq!(sum_usage(&logs, "m00", "oprf", "refused"), 0);
+}
+
+#[test]
+fn exhausted_oprf_quota_leaves_imports_and_other_members_alone() {
+    let cluster = start_with_quotas(QuotaChange {
+        oprf_per_s: Some(1),
+        ..QuotaChange::default()
+    });
+    exhaust_allowance(&cluster, "live");
+    wait_until("status 429 for an uncached identifier", || {
+        let response = cluster.query_once("m00-0", &build_query(&["uncached"]));
+        assert_ne!(response.json["status"], "verdict");
+        (response.status == 429).then_some(()).ok_or(response)
+    });
+    assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
+    cluster.wait_for_responders("m01-0", &["uncached"], 6);
+}
