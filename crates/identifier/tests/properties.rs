@@ -1,5 +1,7 @@
 //! Properties that hold for arbitrary input.
 
+mod checks;
+
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use proptest::{prelude::*, sample::select};
 
@@ -26,14 +28,9 @@ proptest! {
     #[test]
     fn normalization_is_idempotent(
         value in generate_value(),
-        country in proptest::option::of(select(vec!["GB", "US", "IT", "DE", "AR", "BR", "RU"])),
+        country in proptest::option::of(select(checks::COUNTRIES)),
     ) {
-        for identifier_type in IdentifierType::ALL {
-            if let Ok(identifier) = normalize(identifier_type, &value, country) {
-                let again = normalize(identifier.identifier_type(), identifier.value(), None);
-                prop_assert_eq!(again, Ok(identifier));
-            }
-        }
+        checks::check_idempotence(&value, country);
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! The stored form of manifests.
 
+mod checks;
+
+use checks::{GENESIS_HASH, check_mutated_genesis};
 use nilhaven_manifest::{MAX_MANIFEST_BYTES, ManifestError, SignedManifest};
 use proptest::prelude::*;
 
 const GENESIS: &[u8] = include_bytes!("fixtures/v1-genesis.json");
-const GENESIS_HASH: &str = "49ff96c057682e72c7edf9c9c6a0f434e52671bcee6bee7022860533ed489ac2";
 
 #[test]
 fn format_1_keeps_its_hash_signatures_and_bytes() {
@@ -53,8 +55,6 @@ proptest! {
     fn a_corrupt_byte_never_verifies_as_another_manifest(index in 0..GENESIS.len(), byte in b' '..=b'~') {
         let mut bytes = GENESIS.to_vec();
         bytes[index] = byte;
-        if let Ok(parsed) = SignedManifest::from_bytes(&bytes) && parsed.verify_genesis().is_ok() {
-            prop_assert_eq!(hex::encode(parsed.hash()), GENESIS_HASH);
-        }
+        check_mutated_genesis(&bytes);
     }
 }

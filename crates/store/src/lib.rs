@@ -9,6 +9,8 @@ mod clock;
 mod codec;
 mod config;
 mod error;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod lease;
 mod maintenance;
 mod network;

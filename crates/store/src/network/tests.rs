@@ -158,9 +158,6 @@ proptest! {
 
     #[test]
     fn mutated_frame_is_refused_or_round_trips(bytes in prop::sample::select(encode_sample_frames()).prop_flat_map(mutate_bytes)) {
-        if let Ok(frame) = decode::<Frame>(&bytes) {
-            let canonical = encode(&frame);
-            prop_assert_eq!(encode(&decode::<Frame>(&canonical).unwrap()), canonical);
-        }
+        crate::fuzzing::check_frame(&bytes);
     }
 }

@@ -7,7 +7,7 @@ pub(crate) mod initial;
 pub(crate) mod log;
 mod log_database;
 pub(crate) mod machine;
-mod schema;
+pub(crate) mod schema;
 pub(crate) mod snapshot;
 pub(crate) mod state;
 mod tally;

@@ -37,7 +37,7 @@ pub(crate) struct Progress {
 
 /// The value stored under a report ID.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Record<'a> {
+pub(crate) struct Record<'a> {
     pub state: ReportState,
     pub saved_at_s: u32,
     pub report: Option<Cow<'a, StoredReport>>,

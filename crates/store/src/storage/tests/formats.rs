@@ -213,9 +213,7 @@ fn encode_sample_record() -> Vec<u8> {
 proptest! {
     #[test]
     fn mutated_record_is_refused_or_round_trips(bytes in mutate_bytes(encode_sample_record())) {
-        if let Ok(record) = decode::<Record>(&bytes) {
-            prop_assert_eq!(decode::<Record>(&encode(&record)).unwrap().report, record.report);
-        }
+        crate::fuzzing::check_record(&bytes);
     }
 
     #[test]
