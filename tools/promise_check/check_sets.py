@@ -11,12 +11,12 @@ from .history import Decision, History, Setup
 def apply_cohort_rule(setup: Setup, querier: int, answered: Iterable[int]) -> frozenset[int]:
     """Returns the members of `answered` that count in a query by `querier`."""
     answered = set(answered)
-    whole = [cohort for cohort in setup.cohorts if answered.issuperset(cohort)]
     index = next(index for index, cohort in enumerate(setup.cohorts) if querier in cohort)
-    tied = [setup.cohorts[index], setup.cohorts[(index + 1) % len(setup.cohorts)]]
-    if len(tied[0]) == 2 and not all(cohort in whole for cohort in tied):
-        whole = [cohort for cohort in whole if cohort not in tied]
-    return frozenset(member for cohort in whole for member in cohort)
+    units = [set(cohort) - {querier} for cohort in setup.cohorts]
+    if len(units[index]) == 1:
+        mate = units[index].pop()
+        units[(index + 1) % len(units)].add(mate)
+    return frozenset(member for unit in [{querier}, *units] if unit <= answered for member in unit)
 
 
 def find_isolated_members(

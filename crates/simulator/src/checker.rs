@@ -336,6 +336,10 @@ fn list_counted(manifest: &Manifest, answered: &MemberSet, querier: MemberId) ->
         let tied = std::mem::take(&mut groups[(own + 1) % manifest.cohorts.len()]);
         groups[own].extend(tied);
     }
+    for group in &mut groups {
+        group.retain(|&member| member != querier);
+    }
+    groups.push(vec![querier]);
     groups.into_iter().filter(is_whole).flatten().collect()
 }
 

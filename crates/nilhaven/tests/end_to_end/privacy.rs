@@ -309,35 +309,32 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
     let query_id: uuid::Uuid = serde_json::from_value(verdict["query_id"].clone()).unwrap();
 
     // Each retry proposes the chosen value again under a new ballot.
-    let shares = wait_until(
-        "two ballots with at least three shares each",
-        || {
-            assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
-            let mut ballots = BTreeMap::<_, BTreeMap<u8, FieldElement>>::new();
-            for (peer, message, _) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
-                if let Message::Aggregator(AggregatorMessage::Shares(votes)) = message
-                    && let NodeId::Aggregator { aggregator, .. } = peer
+    let shares = wait_until("two ballots with at least three shares each", || {
+        assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
+        let mut ballots = BTreeMap::<_, BTreeMap<u8, FieldElement>>::new();
+        for (peer, message, _) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
+            if let Message::Aggregator(AggregatorMessage::Shares(votes)) = message
+                && let NodeId::Aggregator { aggregator, .. } = peer
+            {
+                for vote in votes
+                    .iter()
+                    .filter(|vote| vote.query_id.0 == query_id.into_bytes())
                 {
-                    for vote in votes
-                        .iter()
-                        .filter(|vote| vote.query_id.0 == query_id.into_bytes())
-                    {
-                        ballots
-                            .entry(vote.ballot)
-                            .or_default()
-                            .insert(aggregator, vote.shares[0]);
-                    }
+                    ballots
+                        .entry(vote.ballot)
+                        .or_default()
+                        .insert(aggregator, vote.shares[0]);
                 }
             }
-            ballots.retain(|_, shares| shares.len() >= 3);
-            let ballot_count = ballots.len();
-            let shares = (ballots.into_iter().take(2))
-                .flat_map(|(ballot, shares)| shares.into_iter().map(move |share| (ballot, share)));
-            (ballot_count >= 2)
-                .then(|| shares.collect::<Vec<_>>())
-                .ok_or(ballot_count)
-        },
-    );
+        }
+        ballots.retain(|_, shares| shares.len() >= 3);
+        let ballot_count = ballots.len();
+        let shares = (ballots.into_iter().take(2))
+            .flat_map(|(ballot, shares)| shares.into_iter().map(move |share| (ballot, share)));
+        (ballot_count >= 2)
+            .then(|| shares.collect::<Vec<_>>())
+            .ok_or(ballot_count)
+    });
 
     for subset in (1..=5).flat_map(|size| list_subsets(&shares, size)) {
         let (ballots, points): (BTreeSet<_>, Vec<_>) = subset.into_iter().unzip();
