@@ -97,7 +97,8 @@ impl Proposer {
     /// Makes later ballots higher than `ballot`.
     pub fn observe_ballot(&mut self, ballot: Ballot) {
         self.observe_epoch(ballot.epoch);
-        self.ballot.round = self.ballot.round.max(ballot.round);
+        // The limit keeps a faulty peer from making rounds wrap around, which would reuse ballots.
+        self.ballot.round = self.ballot.round.max(ballot.round.min(u64::MAX / 2));
     }
 
     /// Returns the number of queries in flight, in all and of `member`.
