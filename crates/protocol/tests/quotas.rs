@@ -1,0 +1,96 @@
+//! Per-member rate limits.
+
+use nilhaven_manifest::MemberId;
+use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_protocol::aggregator::{Quotas, Resource, Usage};
+use nilhaven_protocol::consortium::Consortium;
+use nilhaven_protocol::time::{MILLISECOND, SECOND};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+const MEMBER: MemberId = MemberId(0);
+
+/// Gives each of two members 100 queries/s, 1,000 evaluations/s and no import allowance.
+fn create_consortium(committee_count: u8) -> Consortium {
+    let mut manifest = generate_consortium(2, 3, 1, 2, &mut StdRng::seed_from_u64(0)).manifest;
+    for member in &mut manifest.members {
+        member.quotas = nilhaven_manifest::Quotas {
+            queries_per_s: 100,
+            oprf_per_s: 1000,
+            import_per_s: 0,
+        };
+    }
+    for aggregator in &mut manifest.aggregators {
+        aggregator
+            .addresses
+            .resize(committee_count.into(), "localhost:1".to_owned());
+    }
+    manifest.routing[0].committee_count = committee_count;
+    Consortium::new(manifest)
+}
+
+fn count_grants(
+    quotas: &mut Quotas,
+    consortium: &Consortium,
+    times: impl Iterator<Item = u64>,
+) -> usize {
+    times
+        .filter(|&now| quotas.try_charge(consortium, MEMBER, Resource::Queries, 1, now))
+        .count()
+}
+
+#[test]
+fn a_burst_is_one_second_of_the_rate_however_long_the_member_was_idle() {
+    let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
+    for now in [0, 100 * SECOND] {
+        assert_eq!(
+            count_grants(&mut quotas, &consortium, std::iter::repeat_n(now, 500)),
+            100
+        );
+    }
+}
+
+#[test]
+fn each_committee_grants_its_share_of_the_rate() {
+    for (committee_count, expected) in [(1, 1100), (4, 275)] {
+        let times = (0..10_000).map(|time_ms| time_ms * MILLISECOND);
+        assert_eq!(
+            count_grants(
+                &mut Quotas::default(),
+                &create_consortium(committee_count),
+                times
+            ),
+            expected
+        );
+    }
+}
+
+#[test]
+fn accounts_are_separate_and_a_large_request_is_paid_off_over_time() {
+    let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
+    for (member, resource, unit_count, now, is_granted) in [
+        (MEMBER, Resource::Oprf, 3000, 0, true),
+        (MEMBER, Resource::Queries, 1, 0, true),
+        (MemberId(1), Resource::Oprf, 1, 0, true),
+        (MemberId(2), Resource::Oprf, 1, 0, false),
+        (MEMBER, Resource::Import, 1, 0, false),
+        (MEMBER, Resource::Oprf, 1, 2 * SECOND, false),
+        (MEMBER, Resource::Oprf, 1, 2 * SECOND + 1, true),
+    ] {
+        let result = quotas.try_charge(&consortium, member, resource, unit_count, now);
+        assert_eq!(result, is_granted, "{member:?} {resource:?} at {now}");
+    }
+}
+
+#[test]
+fn usage_is_reported_once_and_the_total_is_kept() {
+    let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
+    count_grants(&mut quotas, &consortium, std::iter::repeat_n(0, 130));
+    let usage = Usage {
+        granted: 100,
+        refused: 30,
+    };
+    assert_eq!(quotas.take_usage(), [(MEMBER, Resource::Queries, usage)]);
+    assert_eq!(quotas.take_usage(), []);
+    assert_eq!(quotas.get_granted_count(MEMBER, Resource::Queries), 100);
+}
