@@ -45,6 +45,35 @@ pub(crate) fn draw_disk_fault(tolerates_bad_disk: bool, rng: &mut SimulationRng)
     }
 }
 
+/// Replaces one byte after the first with a random byte, or with an extreme varint. Where the byte
+/// was part of an integer, the frame often stays valid.
+pub(crate) fn corrupt_frame(frame: &[u8], rng: &mut SimulationRng) -> Vec<u8> {
+    const MAX_U32: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0x0f];
+    const MAX_U64: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+    let start = rng.random_range(1..frame.len());
+    let varint_length = frame[start..]
+        .iter()
+        .take_while(|&&byte| byte >= 0x80)
+        .count()
+        + 1;
+    let random_byte = [rng.random()];
+    let (replacement, length) = pick_one(
+        &[
+            (&random_byte[..], 1),
+            (&[0], varint_length),
+            (MAX_U32, varint_length),
+            (MAX_U64, varint_length),
+        ],
+        rng,
+    );
+    [
+        &frame[..start],
+        replacement,
+        &frame[frame.len().min(start + length)..],
+    ]
+    .concat()
+}
+
 /// A bitmap of protocol steps.
 pub(crate) type Steps = u16;
 

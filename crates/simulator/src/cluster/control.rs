@@ -244,6 +244,12 @@ impl Cluster {
         self.network.conditions = conditions;
     }
 
+    /// Corrupts each later frame with `probability`. That is outside the fault model, so the history
+    /// is no longer recorded; what remains to check is that no node panics.
+    pub fn corrupt_frames(&mut self, probability: f64) {
+        self.corruption_probability = probability;
+    }
+
     /// Holds back the frames that satisfy `is_held`, and releases those that were held so far.
     pub fn hold_frames(&mut self, is_held: impl Fn(&Frame) -> bool + 'static) {
         self.network.set_filter(Box::new(is_held));

@@ -10,8 +10,10 @@ use nilhaven_protocol::aggregator::Position;
 use nilhaven_protocol::member::{AggregatorNode, Outcome};
 use nilhaven_protocol::message::{AcceptorMessage, AggregatorMessage, Message, Outbox};
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+use rand::RngExt as _;
 
 use crate::aggregator_host::AggregatorHost;
+use crate::faults::corrupt_frame;
 use crate::member_host::MemberHost;
 use crate::network::{Event, Network};
 use crate::{Checker, Fixture, Frame, Mode, Request, START_UNIX_MS, Scenario, Violation};
@@ -48,6 +50,7 @@ pub struct Cluster {
     /// What a correct wall clock showed at time 0.
     origin_unix_ms: u64,
     first_violation: Option<Violation>,
+    corruption_probability: f64,
 }
 
 impl Cluster {
@@ -89,6 +92,7 @@ impl Cluster {
             members: BTreeMap::new(),
             origin_unix_ms: START_UNIX_MS,
             first_violation: None,
+            corruption_probability: 0.0,
         };
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
@@ -266,8 +270,11 @@ impl Cluster {
 
     /// Decodes, checks and sends the frames of `sender`, and checks the outcomes at its gateway.
     fn send_frames(&mut self, sender: NodeId, outbox: Outbox) {
-        for (receiver, bytes) in outbox.frames {
+        for (receiver, mut bytes) in outbox.frames {
             self.checker.statistics.frame_count += 1;
+            if self.network.rng.random_bool(self.corruption_probability) {
+                bytes = corrupt_frame(&bytes, &mut self.network.rng).into();
+            }
             let result = Message::decode(sender, receiver, &bytes)
                 .map_err(|error| Violation::BrokenContract(error.to_string()))
                 .and_then(|message| {
@@ -291,7 +298,8 @@ impl Cluster {
     }
 
     fn observe_frame(&mut self, frame: &Frame) -> Result<(), Violation> {
-        let Some(sender) = AggregatorNode::from_node_id(frame.sender) else {
+        let sender = AggregatorNode::from_node_id(frame.sender);
+        let Some(sender) = sender.filter(|_| self.corruption_probability == 0.0) else {
             return Ok(());
         };
         match (&frame.message, frame.receiver) {

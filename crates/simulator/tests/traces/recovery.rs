@@ -217,15 +217,12 @@ fn an_acceptor_votes_only_once_the_merged_values_are_synced() {
 #[test]
 fn an_empty_disk_gets_every_page_and_an_intact_one_gets_none() {
     let mut cluster = start_cluster(1, 3600);
-    // The first page ends inside the first bucket, and the second one spans both.
-    let create_request = |serial| {
-        Request::new(
-            0,
-            cluster.get_unix_ms() + u64::from(serial / 17_000) * 1000,
-            serial,
-        )
+    // The first bucket is split at 65,536 values, and the second page spans both buckets.
+    let create_request = |index: u32| {
+        let unix_ms = cluster.get_unix_ms() + u64::from(index / 66_000) * 1000;
+        Request::new((index % 2) as u16, unix_ms, (index / 2) as u16)
     };
-    let requests = Vec::from_iter((0..18_000).map(create_request));
+    let requests = Vec::from_iter((0..66_100).map(create_request));
     update_epoch(&mut cluster, A[1]);
     for requests in requests.chunks(100) {
         cluster.propose_values(A[1], requests, 0, false);

@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Removes one safety rule at a time from a temporary copy of the protocol, and runs the simulator.
+
+Prints a Markdown table. Fails if a mutation no longer applies, or if neither a scripted trace nor a
+random schedule detects it.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+MUTATIONS_FILE = ROOT / "crates/simulator/mutations.toml"
+TARGET_DIRECTORY = ROOT / "target/mutations"
+
+
+@dataclass
+class Mutation:
+    """One entry of mutations.toml."""
+
+    name: str
+    file: str
+    edits: list[tuple[str, str]]
+    redundant: str = ""
+
+
+def apply_edits(source: str, mutation: Mutation) -> str:
+    """Applies each edit. Its original text must match once, whatever its line breaks are."""
+    for original, replacement in mutation.edits:
+        pattern = r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", original))
+        source, match_count = re.subn(pattern, replacement, source)
+        if match_count != 1:
+            sys.exit(f"{mutation.name}: {original!r} matches {mutation.file} {match_count} times")
+    return source
+
+
+def run_cargo(workspace: Path, command: str, *arguments: str) -> str:
+    """Returns the standard output of a cargo command. Only a failed build ends the script."""
+    result = subprocess.run(
+        ["cargo", command, "--quiet", "--package", "nilhaven-simulator", *arguments],
+        cwd=workspace,
+        env={**os.environ, "CARGO_TARGET_DIR": str(TARGET_DIRECTORY)},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    if result.returncode != 0 and not result.stdout:
+        sys.exit(result.stderr)
+    return result.stdout
+
+
+def run_traces(workspace: Path) -> str:
+    """Returns the number of scripted traces that fail, or an empty string."""
+    output = run_cargo(workspace, "test", "--test", "traces")
+    failure_count = len(re.findall(r"^---- ", output, re.MULTILINE))
+    return f"{failure_count} failed" if failure_count else ""
+
+
+def run_schedules(workspace: Path, schedule_count: int, thread_count: int) -> str:
+    """Returns the first seed with a violation and its kind, or an empty string."""
+    for mode, options in [
+        ("registers", [f"--count={schedule_count}"]),
+        ("system", ["--system", f"--count={schedule_count // 20}"]),
+    ]:
+        arguments = ["--example", "simulate", "--", f"--threads={thread_count}", *options]
+        output = run_cargo(workspace, "run", *arguments)
+        violations = re.findall(r"^seed (\d+): (\w+)", output, re.MULTILINE)
+        if violations:
+            seed, kind = min(violations, key=lambda violation: int(violation[0]))
+            return f"`{kind}`, {mode} seed {seed}"
+    return ""
+
+
+def main() -> int:
+    """Runs the selected mutations."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="run only mutations whose name contains one")
+    parser.add_argument("--schedules", type=int, default=10_000, help="seeds for each mutation")
+    parser.add_argument("--threads", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    mutations = [
+        Mutation(**entry)
+        for entry in tomllib.loads(MUTATIONS_FILE.read_text())["mutation"]
+        if any(name in entry["name"] for name in arguments.names or [""])
+    ]
+    undetected_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        workspace = Path(directory)
+        # New modification times, so that cargo reuses no mutated build of an earlier run.
+        for name in ["crates", ".cargo"]:
+            shutil.copytree(ROOT / name, workspace / name, copy_function=shutil.copy)
+        for name in ["Cargo.toml", "Cargo.lock"]:
+            shutil.copy(ROOT / name, workspace / name)
+        source_directory = workspace / "crates/protocol/src"
+        for mutation in mutations:
+            apply_edits((source_directory / mutation.file).read_text(), mutation)
+        if run_traces(workspace):
+            sys.exit("the traces fail without a mutation")
+        print("| rule removed | scripted traces | random schedules |\n|---|---|---|")
+        for mutation in mutations:
+            path = source_directory / mutation.file
+            source = path.read_text()
+            path.write_text(apply_edits(source, mutation))
+            traces = run_traces(workspace)
+            schedules = run_schedules(workspace, arguments.schedules, arguments.threads)
+            path.write_text(source)
+            undetected_count += not (traces or schedules or mutation.redundant)
+            print(f"| {mutation.name} | {traces or '-'} | {schedules or '-'} |", flush=True)
+    return int(undetected_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
