@@ -73,6 +73,9 @@ struct ClusterArgs {
     /// Time beyond a link's round trip after which another replica is asked
     #[arg(long, default_value_t = 30)]
     hedge_margin_ms: u16,
+    /// The least time between two wake-ups of a busy node, as in Nilhaven's nodes; 0 for no limit
+    #[arg(long, default_value_t = 3000)]
+    wake_interval_us: u16,
 }
 
 impl WorkloadArgs {
@@ -113,6 +116,7 @@ fn run_scatter_gather(args: &ClusterArgs, mode: Mode) -> anyhow::Result<()> {
         ScatterOptions {
             mode,
             hedge_margin_ms: args.hedge_margin_ms,
+            wake_interval_us: args.wake_interval_us,
         },
     )?;
     if args.rates.is_empty() {

@@ -18,6 +18,7 @@ pub struct Topology {
 pub struct ScatterOptions {
     pub mode: Mode,
     pub hedge_margin_ms: u16,
+    pub wake_interval_us: u16,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use nilhaven_config::{ManifestDirectory, MemberConfig};
 use nilhaven_http::{ServerOptions, serve_member};
+use nilhaven_node::process::build_runtime;
 use tokio::net::TcpListener;
 
 use self::gateway::Gateway;
@@ -33,19 +34,16 @@ pub fn run_node(config_path: &Path, topology_path: &Path) -> anyhow::Result<()> 
     let (connector, acceptor) = tls::create_tls_endpoints(config.load_identity()?.tls, manifest)?;
     let responder = Arc::new(Responder::new(&config, &topology)?);
 
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(async {
-            let grpc_listener = TcpListener::bind(config.store.listen).await?;
-            let http_listener = TcpListener::bind(config.http.listen).await?;
-            let gateway = Gateway::start(&config, &topology, manifest, &connector);
-            let _server = serve_member(
-                http_listener,
-                None,
-                gateway,
-                ServerOptions::new(config.http.api_token.as_str()),
-            )?;
-            responder.serve_connections(grpc_listener, acceptor).await
-        })
+    build_runtime(1, topology.options.wake_interval_us, &Default::default())?.block_on(async {
+        let grpc_listener = TcpListener::bind(config.store.listen).await?;
+        let http_listener = TcpListener::bind(config.http.listen).await?;
+        let gateway = Gateway::start(&config, &topology, manifest, &connector);
+        let _server = serve_member(
+            http_listener,
+            None,
+            gateway,
+            ServerOptions::new(config.http.api_token.as_str()),
+        )?;
+        responder.serve_connections(grpc_listener, acceptor).await
+    })
 }
