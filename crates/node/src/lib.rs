@@ -3,6 +3,7 @@
 mod bulk_pool;
 pub mod clock;
 mod huge_pages;
+mod manifest_relay;
 mod manifests;
 mod network;
 pub mod process;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -12,15 +12,16 @@ use nilhaven_http::ManifestError;
 use nilhaven_manifest::{Manifest, NodeId, SignedManifest};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::message::ManifestMessage;
-use nilhaven_protocol::time::{MILLISECOND, Micros};
+use nilhaven_protocol::time::Micros;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::clock::read_monotonic;
+use crate::manifest_relay::RelayLimits;
 use crate::network::Network;
 
-/// How long a node waits for a requested version before it asks again.
-const FETCH_INTERVAL: Micros = 700 * MILLISECOND;
+/// A parser's error quotes the peer's text, so it is escaped and cut to this length in the log.
+const MAX_LOGGED_CHARACTERS: usize = 500;
 
 /// Opens the local organization's secrets in one version; `None` if the version does not name it.
 type SecretsOpener<S> = dyn Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync;
@@ -35,7 +36,7 @@ pub struct Manifests<S> {
     versions: watch::Sender<Versions<S>>,
     /// Held during an installation.
     installation: Arc<Semaphore>,
-    next_fetch_at: AtomicU64,
+    relay: Mutex<RelayLimits>,
 }
 
 impl<S: Send + Sync + 'static> Manifests<S> {
@@ -68,7 +69,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             latest_version: AtomicU32::new(chain.len() as u32),
             versions: watch::Sender::new(versions),
             installation: Arc::new(Semaphore::new(1)),
-            next_fetch_at: AtomicU64::new(0),
+            relay: Mutex::default(),
         }))
     }
 
@@ -137,30 +138,28 @@ impl<S: Send + Sync + 'static> Manifests<S> {
                 "version {version} does not follow the installed version {latest_version}"
             )));
         }
+        let convert_error = |error| match error {
+            ConfigError::Io { .. } => {
+                ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error)))
+            }
+            _ => reject(error.into()),
+        };
+        self.directory
+            .verify_candidate(&signed)
+            .map_err(convert_error)?;
         // Before the file is stored: a version whose secrets do not open would prevent a restart.
-        signed
-            .manifest()
-            .validate()
-            .map_err(|error| reject(error.into()))?;
         let opened = open_version(
             signed.manifest(),
             &self.open_secrets,
             Some(read_monotonic()),
         )
         .map_err(reject)?;
-        self.directory
-            .install(&signed)
-            .map_err(|error| match error {
-                ConfigError::Io { .. } => {
-                    ManifestError::NotSaved(format!("{:#}", anyhow::Error::new(error)))
-                }
-                _ => reject(error.into()),
-            })?;
+        self.directory.install(&signed).map_err(convert_error)?;
         let installed = version > latest_version;
         if installed {
             self.files.lock().push(signed.to_bytes().into());
             self.latest_version.store(version, Ordering::Relaxed);
-            self.next_fetch_at.store(0, Ordering::Relaxed);
+            self.relay.lock().handle_installation();
             match opened {
                 Some(opened) => self
                     .versions
@@ -175,11 +174,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     /// Asks `peer` for the next version if it holds a newer one than this node.
     pub fn observe_version(&self, network: &Network, peer: NodeId, peer_version: u32) {
         let latest_version = self.latest_version.load(Ordering::Relaxed);
-        if peer_version > latest_version
-            && read_monotonic() >= self.next_fetch_at.load(Ordering::Relaxed)
-        {
-            self.next_fetch_at
-                .store(read_monotonic() + FETCH_INTERVAL, Ordering::Relaxed);
+        if peer_version > latest_version && self.relay.lock().try_fetch(peer, read_monotonic()) {
             network.send_message(
                 peer,
                 ManifestMessage::Fetch {
@@ -199,15 +194,23 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         match message {
             ManifestMessage::Fetch { version } => {
                 let index = (version as usize).wrapping_sub(1);
-                if let Some(file) = self.files.lock().get(index).cloned() {
+                let file = self.files.lock().get(index).cloned();
+                if let Some(file) = file
+                    && self.relay.lock().try_serve(peer, version, read_monotonic())
+                {
                     network.send_message(peer, ManifestMessage::Signed(file));
                 }
             }
-            ManifestMessage::Signed(file) if self.installation.available_permits() > 0 => {
+            ManifestMessage::Signed(file) if self.relay.lock().try_receive(peer) => {
                 let manifests = self.clone();
                 tokio::spawn(async move {
                     if let Err(error) = manifests.install(file).await {
-                        tracing::warn!(%peer, %error, "cannot install a peer's manifest");
+                        let error: String = error
+                            .to_string()
+                            .chars()
+                            .take(MAX_LOGGED_CHARACTERS)
+                            .collect();
+                        tracing::warn!(%peer, ?error, "cannot install a peer's manifest");
                     }
                 });
             }
