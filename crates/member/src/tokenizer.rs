@@ -111,7 +111,7 @@ impl Tokenizer {
                     .map(|(_, claim)| claim.identifier.clone())
                     .collect();
                 let options = RequestOptions {
-                    verification: Verification::Unchecked,
+                    verification: KeyChecks::sample_verification(&mut rand::rng()),
                     allowance: Allowance::Live,
                     timeout_at,
                 };
@@ -173,7 +173,11 @@ impl Tokenizer {
             match result.await {
                 Ok(tokens) => return Ok(tokens),
                 Err(server) => {
-                    self.set_key_state(server.ok_or(Rejection::Unavailable)?, KeyState::Wrong)
+                    let server = server.ok_or(Rejection::Unavailable)?;
+                    self.key_checks
+                        .lock()
+                        .suspend_server(server, read_monotonic());
+                    self.set_key_state(server, KeyState::Wrong);
                 }
             }
         }

@@ -1,12 +1,13 @@
 //! Checks each OPRF server's key share with canaries.
 //!
-//! A wrong share would give wrong tokens, and so turn every verdict into `clear`. A canary looks
-//! like any blinded identifier, and the manifest's verification share predicts its evaluation.
+//! A wrong share would give wrong tokens, and so turn every verdict into `clear`. The manifest's
+//! verification share predicts a canary's evaluation. A server can recognize a canary by its timing,
+//! so a random sample of the queries' own requests is verified too.
 
 use std::collections::BTreeMap;
 
-use nilhaven_crypto::oprf::{Canary, Client, Element};
-use rand::CryptoRng;
+use nilhaven_crypto::oprf::{Canary, Client, Element, Verification};
+use rand::{CryptoRng, RngExt};
 
 use super::links::{AggregatorNode, KeyState};
 use crate::message::{Allowance, Evaluate, MemberMessage, Outbox};
@@ -17,6 +18,10 @@ use crate::time::{Micros, SECOND};
 const CHECK_INTERVAL: Micros = 5 * SECOND;
 /// When an unanswered canary is replaced.
 const RETRY_INTERVAL: Micros = 2 * SECOND;
+/// How long a server that evaluated a request wrongly stays excluded, unless it reconnects.
+const SUSPENSION_TIME: Micros = 600 * SECOND;
+/// One in this many requests for queries is verified, which adds about 1% to the OPRF's cost.
+const SAMPLING_PERIOD: u32 = 64;
 
 struct Check {
     due_at: Micros,
@@ -43,6 +48,25 @@ impl KeyChecks {
     /// Stops checking `server`.
     pub fn remove_server(&mut self, server: AggregatorNode) {
         self.0.remove(&server);
+    }
+
+    /// Chooses whether a request for a query verifies its result.
+    pub fn sample_verification(rng: &mut impl CryptoRng) -> Verification {
+        if rng.random_ratio(1, SAMPLING_PERIOD) {
+            Verification::Checked
+        } else {
+            Verification::Unchecked
+        }
+    }
+
+    /// Withholds canaries from `server`, which evaluated a request wrongly and may still pass them.
+    pub fn suspend_server(&mut self, server: AggregatorNode, now: Micros) {
+        if let Some(check) = self.0.get_mut(&server) {
+            *check = Check {
+                due_at: now + SUSPENSION_TIME,
+                pending: None,
+            };
+        }
     }
 
     /// Sends the canaries that are due.
@@ -88,5 +112,59 @@ impl KeyChecks {
             }
             _ => KeyState::Wrong,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_crypto::dkg::run_local_ceremony;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::message::Message;
+
+    #[test]
+    fn suspended_server_is_not_reinstated_by_a_correct_canary() {
+        let rng = &mut rand::rng();
+        let (public_keys, key_shares) = run_local_ceremony(3, rng).unwrap();
+        let client = Client::new(&public_keys);
+        let server = AggregatorNode {
+            committee: 0,
+            aggregator: 1,
+        };
+        let mut checks = KeyChecks::default();
+        checks.add_server(server);
+        let mut run_check = |checks: &mut KeyChecks, is_suspended_in_flight, now| {
+            let mut outbox = Outbox::default();
+            checks.send_canaries(&client, rng, now, &mut outbox);
+            let (_, frame) = outbox.frames.pop()?;
+            let Ok(Message::Member(MemberMessage::Evaluate(request))) =
+                postcard::from_bytes_exact(&frame)
+            else {
+                panic!("a canary is an OPRF request");
+            };
+            if is_suspended_in_flight {
+                checks.suspend_server(server, now);
+            }
+            let elements = key_shares[1].evaluate(&request.elements).unwrap();
+            checks.handle_reply(&client, server, request.request_id, &elements, now)
+        };
+        assert_eq!(run_check(&mut checks, true, 0), None);
+        assert_eq!(run_check(&mut checks, false, SUSPENSION_TIME - 1), None);
+        assert_eq!(
+            run_check(&mut checks, false, SUSPENSION_TIME),
+            Some(KeyState::Verified)
+        );
+    }
+
+    #[test]
+    fn small_share_of_requests_is_verified() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let samples =
+            (0..1_000 * SAMPLING_PERIOD).map(|_| KeyChecks::sample_verification(&mut rng));
+        let checked_count = samples
+            .filter(|&sample| sample == Verification::Checked)
+            .count();
+        assert!((800..1_200).contains(&checked_count), "{checked_count}");
     }
 }
