@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilhaven_manifest::{MemberId, NodeId, is_host_and_port};
+use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId, NodeId, is_host_and_port};
 use nilhaven_scoring::ScorerConfig;
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,9 @@ impl StoreSection {
         for StorePeer { node, address } in &self.peers {
             if !is_host_and_port(address) {
                 return refuse(format!("{address:?} is not host:port"));
+            }
+            if *node >= MAX_MEMBER_NODES {
+                return refuse(format!("node {node} is not below {MAX_MEMBER_NODES}"));
             }
             if !nodes.insert(*node) || !addresses.insert(address) {
                 return refuse(format!(

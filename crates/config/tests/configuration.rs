@@ -88,6 +88,7 @@ fn invalid_settings_are_named() {
     assert_invalid(&MEMBER.replace("/var/lib/nilhaven/data", "."), "data_dir");
     assert_invalid(&MEMBER.replacen("node = 1", "node = 7", 1), "store.peers");
     assert_invalid(&MEMBER.replace("node = 2", "node = 0"), "store.peers");
+    assert_invalid(&MEMBER.replace("node = 2", "node = 16"), "store.peers");
     assert_invalid(
         &MEMBER.replace("node2.bank.example:7500", "node2"),
         "store.peers",

@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// A member's nodes have numbers below this. It bounds the connections that one member can open.
+pub const MAX_MEMBER_NODES: u8 = 16;
+
 /// Identifies a member organization. It is stable across manifest versions and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]

@@ -22,7 +22,7 @@ mod validation;
 pub use blob::Blob;
 pub use enrolment::{Enrolment, OrganizationKeys, Role, SecretKeys};
 pub use error::{ManifestError, SuccessionError};
-pub use ids::{MemberId, NodeId};
+pub use ids::{MAX_MEMBER_NODES, MemberId, NodeId};
 pub use manifest::{AggregatorEntry, Manifest, MemberEntry, OprfKey, Quotas, RoutingEntry, Terms};
 pub use policy::{Policy, Verdict};
 pub use secrets::{

@@ -8,7 +8,7 @@ use anyhow::Context as _;
 use nilhaven_api::Injection;
 use nilhaven_config::{InjectionSection, TlsIdentity};
 use nilhaven_http::InjectionDisabled;
-use nilhaven_manifest::{Manifest, NodeId};
+use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, NodeId};
 use nilhaven_protocol::message::{Message, Outbox, WIRE_PROTOCOL};
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
 use parking_lot::Mutex;
@@ -33,6 +33,14 @@ impl Dialling {
             _ => true,
         });
         targets
+    }
+}
+
+fn may_connect(local: NodeId, peer: NodeId) -> bool {
+    match (local, peer) {
+        (NodeId::Member { .. }, NodeId::Member { .. }) => false,
+        (_, NodeId::Member { node, .. }) => node < MAX_MEMBER_NODES,
+        _ => peer != local,
     }
 }
 
@@ -101,10 +109,8 @@ impl Network {
     /// Trusts the organizations of `manifest` and dials its aggregators.
     pub fn apply_manifest(&self, manifest: &Manifest) {
         let local = self.local;
-        let is_aggregator = |node: NodeId| matches!(node, NodeId::Aggregator { .. });
-        let trust = Trust::from_manifest(manifest).with_role_filter(move |peer| {
-            peer != local && (is_aggregator(local) || is_aggregator(peer))
-        });
+        let trust =
+            Trust::from_manifest(manifest).with_role_filter(move |peer| may_connect(local, peer));
         self.get_endpoint().set_trust(trust);
         let mut dialling = self.dialling.lock();
         dialling.addresses.clear();
@@ -159,5 +165,29 @@ impl Network {
         faults.set_partition(injection.partition_inbound, injection.partition_outbound);
         faults.set_extra_delay(Duration::from_millis(injection.link_delay_ms.into()));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::MemberId;
+
+    use super::*;
+
+    #[test]
+    fn member_connects_only_to_aggregators_and_with_few_nodes() {
+        let create_member = |node| NodeId::Member {
+            member: MemberId(0),
+            node,
+        };
+        let aggregator = NodeId::Aggregator {
+            aggregator: 0,
+            committee: 0,
+        };
+        assert!(may_connect(create_member(0), aggregator));
+        assert!(may_connect(aggregator, create_member(MAX_MEMBER_NODES - 1)));
+        assert!(!may_connect(aggregator, create_member(MAX_MEMBER_NODES)));
+        assert!(!may_connect(create_member(0), create_member(1)));
+        assert!(!may_connect(aggregator, aggregator));
     }
 }

@@ -247,7 +247,7 @@ impl<S: DecisionStore> Acceptor<S> {
         // The rate limit keeps a clock jump from expiring current IDs for ever.
         let watermark_ms = match self.registers.store.get_marks().watermark_ms {
             0 => target_ms,
-            current_ms => target_ms.min(current_ms + 2 * elapsed / MILLISECOND),
+            current_ms => target_ms.min(current_ms.saturating_add(2 * elapsed / MILLISECOND)),
         };
         self.registers.raise_watermark(watermark_ms)
     }

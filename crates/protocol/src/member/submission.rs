@@ -11,6 +11,9 @@ use crate::query::PerIdentifier;
 use crate::tally::Tally;
 use crate::time::{GATEWAY_TIMEOUT, Micros, OPENING_TARGET};
 
+/// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
+const MAX_BALLOTS_PER_ACCEPTOR: usize = 16;
+
 /// How a query ended at a gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -140,6 +143,17 @@ impl Submission {
         if acceptor.committee != self.committee || self.shares.iter().any(is_duplicate) {
             return None;
         }
+        let is_from_acceptor = |vote: &(u8, QueryShares)| vote.0 == acceptor.aggregator;
+        if self
+            .shares
+            .iter()
+            .filter(|vote| is_from_acceptor(vote))
+            .count()
+            >= MAX_BALLOTS_PER_ACCEPTOR
+        {
+            self.shares
+                .remove(self.shares.iter().position(is_from_acceptor)?);
+        }
         self.shares.push((acceptor.aggregator, shares.clone()));
         let votes = self.shares.iter().filter(|(_, vote)| {
             vote.ballot == shares.ballot
@@ -183,5 +197,72 @@ impl Submission {
                 min_responders,
             }),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+    use crate::consortium::{Consortium, Version};
+    use crate::query::{Fingerprint, QueryId};
+    use crate::value::Ballot;
+
+    #[test]
+    fn shares_of_many_ballots_are_bounded_and_displace_no_other_acceptor() {
+        let mut consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+        let versions = Versions::new(Version {
+            consortium: Consortium::new(consortium.manifest),
+            secrets: consortium.member_secrets.remove(0),
+            installed_at: None,
+        });
+        let (query_id, fingerprint) = (QueryId([1; 16]), Fingerprint([2; 16]));
+        let mut submission = Submission {
+            message: Submit {
+                query_id,
+                fingerprint,
+                manifest_version: 1,
+                sealed_tokens: PerIdentifier::new(),
+                cut_off: 0,
+                expires_at: 0,
+                preempts: false,
+                share_senders: 0,
+            },
+            committee: 0,
+            received_at: 0,
+            timeout_at: 0,
+            coordinator: None,
+            tried: 0,
+            shares: Vec::new(),
+        };
+        let mut add_refusal = |aggregator, round| {
+            let shares = QueryShares {
+                query_id,
+                ballot: Ballot {
+                    round,
+                    ..Ballot::default()
+                },
+                fingerprint,
+                manifest_version: 1,
+                responder_count: None,
+                shares: PerIdentifier::new(),
+            };
+            submission.add_shares(
+                AggregatorNode {
+                    committee: 0,
+                    aggregator,
+                },
+                &shares,
+                &versions,
+            )
+        };
+        assert_eq!(add_refusal(0, 0), None);
+        assert!((1..1_000).all(|round| add_refusal(1, round).is_none()));
+        assert_eq!(
+            add_refusal(2, 0),
+            Some(Outcome::TooFewResponders { min_responders: 2 })
+        );
+        assert_eq!(submission.shares.len(), 2 + MAX_BALLOTS_PER_ACCEPTOR);
     }
 }

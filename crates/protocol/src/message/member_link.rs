@@ -242,6 +242,14 @@ impl MemberMessage {
 
 impl AggregatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
+        if let Self::Shares(all_shares) = self {
+            return require(
+                all_shares
+                    .iter()
+                    .all(|query| query.shares.len() <= MAX_IDENTIFIERS),
+                "a query has more than 8 shares",
+            );
+        }
         let Self::Batch(batch) = self else {
             return Ok(());
         };

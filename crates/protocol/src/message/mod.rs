@@ -4,7 +4,7 @@ mod member_link;
 mod peer_link;
 
 use bytes::Bytes;
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{MAX_MEMBER_NODES, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub use member_link::*;
@@ -12,6 +12,14 @@ pub use peer_link::*;
 
 /// The ALPN name of this wire format. Nodes with different names do not connect.
 pub const WIRE_PROTOCOL: &str = "nilhaven-query/1";
+
+/// The longest frame to or from a member node, other than a manifest. It holds the shares of the
+/// largest accept, at under 100 bytes for each query. Decoding can take 50 times a frame's size.
+const MAX_MEMBER_LINK_BYTES: usize = 128 * MAX_BATCH_TOKENS;
+/// The first byte of an encoded [`Message::Manifest`].
+const MANIFEST_TAG: u8 = 4;
+
+const _: () = assert!(MAX_MEMBER_NODES as u32 <= NodeBits::BITS);
 
 /// Any message, grouped by the roles that may send and receive it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +77,13 @@ impl Message {
 
     /// Decodes `frame`, and checks its limits and that `sender` may send it to `receiver`.
     pub fn decode(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Result<Self, MessageError> {
+        let is_member_link = [sender, receiver]
+            .iter()
+            .any(|node| matches!(node, NodeId::Member { .. }));
+        require(
+            !is_member_link || frame.len() <= MAX_MEMBER_LINK_BYTES || frame[0] == MANIFEST_TAG,
+            "a frame to or from a member node exceeds 1 MiB",
+        )?;
         let message: Self = postcard::from_bytes_exact(frame)
             .map_err(|error| MessageError::Malformed(error.to_string()))?;
         if !message.is_permitted(sender, receiver) {
@@ -87,9 +102,7 @@ impl Message {
     fn is_permitted(&self, sender: NodeId, receiver: NodeId) -> bool {
         use NodeId::{Aggregator, Member};
         match (self, sender, receiver) {
-            (Self::Member(_), Member { node, .. }, Aggregator { .. }) => {
-                u32::from(node) < NodeBits::BITS
-            }
+            (Self::Member(_), Member { node, .. }, Aggregator { .. }) => node < MAX_MEMBER_NODES,
             (Self::Aggregator(_), Aggregator { .. }, Member { .. }) | (Self::Manifest(_), ..) => {
                 true
             }

@@ -3,7 +3,7 @@
 use nilhaven_manifest::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{MessageError, NodeBits, require};
+use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, require};
 use crate::decision_store::BucketDigest;
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
@@ -241,6 +241,10 @@ impl AcceptorMessage {
                     [accept.gateways.len(), accept.share_senders.len()]
                         == [accept.proposal.entries.len(); 2],
                     "an accept needs the gateways and share senders of each entry",
+                )?;
+                require(
+                    accept.proposal.entries.len() <= MAX_BATCH_TOKENS,
+                    "an accept has more than 8192 entries",
                 )?;
                 validate_proposal(&accept.proposal)
             }

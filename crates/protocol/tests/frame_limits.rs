@@ -1,0 +1,111 @@
+//! Size limits that decoding enforces.
+
+use std::sync::Arc;
+
+use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_protocol::message::{
+    Accept, AcceptorMessage, AggregatorMessage, MAX_BATCH_TOKENS, ManifestMessage, Message,
+    MessageError, QueryShares,
+};
+use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId, QueryKey};
+use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal};
+
+const MEMBER: NodeId = NodeId::Member {
+    member: MemberId(0),
+    node: 0,
+};
+const AGGREGATOR: NodeId = NodeId::Aggregator {
+    aggregator: 0,
+    committee: 0,
+};
+
+fn is_over_limit(sender: NodeId, receiver: NodeId, message: impl Into<Message>) -> bool {
+    match Message::decode(sender, receiver, &message.into().encode()) {
+        Ok(_) => false,
+        Err(MessageError::Invalid(_)) => true,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+/// Every field has its longest encoding.
+fn create_shares(query_count: usize, share_count: usize) -> AggregatorMessage {
+    let shares = QueryShares {
+        query_id: QueryId([1; 16]),
+        ballot: Ballot {
+            epoch: u32::MAX,
+            round: u64::MAX,
+            incarnation: u64::MAX,
+        },
+        fingerprint: Fingerprint([2; 16]),
+        manifest_version: u32::MAX,
+        responder_count: Some(u16::MAX),
+        shares: vec![FieldElement::ONE; share_count].into(),
+    };
+    AggregatorMessage::Shares(vec![shares; query_count])
+}
+
+fn create_accept(entry_count: usize) -> AcceptorMessage {
+    let create_entry = |number: usize| Entry {
+        key: QueryKey {
+            query_id: QueryId((number as u128).to_be_bytes()),
+            member: MemberId(0),
+        },
+        fingerprint: Fingerprint([2; 16]),
+        masked_sums: Default::default(),
+    };
+    AcceptorMessage::Accept(Accept {
+        proposal: Proposal {
+            ballot: Ballot::default(),
+            basis: Arc::new(Basis {
+                manifest_version: 1,
+                scoring: None,
+            }),
+            entries: (0..entry_count).map(create_entry).collect(),
+        },
+        gateways: vec![1; entry_count],
+        share_senders: vec![1; entry_count],
+        zero_seed: [3; 32],
+        is_new: true,
+    })
+}
+
+#[test]
+fn shares_of_the_largest_accept_reach_a_member() {
+    assert!(!is_over_limit(
+        AGGREGATOR,
+        AGGREGATOR,
+        create_accept(MAX_BATCH_TOKENS)
+    ));
+    assert!(is_over_limit(
+        AGGREGATOR,
+        AGGREGATOR,
+        create_accept(MAX_BATCH_TOKENS + 1)
+    ));
+    assert!(!is_over_limit(
+        AGGREGATOR,
+        MEMBER,
+        create_shares(MAX_BATCH_TOKENS, MAX_IDENTIFIERS)
+    ));
+    assert!(is_over_limit(
+        AGGREGATOR,
+        MEMBER,
+        create_shares(1, MAX_IDENTIFIERS + 1)
+    ));
+}
+
+#[test]
+fn only_a_manifest_may_exceed_the_limit_of_a_member_link() {
+    for (sender, receiver) in [(AGGREGATOR, MEMBER), (MEMBER, AGGREGATOR)] {
+        assert!(is_over_limit(
+            sender,
+            receiver,
+            create_shares(4 * MAX_BATCH_TOKENS, 1)
+        ));
+        assert!(!is_over_limit(
+            sender,
+            receiver,
+            ManifestMessage::Signed(vec![0; 2 << 20].into())
+        ));
+    }
+}
