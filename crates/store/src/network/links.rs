@@ -49,6 +49,17 @@ impl Router {
         }
     }
 
+    /// Refuses every node but the configured peers in the handshake.
+    fn restrict_trust(&self, trust: Trust) -> Trust {
+        let member = self.member;
+        let peers = self
+            .peers
+            .iter()
+            .map(|&node| NodeId::Member { member, node });
+        let peers: BTreeSet<NodeId> = peers.collect();
+        trust.with_role_filter(move |node_id| peers.contains(&node_id))
+    }
+
     fn complete_call(&self, peer: u8, call_id: u64, reply: Reply) {
         if let Some(caller) = self.pending_calls.lock().remove(&(peer, call_id)) {
             // The caller may have timed out.
@@ -62,9 +73,6 @@ impl Handler for Router {
         let (Event::Connected(node_id) | Event::Disconnected(node_id) | Event::Frame(node_id, _)) =
             &event;
         let Some(peer) = self.find_peer(*node_id) else {
-            if matches!(event, Event::Connected(_)) {
-                tracing::warn!(%node_id, "ignoring a node that is not among the configured store peers");
-            }
             return;
         };
         match event {
@@ -136,7 +144,7 @@ impl Links {
             private_key: config.private_key,
             listen: Some(config.listen),
             protocol: PROTOCOL,
-            trust: config.trust,
+            trust: router.restrict_trust(config.trust),
             faults: config.faults,
         };
         let endpoint = Endpoint::start(endpoint_config, router.clone())?;
@@ -161,7 +169,7 @@ impl Links {
     }
 
     pub(crate) fn set_trust(&self, trust: Trust) {
-        self.endpoint.set_trust(trust);
+        self.endpoint.set_trust(self.router.restrict_trust(trust));
     }
 
     pub(crate) fn list_connected_peers(&self) -> BTreeSet<u8> {

@@ -328,3 +328,36 @@ async fn drained_node_stops_serving_and_leading_but_still_stores() {
     drained.set_drained(false);
     group.wait_for_report_count(0, 1).await;
 }
+
+#[tokio::test]
+async fn node_outside_the_configured_group_cannot_connect() {
+    let mut group = Group::start(3).await;
+    group.size = 4;
+    let config = group.create_config(3);
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let endpoint = nilhaven_transport::Endpoint::start(
+        nilhaven_transport::EndpointConfig {
+            local: config.local,
+            certificate_chain: config.certificate_chain,
+            private_key: config.private_key,
+            listen: None,
+            protocol: "nilhaven-store/1",
+            trust: config.trust,
+            faults: None,
+        },
+        std::sync::Arc::new(move |event| drop(sender.send(event))),
+    )
+    .unwrap();
+    let target = group.create_config(0);
+    endpoint.set_dial_targets(vec![(target.local, target.listen.to_string())]);
+    let timeout = std::time::Duration::from_secs(1);
+    assert!(tokio::time::timeout(timeout, events.recv()).await.is_err());
+
+    // The same endpoint connects once the node lists it.
+    group.kill_node(0);
+    group.start_node(0);
+    assert_eq!(
+        events.recv().await,
+        Some(nilhaven_transport::Event::Connected(target.local))
+    );
+}
