@@ -79,6 +79,6 @@ Delaying every `fdatasync` through `LD_PRELOAD` showed that a group never became
 
 So leases outlast a failover only while syncs take less than about 200 ms.
 
-Flipping one byte of a data directory never gave a wrong state in 2,000 cases. It does abort the process when it hits
-certain fields of a `fjall` keyspace manifest, so the test leaves those files out. Quarantining after a crash during
+Flipping one byte of a data directory never gave a wrong state in 2,000 cases. It did abort the process when it hit
+certain fields of a `fjall` keyspace manifest, until the store verified those itself (`security-review.md`). Quarantining after a crash during
 start-up was rejected: a kill at the wrong moment would discard a good disk.

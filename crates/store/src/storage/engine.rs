@@ -6,6 +6,7 @@ use std::path::Path;
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 
+use super::engine_check::verify_database;
 use crate::codec::create_corruption_error;
 
 /// The smallest limit that `fjall` accepts. It bounds what a restart replays.
@@ -13,7 +14,18 @@ const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const MAX_CACHED_FILES: usize = 256;
 
+/// Verifies and opens a database that [`create_database`] made.
 pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
+    verify_database(path).map_err(|error| {
+        io::Error::new(
+            error.kind(),
+            format!("cannot verify {}: {error}", path.display()),
+        )
+    })?;
+    create_database(path, cache_bytes)
+}
+
+pub(super) fn create_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
     Database::builder(path)
         .cache_size(cache_bytes)
         .worker_threads(1)
@@ -23,10 +35,20 @@ pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Databas
         .map_err(convert_error)
 }
 
-/// Opens a keyspace whose filters and block indexes are paged through the cache, so that its
+/// Opens a keyspace that [`create_keyspace`] made.
+pub(super) fn open_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
+    if !database.keyspace_exists(name) {
+        return Err(create_corruption_error(format!(
+            "keyspace {name} is missing"
+        )));
+    }
+    create_keyspace(database, name)
+}
+
+/// Creates a keyspace whose filters and block indexes are paged through the cache, so that its
 /// memory does not grow with its size. `lsm_tree`'s warning about small cache shards concerns
 /// unpartitioned filters, so it does not apply.
-pub(super) fn open_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
+pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Keyspace> {
     let create_options = || {
         KeyspaceCreateOptions::default()
             .max_memtable_size(MAX_MEMTABLE_BYTES)

@@ -9,7 +9,9 @@ use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 
 use super::directory::DataDirectory;
-use super::engine::{convert_error, open_database, open_keyspace, sync_database};
+use super::engine::{
+    convert_error, create_database, create_keyspace, open_database, open_keyspace, sync_database,
+};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Entry, LogId, Vote};
 
@@ -53,7 +55,7 @@ impl LogDatabase {
         let path = directory.get_log_path();
         if !path.exists() {
             let incoming = directory.create_incoming()?;
-            open_keyspace(&open_database(incoming.path(), CACHE_BYTES)?, "log")?;
+            create_keyspace(&create_database(incoming.path(), CACHE_BYTES)?, "log")?;
             directory.publish(incoming, &path)?;
         }
         let database = open_database(&path, CACHE_BYTES)?;

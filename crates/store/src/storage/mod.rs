@@ -2,6 +2,7 @@
 
 pub(crate) mod directory;
 mod engine;
+mod engine_check;
 mod expiry;
 pub(crate) mod initial;
 pub(crate) mod log;

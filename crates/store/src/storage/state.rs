@@ -17,7 +17,9 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use super::engine::{convert_error, open_database, open_keyspace, sync_database};
+use super::engine::{
+    convert_error, create_database, create_keyspace, open_database, open_keyspace, sync_database,
+};
 use super::schema::{
     PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key, create_report_key,
     parse_report_id,
@@ -31,6 +33,9 @@ pub(super) const RECORDS_DIRECTORY: &str = "records";
 pub(super) const INDEX_DIRECTORY: &str = "index";
 /// The key of `pruned_before` in `changes`. It sorts before every log index.
 const PRUNED_KEY: &[u8] = &[0];
+/// The key in `changes` of the first log index that it does not include. `fjall` silently cuts its
+/// journal at a corrupt entry, which can leave a flushed keyspace ahead of the other.
+const END_KEY: &[u8] = &[0, 0];
 /// Replaying a row of `changes` costs about as much as replaying this many tokens.
 const CHANGE_ROW_COST: u64 = 8;
 
@@ -96,9 +101,9 @@ impl State {
         path: &Path,
         records: impl Iterator<Item = (Slice, Slice)>,
     ) -> io::Result<()> {
-        let database = open_database(&path.join(RECORDS_DIRECTORY), 1 << 20)?;
-        open_keyspace(&database, "changes")?;
-        let keyspace = open_keyspace(&database, "records")?;
+        let database = create_database(&path.join(RECORDS_DIRECTORY), 1 << 20)?;
+        let changes = create_keyspace(&database, "changes")?;
+        let keyspace = create_keyspace(&database, "records")?;
         let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
         let mut previous_key = Slice::empty();
         for (key, value) in records {
@@ -106,6 +111,12 @@ impl State {
                 return Err(io::Error::other(
                     "record keys are not ascending, or are too long",
                 ));
+            }
+            if key == PROGRESS_KEY {
+                let marker = encode_marker(decode::<Progress>(&value)?.applied);
+                let mut ingestion = changes.start_ingestion().map_err(convert_error)?;
+                ingestion.write(END_KEY, marker).map_err(convert_error)?;
+                ingestion.finish().map_err(convert_error)?;
             }
             previous_key = key.clone();
             ingestion.write(key, value).map_err(convert_error)?;
@@ -134,6 +145,12 @@ impl State {
     }
 
     fn replay_changes(&self, progress: &Progress) -> io::Result<()> {
+        let end = self.changes.get(END_KEY).map_err(convert_error)?;
+        if end.is_some_and(|end| end != encode_marker(progress.applied)) {
+            return Err(create_corruption_error(
+                "the records and the index changes end at different log indexes",
+            ));
+        }
         let marker = self.get_checkpoint_end()?;
         let pruned_before = self
             .changes
@@ -187,6 +204,7 @@ impl State {
             batch.insert(&self.changes, PRUNED_KEY, encode(&marker));
             checkpoints.pruned_before = marker;
         }
+        batch.insert(&self.changes, END_KEY, encode_marker(progress.applied));
         batch.insert(&self.records, PROGRESS_KEY, encode(progress));
         batch.commit().map_err(convert_error)?;
         self.index.apply(changes);

@@ -16,10 +16,10 @@ use crate::codec::{decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation, SnapshotMeta};
 use crate::report::ReportState;
-use crate::storage::Storage;
 use crate::storage::directory::DataDirectory;
 use crate::storage::schema::{ExpiryEntry, Record};
 use crate::storage::snapshot::{SnapshotData, receive_state};
+use crate::storage::{Failure, Storage};
 use crate::test_data::{create_entry, create_report, mutate_bytes};
 
 /// A data directory that has logged and applied [`create_fixture_entries`], as a map from each
@@ -163,11 +163,8 @@ async fn open_corrupt_directory(
     let directory = TempDir::new().unwrap();
     unpack_directory(directory.path());
     let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
-    // `fjall` aborts the process on some corruptions of its keyspace manifests, `keyspaces/N/vM`.
-    let is_manifest = |name: &str| name.contains("/keyspaces/") && name.contains("/v");
     let files: Vec<_> = files
         .into_iter()
-        .filter(|(name, _)| !is_manifest(name))
         .filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?)))
         .collect();
     let (name, contents) = file.get(&files);
@@ -200,6 +197,75 @@ proptest! {
     fn corrupt_byte_on_disk_never_yields_a_wrong_state(file: prop::sample::Index, position: prop::sample::Index, mask in 1..=u8::MAX) {
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(open_corrupt_directory(file, position, mask));
     }
+}
+
+async fn assert_corrupt(path: &Path, description: &str) {
+    let error = open_storage(path, &StoreOptions::default()).await.err();
+    let failure = error.as_ref().map(Failure::from_error);
+    assert_eq!(failure, Some(Failure::Corrupt), "{description}: {error:?}");
+}
+
+#[tokio::test]
+async fn damaged_engine_metadata_is_reported_as_corruption() {
+    let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
+    let mut case_count = 0;
+    for (name, contents) in files {
+        let file_name = name.rsplit('/').next().unwrap();
+        let is_keyspace = contents.is_none() && file_name.parse::<u64>().is_ok();
+        if !is_keyspace && !["current", "version"].contains(&file_name) {
+            continue;
+        }
+        let directory = TempDir::new().unwrap();
+        unpack_directory(directory.path());
+        fs::rename(
+            directory.path().join(name),
+            directory.path().join("removed"),
+        )
+        .unwrap();
+        assert_corrupt(directory.path(), &format!("without {name}")).await;
+        if file_name == "current" {
+            let directory = TempDir::new().unwrap();
+            unpack_directory(directory.path());
+            let number = u64::from_le_bytes(*contents.unwrap().first_chunk().unwrap());
+            let path = directory
+                .path()
+                .join(name)
+                .with_file_name(format!("v{number}"));
+            let mut manifest = fs::read(&path).unwrap();
+            manifest[0] ^= 1;
+            fs::write(path, manifest).unwrap();
+            assert_corrupt(directory.path(), &format!("manifest of {name}")).await;
+        }
+        case_count += 1;
+    }
+    // Two databases, with five keyspaces including those of `fjall` itself.
+    assert_eq!(case_count, 2 + 2 * 5);
+}
+
+#[tokio::test]
+async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
+    let directory = TempDir::new().unwrap();
+    let options = StoreOptions::default();
+    let mut storage = open_storage(directory.path(), &options).await.unwrap();
+    apply_entries(&mut storage.machine, create_fixture_entries())
+        .await
+        .unwrap();
+    let state = storage.machine.get_current().state;
+    state.records.rotate_memtable_and_wait().unwrap();
+
+    // The records are flushed, and their index changes are only in the journal.
+    let copy = TempDir::new().unwrap();
+    drop((state, storage));
+    fs::rename(
+        directory.path().join("state-0"),
+        copy.path().join("state-0"),
+    )
+    .unwrap();
+    let journal_path = copy.path().join("state-0/records/0.jnl");
+    let mut journal = fs::read(&journal_path).unwrap();
+    journal[0] = u8::MAX;
+    fs::write(journal_path, journal).unwrap();
+    assert_corrupt(copy.path(), "corrupt journal").await;
 }
 
 fn encode_sample_record() -> Vec<u8> {
