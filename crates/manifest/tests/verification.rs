@@ -407,6 +407,18 @@ fn the_last_routing_entry_at_or_before_a_timestamp_applies() {
     );
 }
 
+#[test]
+fn a_routing_entry_cannot_remove_a_committee() {
+    let mut manifest = create_consortium().manifest;
+    let create_entry = |(from_ms, committee_count)| RoutingEntry {
+        from_ms,
+        committee_count,
+    };
+    manifest.routing = [(0, 2), (1000, 1)].map(create_entry).to_vec();
+    let message = manifest.validate().unwrap_err().to_string();
+    assert!(message.contains("must not decrease"), "{message}");
+}
+
 /// A coordinator names the version under which acceptors open a response. With equal masks in two
 /// versions, it could open current scores under superseded cohorts.
 #[test]

@@ -1,8 +1,5 @@
-//! Changes of rules, members and committees under query load.
+//! Changes of rules and members under query load.
 
-use nilhaven_cluster::{AggregatorInfo, PortReservation};
-use nilhaven_manifest::RoutingEntry;
-use nilhaven_setup::{ManifestChanges, local::LocalConsortium};
 use serde_json::Value;
 
 use super::load::{DEVICE, report_at_every_member, run_under_load};
@@ -87,80 +84,4 @@ fn a_removed_member_is_locked_out_and_the_others_keep_their_answers() {
         );
         assert_eq!(cluster.send(node, "GET", "/readyz", "").status, 503);
     }
-}
-
-#[test]
-fn a_second_committee_takes_new_query_ids_and_old_ones_keep_their_answers() {
-    let cluster = TestCluster::start();
-    let (operators, nodes) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
-    let ports = PortReservation::choose_range(6).unwrap();
-    let genesis = cluster
-        .processes
-        .get_prepared()
-        .consortium
-        .get_manifest()
-        .clone();
-    report_at_every_member(&cluster);
-
-    let mut file = cluster.file.clone();
-    let mut processes = Vec::new();
-    run_under_load(&cluster, || {
-        for (port, entry) in (ports.base_port..).zip(&genesis.manifest().aggregators) {
-            let arguments = format!(
-                "org set-addresses --address {} --address 127.0.0.1:{port}",
-                entry.addresses[0]
-            );
-            operators.run_command(&entry.name, &arguments);
-        }
-        operators.change_manifest(&cluster, "--update a0,a1,a2", &[], &nodes);
-        for (http_port, name) in (ports.base_port + 3..).zip(["a0", "a1", "a2"]) {
-            operators.run_command(name, "manifest accept");
-            let (process, node, api_token) = operators.start_node(name, 1, http_port, "");
-            processes.push(process);
-            file.aggregators.push(AggregatorInfo { node, api_token });
-        }
-        let api = Api::new(file);
-        assert_eq!(
-            api.send_until_available("a0-1", "GET", "/readyz", "")
-                .status,
-            200
-        );
-
-        // The commands require a minute of notice, so this version is signed and sent directly.
-        let from_ms = jiff::Timestamp::now().as_millisecond() as u64 + 8000;
-        let changes = ManifestChanges {
-            add_routing: Some(RoutingEntry {
-                from_ms,
-                committee_count: 2,
-            }),
-            ..ManifestChanges::default()
-        };
-        let successor = LocalConsortium::open(&operators.root)
-            .unwrap()
-            .sign_successor(&changes)
-            .unwrap();
-        let receipt = api.send(
-            "a1",
-            "PUT",
-            "/v1/manifest",
-            str::from_utf8(&successor.to_bytes()).unwrap(),
-        );
-        assert_eq!(receipt.status, 200, "{receipt:?}");
-
-        let list_decisions = |from_ms: u64, to_ms: u64| {
-            api.send(
-                "a0-1",
-                "GET",
-                &format!("/v1/decisions?from_ms={from_ms}&to_ms={to_ms}"),
-                "",
-            )
-        };
-        wait_until("10 verdicts of the second committee", || {
-            let response = list_decisions(from_ms, from_ms + 60_000);
-            (response.text.matches(r#""digest":""#).count() >= 10)
-                .then_some(())
-                .ok_or(response)
-        });
-        assert_eq!(list_decisions(from_ms - 60_000, from_ms).text, "");
-    });
 }

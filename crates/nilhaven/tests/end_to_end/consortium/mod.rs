@@ -1,6 +1,7 @@
 //! Set-up by separate organizations, and changes to a running consortium, through the command line.
 
 mod changes;
+mod committees;
 pub mod load;
 mod rotation;
 mod setup;
