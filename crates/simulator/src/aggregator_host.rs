@@ -5,10 +5,12 @@ use std::io;
 use nilhaven_manifest::{AggregatorSecrets, NodeId};
 use nilhaven_protocol::aggregator::{Acceptor, Coordinator, Position, Proposer};
 use nilhaven_protocol::consortium::Versions;
-use nilhaven_protocol::decision_store::Sequence;
+use nilhaven_protocol::decision_store::{DecisionStore as _, Sequence};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox};
+use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
+use nilhaven_protocol::value::Ballot;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
@@ -97,6 +99,16 @@ impl AggregatorHost {
             is_timer_stalled: false,
         });
         Ok(())
+    }
+
+    /// Returns whether the node could promise `key` with no knowledge of a vote in `ballot` or later.
+    pub fn is_unaware(&self, key: &QueryKey, ballot: Ballot) -> bool {
+        let Some(process) = self.process.as_ref().filter(|_| !self.has_bad_disk) else {
+            return false;
+        };
+        let store = process.acceptor.get_store();
+        key.query_id.get_timestamp_ms() >= store.get_marks().watermark_ms
+            && !matches!(store.get(key), Ok(Some(value)) if value.ballot >= ballot)
     }
 
     /// Ends the acceptor, and returns the front, which survives a mere disk error.

@@ -32,6 +32,9 @@ pub enum Violation {
     /// The other Paxos invariant behind P2.
     #[error("BallotReused: one ballot proposes two values for {0:?}")]
     BallotReused(QueryKey),
+    /// The invariant behind P6: every quorum that may vote knows of a chosen value.
+    #[error("ChosenValueLost: fewer than a quorum of acceptors keep the chosen value of {0:?}")]
+    ChosenValueLost(QueryKey),
     /// P1.
     #[error(
         "InvalidVote: a vote on {0:?} has no proposal, fewer than k responders or a wrong count"
@@ -154,14 +157,20 @@ impl Checker {
 
     /// Returns the number of ballots in which `key` got a quorum of votes.
     pub fn count_quorums(&self, key: &QueryKey) -> usize {
-        let polls = self
-            .registers
-            .get(key)
-            .into_iter()
-            .flat_map(|register| &register.polls);
-        polls
-            .filter(|poll| poll.votes.len() >= self.fixture.get_threshold())
+        self.list_quorums()
+            .filter(|quorum| quorum.0 == *key)
             .count()
+    }
+
+    /// Lists the key, the committee and the ballot of every quorum of votes.
+    pub(crate) fn list_quorums(&self) -> impl Iterator<Item = (QueryKey, u8, Ballot)> {
+        self.registers.iter().flat_map(|(&key, register)| {
+            let polls = register
+                .polls
+                .iter()
+                .filter(|poll| poll.votes.len() >= self.fixture.get_threshold());
+            polls.map(move |poll| (key, poll.committee, poll.ballot))
+        })
     }
 
     /// Records a proposal that a coordinator of `committee` sent.

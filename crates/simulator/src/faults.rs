@@ -20,6 +20,7 @@ pub(crate) fn draw_conditions(rng: &mut SimulationRng) -> Conditions {
         max_delay: pick_one(&[1, 5, 20], rng) * MILLISECOND,
         outlier_probability: pick_one(&[0.0, 0.005, 0.03, 0.1], rng),
         max_outlier_delay: pick_one(&[60 * MILLISECOND, SECOND / 2, 2 * SECOND], rng),
+        straggler_probability: pick_one(&[0.0, 0.15, 0.3, 0.5], rng),
         loss_probability: pick_one(&[0.0, 0.0, 0.002, 0.02], rng),
         duplicate_probability: pick_one(&[0.0, 0.02, 0.1], rng),
     }
@@ -104,9 +105,9 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
     1 << bit
 }
 
-/// Draws a step of Paxos or of recovery.
+/// Draws a step of Paxos or of recovery, most often the accept.
 pub(crate) fn draw_step(rng: &mut SimulationRng) -> Steps {
-    1 << rng.random_range(0..=10)
+    pick_one(&[ACCEPT, 1 << rng.random_range(0..=10)], rng)
 }
 
 /// Holds the frames of some steps from some nodes to some others.

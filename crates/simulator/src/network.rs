@@ -6,8 +6,8 @@ use std::collections::BinaryHeap;
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::decision_store::Sequence;
 use nilhaven_protocol::member::{AggregatorNode, Ticket};
-use nilhaven_protocol::message::Message;
-use nilhaven_protocol::time::{MILLISECOND, Micros};
+use nilhaven_protocol::message::{AcceptorMessage, Message};
+use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::SimulationRng;
@@ -32,6 +32,9 @@ pub struct Conditions {
     pub outlier_probability: f64,
     /// The longest unusual delay.
     pub max_outlier_delay: Micros,
+    /// The probability that a prepare or an accept takes up to 2 s, or is lost. It splits votes
+    /// without slowing recoveries down.
+    pub straggler_probability: f64,
     /// The probability that a frame is lost.
     pub loss_probability: f64,
     /// The probability that a frame arrives twice.
@@ -44,6 +47,7 @@ impl Conditions {
         max_delay: 2 * MILLISECOND,
         outlier_probability: 0.0,
         max_outlier_delay: 0,
+        straggler_probability: 0.0,
         loss_probability: 0.0,
         duplicate_probability: 0.0,
     };
@@ -135,7 +139,16 @@ impl Network {
         if self.rng.random_bool(self.conditions.duplicate_probability) {
             self.send_frame(frame.clone());
         }
-        if !self.rng.random_bool(self.conditions.loss_probability) {
+        let is_paxos_request = matches!(
+            frame.message,
+            Message::Acceptor(AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_))
+        );
+        if is_paxos_request && self.rng.random_bool(self.conditions.straggler_probability) {
+            if self.rng.random_bool(0.7) {
+                let delay = self.rng.random_range(0..2 * SECOND);
+                self.schedule_event(frame.receiver, delay, Event::Frame(Box::new(frame)));
+            }
+        } else if !self.rng.random_bool(self.conditions.loss_probability) {
             self.schedule_delayed(frame.receiver, Event::Frame(Box::new(frame)));
         }
     }

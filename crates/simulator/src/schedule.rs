@@ -120,6 +120,9 @@ impl Schedule {
             self.perform_action(action.expect("some weights are positive").0);
             let gap = self.rng.random_range(0..max_gap);
             self.cluster.run_for(gap);
+            if self.rng.random_bool(0.25) {
+                self.cluster.check_stores();
+            }
             for &node in &self.nodes {
                 if self.rng.random_bool(0.15) {
                     self.cluster.start_node(node);
@@ -334,6 +337,7 @@ impl Schedule {
                 .iter()
                 .all(|&node| schedule.cluster.is_voting(node))
         })?;
+        self.cluster.check_stores();
         // Wrong clocks may have moved a watermark, which costs availability until time passes it.
         let marks = aggregators
             .iter()

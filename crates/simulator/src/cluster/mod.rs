@@ -114,6 +114,22 @@ impl Cluster {
         self.checker.check_unchosen_values()
     }
 
+    /// Records a violation if some quorum of acceptors would now overlook a chosen value.
+    pub fn check_stores(&mut self) {
+        let lost = self
+            .checker
+            .list_quorums()
+            .find(|(key, committee, ballot)| {
+                let hosts = self
+                    .aggregators
+                    .values()
+                    .filter(|host| host.position.committee == *committee);
+                hosts.filter(|host| host.is_unaware(key, *ballot)).count()
+                    >= self.fixture.get_threshold()
+            });
+        self.record_result(lost.map_or(Ok(()), |(key, ..)| Err(Violation::ChosenValueLost(key))));
+    }
+
     /// Handles every event of the next `duration`.
     pub fn run_for(&mut self, duration: Micros) {
         self.run_until_frame(duration, |_| false);

@@ -247,3 +247,53 @@ fn an_empty_disk_gets_every_page_and_an_intact_one_gets_none() {
         );
     }
 }
+
+#[test]
+fn replies_to_an_earlier_run_do_not_lead_back_into_its_epoch() {
+    let mut cluster = start_cluster(1, 3600);
+    let get_request_id = |frame: &Frame| match frame.message {
+        Message::Acceptor(AcceptorMessage::RecoveryReply { request_id, .. }) => Some(request_id),
+        _ => None,
+    };
+    // The peers' replies to the first request of the first run are held.
+    let first_id = std::cell::OnceCell::new();
+    cluster.hold_frames(move |frame| {
+        frame.sender != A[0]
+            && get_request_id(frame).is_some_and(|id| id == *first_id.get_or_init(|| id))
+    });
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(BALLOT_TIME);
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(RECOVERY_TIME);
+    assert_voting(&cluster, &A);
+    let used_epoch = cluster.get_marks(A[0]).unwrap().epoch;
+
+    // They reach the third run before any reply to its own request.
+    cluster.restart_node(A[0], Replaced);
+    cluster.hold_frames(|frame| {
+        frame.receiver != A[0] && get_recovery_request(frame) == Some(&ReadEpoch)
+    });
+    cluster.run_for(BALLOT_TIME);
+    cluster.hold_frames(|_| false);
+    cluster.run_for(RECOVERY_TIME);
+    assert_voting(&cluster, &A);
+    assert!(cluster.get_marks(A[0]).unwrap().epoch > used_epoch);
+}
+
+#[test]
+fn a_forgotten_vote_does_not_complete_a_quorum_later() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = create_request(&cluster, 0);
+    run_ballot(&mut cluster, A[1], request, &A, &A[..2]);
+    cluster.hold_frames(|frame| is_accept(frame) || (frame.sender, frame.receiver) == (A[0], A[1]));
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(RECOVERY_TIME);
+    assert!(cluster.is_voting(A[0]) && !cluster.holds_value(A[0], &request.key));
+
+    // The late accept would be the third vote, and a0, a3 and a4 know nothing of the value.
+    cluster.hold_frames(|frame| is_accept(frame) && frame.receiver != A[2]);
+    cluster.run_for(BALLOT_TIME);
+    cluster.drop_held_frames();
+    run_ballot_on(&mut cluster, A[0], request, &[A[0], A[3], A[4]]);
+    assert_quorums(&cluster, request, 1);
+}
