@@ -13,7 +13,7 @@ pub struct AdmissionControl(Mutex<Admission>);
 /// Held by an admitted query.
 pub struct Permit<'a> {
     control: &'a AdmissionControl,
-    admitted_at: Micros,
+    received_at: Micros,
 }
 
 impl Drop for Permit<'_> {
@@ -21,7 +21,7 @@ impl Drop for Permit<'_> {
         self.control
             .0
             .lock()
-            .release(self.admitted_at, read_monotonic());
+            .release(self.received_at, read_monotonic());
     }
 }
 
@@ -33,13 +33,17 @@ impl AdmissionControl {
     }
 
     /// Returns a permit, or `None` if the query must be refused as overloaded.
-    pub fn try_admit(&self, aggregator_queue_time: Micros) -> Option<Permit<'_>> {
+    pub fn try_admit(
+        &self,
+        aggregator_queue_time: Micros,
+        received_at: Micros,
+    ) -> Option<Permit<'_>> {
         let now = read_monotonic();
         let queue_time = aggregator_queue_time.max(get_busy_time(now));
         let is_admitted = self.0.lock().try_admit(queue_time, now);
         is_admitted.then(|| Permit {
             control: self,
-            admitted_at: now,
+            received_at,
         })
     }
 }

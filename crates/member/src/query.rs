@@ -4,7 +4,7 @@ use nilhaven_api::{IdentifierResult, RefusalCause};
 use nilhaven_http::{QueryError, QueryOutcome, ValidQuery};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_node::clock::{convert_to_micros, read_clocks};
-use nilhaven_node::get_busy_time;
+use nilhaven_node::estimate_thread_delay;
 use nilhaven_protocol::member::{Completion, Outcome, Query};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::query::{Fingerprint, QueryId};
@@ -15,8 +15,8 @@ use crate::node::Node;
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
 
-/// Bounds the estimate of how long a request waited before it was read.
-const MAX_SOCKET_WAIT: Micros = 20 * MILLISECOND;
+/// The most of the deadline that is set aside for delays of this node's own thread.
+const MAX_THREAD_DELAY: Micros = 20 * MILLISECOND;
 
 impl Node {
     /// Answers `query` by its deadline.
@@ -74,18 +74,18 @@ impl Node {
         let query_id = QueryId(query.query_id.into_bytes());
         self.exchange
             .read_gateway(|gateway| gateway.check_query_id(query_id, read_clocks()))?;
-        // The request may have waited in its socket for part of the time that this thread has been busy.
+
         let parsed_at = convert_to_micros(query.received_at);
         let received_at = parsed_at
-            - (get_busy_time(parsed_at) / 2)
-                .min(MAX_SOCKET_WAIT)
+            - estimate_thread_delay(parsed_at)
+                .min(MAX_THREAD_DELAY)
                 .min(parsed_at);
         let aggregator_queue_time = self
             .exchange
             .read_gateway(|gateway| gateway.get_queue_time(received_at));
         let _permit = self
             .admission
-            .try_admit(aggregator_queue_time)
+            .try_admit(aggregator_queue_time, received_at)
             .ok_or(Outcome::Rejected(Rejection::Overloaded))?;
         let client_timeout = query
             .deadline

@@ -12,4 +12,4 @@ mod wake_pacing;
 pub use bulk_pool::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 pub use manifests::Manifests;
 pub use network::Network;
-pub use wake_pacing::get_busy_time;
+pub use wake_pacing::{estimate_thread_delay, get_busy_time};

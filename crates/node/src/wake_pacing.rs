@@ -22,7 +22,9 @@ static WOKEN_AT: Cell<Micros> = const { Cell::new(0) };
     static MEAN_WAIT: Cell<Micros> = const { Cell::new(0) };
     /// How much longer than intended the last sleep took.
     static OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
-    /// The smoothed oversleep, which shows how long threads wait for a core.
+    /// The interval that the last sleep kept, or 0 if the thread did not sleep.
+static APPLIED_INTERVAL: Cell<Micros> = const { Cell::new(0) };
+/// The smoothed oversleep, which shows how long threads wait for a core.
 static MEAN_OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
 /// When the thread should have started its current run of work.
     static BUSY_SINCE: Cell<Micros> = const { Cell::new(Micros::MAX) };
@@ -41,7 +43,9 @@ pub fn pace_wakes(builder: &mut Builder, base_interval: Micros, is_adaptive: boo
     };
     builder.on_thread_park(move || {
         let (interval, mut wake_at) = (get_interval(), read_monotonic());
+        APPLIED_INTERVAL.set(0);
         if MEAN_WAIT.get() < interval {
+            APPLIED_INTERVAL.set(interval);
             let duration = (WOKEN_AT.get() + interval).saturating_sub(wake_at);
             wake_at += duration;
             std::thread::sleep(Duration::from_micros(duration));
@@ -66,4 +70,10 @@ pub fn pace_wakes(builder: &mut Builder, base_interval: Micros, is_adaptive: boo
 /// An event that arrived meanwhile has been queued for up to that long.
 pub fn get_busy_time(now: Micros) -> Micros {
     now.saturating_sub(BUSY_SINCE.get())
+}
+
+/// Estimates how much later than a client expects the calling thread answers: a request waits in its
+/// socket for part of an interval and of the busy time, and the answer for part of an interval.
+pub fn estimate_thread_delay(now: Micros) -> Micros {
+    APPLIED_INTERVAL.get() + get_busy_time(now) / 2
 }

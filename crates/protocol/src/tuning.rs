@@ -8,9 +8,13 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The least time between two batches of one coordinator.
     pub batch_interval_ms: u16,
-    /// How many nodes of each member get every batch at once.
+    /// How many nodes of each member get every batch at once. With 2, a stalled node delays no batch.
+    /// It is 1 because that doubles the batch frames; raise it where cores are plentiful and scorers
+    /// stall often (journal/tuning.md).
     pub replicas_asked: u8,
-    /// Whether a batch waits for every connected member until the cut-off.
+    /// Whether a batch waits for every connected member until the cut-off, which adds the members
+    /// whose stall ends in time. It is off because one stalled member then delays every query; turn
+    /// it on if responders matter more than median latency (journal/tuning.md).
     pub fixed_cut_off: bool,
     /// The most queries that one coordinator works on at a time.
     pub coordinator_query_limit: u32,

@@ -1,6 +1,6 @@
 //! Refuses queries at the gateway while the exchange is overloaded, before they cost any work.
 
-use crate::time::{MILLISECOND, Micros, OPENING_TARGET, smooth_queue_time};
+use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, smooth_queue_time};
 
 /// How often the limit changes. A change shows in latencies only after about this long.
 const ADJUSTMENT_INTERVAL: Micros = 120 * MILLISECOND;
@@ -10,7 +10,7 @@ const CONGESTION_TIME: Micros = 150 * MILLISECOND;
 /// How long congestion must be absent before the limit grows quickly.
 const CALM_TIME: Micros = 700 * MILLISECOND;
 /// A latency that the cut-off rules out, unless work waits in queues.
-const OVERDUE_LATENCY: Micros = OPENING_TARGET + 2 * MILLISECOND;
+const OVERDUE_LATENCY: Micros = GATEWAY_TIMEOUT - MILLISECOND;
 /// How long an overdue query counts as evidence of congestion.
 const OVERDUE_MEMORY: Micros = 80 * MILLISECOND;
 const MIN_LIMIT: usize = 4;
@@ -76,10 +76,10 @@ impl Admission {
         is_admitted
     }
 
-    /// Ends a query that was admitted at `admitted_at`.
-    pub fn release(&mut self, admitted_at: Micros, now: Micros) {
+    /// Ends a query that was received at `received_at`.
+    pub fn release(&mut self, received_at: Micros, now: Micros) {
         self.in_flight_count -= 1;
-        if now >= admitted_at + OVERDUE_LATENCY {
+        if now >= received_at + OVERDUE_LATENCY {
             self.overdue_until = now + OVERDUE_MEMORY;
         }
     }
@@ -116,7 +116,7 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-    use crate::time::{GATEWAY_TIMEOUT, SECOND};
+    use crate::time::SECOND;
 
     const TARGET: Micros = 12 * MILLISECOND;
     const EPISODE: Range<Micros> = 2 * SECOND..3 * SECOND;
@@ -137,8 +137,8 @@ mod tests {
             } else {
                 (0, 100 * MILLISECOND)
             };
-            while let Some(admitted_at) = in_flight.pop_front_if(|time| now >= *time + latency) {
-                admission.release(admitted_at, now);
+            while let Some(received_at) = in_flight.pop_front_if(|time| now >= *time + latency) {
+                admission.release(received_at, now);
             }
             if admission.try_admit(queue_time, now) {
                 in_flight.push_back(now);
