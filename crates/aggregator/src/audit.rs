@@ -3,6 +3,7 @@
 //! One JSON Lines file per UTC day. Records hold no identifier, token, query ID or score.
 
 use std::io::{self, Write as _};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -164,7 +165,10 @@ impl AuditLog {
 }
 
 fn append_records(directory: &Path, records: &[u8]) -> io::Result<()> {
-    std::fs::create_dir_all(directory)?;
+    std::fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
     let path = directory.join(Timestamp::now().strftime("%Y-%m-%d.jsonl").to_string());
     let mut file = std::fs::File::options()
         .create(true)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::thread;
 
@@ -33,7 +34,10 @@ pub(crate) fn lock_directory(path: &Path) -> Result<File, DecisionError> {
             .ancestors()
             .take_while(|ancestor| !ancestor.exists())
             .count();
-        fs::create_dir_all(path)?;
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path)?;
         for ancestor in fs::canonicalize(path)?.ancestors().take(missing_count + 1) {
             File::open(ancestor)?.sync_all()?;
         }

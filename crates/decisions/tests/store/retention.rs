@@ -1,5 +1,7 @@
 //! Expiry bounds disk and memory, and never loses the marks.
 
+use std::os::unix::fs::MetadataExt;
+
 use nilhaven_protocol::decision_store::{DecisionStore, Marks};
 
 use crate::support::{TestStore, create_key, create_proposal, list_segments};
@@ -61,4 +63,12 @@ fn marks_outlive_the_segment_that_recorded_them() {
         TestStore::open(directory.path(), 1).store.get_marks(),
         marks
     );
+}
+
+#[test]
+fn new_directory_is_private() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("decisions");
+    TestStore::open(&path, 1000);
+    assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
 }

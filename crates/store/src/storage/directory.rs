@@ -11,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
@@ -28,7 +29,11 @@ pub(crate) struct DataDirectory {
 impl DataDirectory {
     /// Creates the directory if needed, locks it, and checks its format version.
     pub(crate) fn open(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
+        // Reports hold plaintext identifiers.
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path)?;
         let path = path.canonicalize()?;
         let lock = File::create(path.join("LOCK"))?;
         lock.try_lock().map_err(|error| {

@@ -4,6 +4,7 @@ mod formats;
 mod reference;
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -116,4 +117,12 @@ async fn previous_run_cannot_apply_after_a_freeze() {
     );
     assert_eq!(storage.machine.get_current().progress.applied, None);
     assert_eq!(storage.disk.get_failure(), None);
+}
+
+#[test]
+fn new_data_directory_is_private() {
+    let parent = TempDir::new().unwrap();
+    let path = parent.path().join("data");
+    DataDirectory::open(&path).unwrap();
+    assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
 }
