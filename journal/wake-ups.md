@@ -41,7 +41,9 @@ The gain of huge code pages alone is within the noise of these runs, and was not
 
 *Pacing* is interrupt moderation for a thread: one that was woken again soon after going idle sleeps out the interval, and
 then handles everything at once. It is adaptive because the best fixed interval is 1 ms or less for latency at 12,000/s,
-and 3 ms at 24,000/s. How much a thread oversleeps is a free measure of how short of cores the machine is.
+and 3 ms at 24,000/s. How much a thread oversleeps is a free measure of how short of cores the machine is. The
+defaults were then doubled, to 2 ms and 1 ms, growing up to threefold: on separate machines the packet rate limits first,
+and no thread oversleeps (scale-runs.md).
 
 *Link delays at the aggregator* removes an artefact, not a cost of the product: a member node woke once more for every
 frame that it sent, to release it on time. No real network does that.

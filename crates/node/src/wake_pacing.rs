@@ -31,7 +31,7 @@ static MEAN_OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
 }
 
 /// Makes the threads of `builder` wake at most once per `interval` while they are busy.
-/// If `is_adaptive`, the interval grows up to sixfold while the machine is short of cores.
+/// If `is_adaptive`, the interval grows up to threefold while the machine is short of cores.
 pub fn pace_wakes(builder: &mut Builder, base_interval: Micros, is_adaptive: bool) {
     let get_interval = move || {
         let extension = if is_adaptive {
@@ -39,7 +39,7 @@ pub fn pace_wakes(builder: &mut Builder, base_interval: Micros, is_adaptive: boo
         } else {
             0
         };
-        base_interval + extension.min(5 * base_interval)
+        base_interval + extension.min(2 * base_interval)
     };
     builder.on_thread_park(move || {
         let (interval, mut wake_at) = (get_interval(), read_monotonic());

@@ -43,8 +43,8 @@ impl Default for Tuning {
             fixed_cut_off: false,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
-            member_wake_interval_us: 1_000,
-            aggregator_wake_interval_us: 500,
+            member_wake_interval_us: 2_000,
+            aggregator_wake_interval_us: 1_000,
 
             queue_target_ms: 12,
             spare_share_senders: 1,
