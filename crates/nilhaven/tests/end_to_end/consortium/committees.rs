@@ -129,8 +129,8 @@ fn query_ids_that_move_after_they_were_opened_keep_their_answers() {
         .list_decisions(from_ms, get_unix_ms());
     let has_moved =
         |query: &serde_json::Value| decisions.contains(query["query_id"].as_str().unwrap());
-    assert!(queries.iter().any(has_moved), "{decisions}");
     for (query, answer) in queries.iter().zip(answers) {
         assert_eq!(cluster.query_until_final("m01-1", query).text, answer);
     }
+    assert!(queries.iter().any(has_moved), "{decisions}");
 }
