@@ -10,6 +10,7 @@ import random
 import uuid
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from datetime import datetime, timezone
 from functools import partial
 from typing import Any
@@ -37,7 +38,7 @@ class Workload:
         self._random = random.Random(seed)
         self._serial_numbers = itertools.count()
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._is_stopping = False
+        self._stop_event = asyncio.Event()
         self._changed_subjects: deque[tuple[float, str]] = deque()
         self._sent_queries: list[tuple[int, str, list[str]]] = []
         self.probes = list_probes(self._setup)
@@ -72,8 +73,8 @@ class Workload:
         task.add_done_callback(handle_done)
 
     async def _sleep_randomly(self, max_delay_s: float) -> None:
-        if not self._is_stopping:
-            await asyncio.sleep(self._random.uniform(0, max_delay_s))
+        with suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(self._stop_event.wait(), self._random.uniform(0, max_delay_s))
 
     async def _retry_write(self, member: int, subject: str, operation: Operation) -> None:
         """Repeats a write at random nodes, and has `subject` queried as soon as it must show."""
@@ -82,7 +83,7 @@ class Workload:
             if 200 <= exchange.status < 500 and exchange.status != 429:
                 self._changed_subjects.append((exchange.received_s + VISIBILITY_S, subject))
                 return
-            if self._is_stopping:
+            if self._stop_event.is_set():
                 return
             await self._sleep_randomly(2 * RETRY_DELAY_S)
 
@@ -164,7 +165,7 @@ class Workload:
         self, run_case: Callable[[], Coroutine[Any, Any, None]], rate: float
     ) -> None:
         due_s = read_clock()
-        while not self._is_stopping:
+        while not self._stop_event.is_set():
             self._spawn_task(run_case())
             due_s += self._random.expovariate(rate)
             await asyncio.sleep(due_s - read_clock())
@@ -187,6 +188,6 @@ class Workload:
 
     async def stop_traffic(self) -> None:
         """Waits for the cases in progress, so that every request is in the history."""
-        self._is_stopping = True
+        self._stop_event.set()
         while self._tasks:
             await asyncio.wait(self._tasks)

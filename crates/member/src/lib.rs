@@ -3,6 +3,7 @@
 mod admission;
 mod backend;
 mod exchange;
+mod fresh_start;
 mod node;
 mod query;
 mod reports;

@@ -19,6 +19,7 @@ use nilhaven_transport::{Event, Trust};
 
 use crate::admission::AdmissionControl;
 use crate::exchange::Exchange;
+use crate::fresh_start::FreshStartRecorder;
 use crate::responder::Responder;
 use crate::tokenizer::Tokenizer;
 
@@ -187,8 +188,10 @@ impl Node {
     }
 
     async fn run_ticks(self: Arc<Self>) {
+        let mut recorder = FreshStartRecorder::default();
         loop {
             self.handle_tick();
+            recorder.record_change(&self.exchange, &self.store);
             tokio::time::sleep(TICK_INTERVAL).await;
         }
     }

@@ -100,11 +100,13 @@ impl Responder {
         permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Scores, Decline> {
         let _permit = permit.ok_or(Decline::Backlog)?;
-        let batch = self
+        let mut batch = self
             .exchange
             .read_gateway(|gateway| OpenedBatch::open(batch, gateway, read_clocks()))?;
         let mut features = vec![None; batch.tokens.len()];
         let store_time_s = self.store.lookup_all(&batch.tokens, &mut features)?;
+        let fresh_start_s = self.store.get_fresh_start_s()?;
+        batch.fresh_window = batch.fresh_window.extend_to(fresh_start_s, store_time_s);
         let levels = self
             .scorer
             .score_batch(&batch.tokens, &features, batch.unix_ms)

@@ -95,6 +95,7 @@ impl fmt::Debug for Command {
 pub(crate) enum Operation {
     Save(StoredReport),
     Retract { report_id: String },
+    SetFreshStart(Option<u32>),
 }
 
 impl Operation {
@@ -102,6 +103,7 @@ impl Operation {
         match self {
             Self::Save(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
+            Self::SetFreshStart(_) => 8,
         }
     }
 }
@@ -111,4 +113,5 @@ impl Operation {
 pub(crate) enum Outcome {
     Save(SaveOutcome),
     Retract(RetractOutcome),
+    SetFreshStart,
 }

@@ -205,7 +205,7 @@ impl Store {
             .await?;
         let convert_outcome = |outcome| match outcome {
             Outcome::Save(outcome) => Ok(outcome),
-            Outcome::Retract(_) => Err(Unavailability::InvalidMessage.into()),
+            _ => Err(Unavailability::InvalidMessage.into()),
         };
         outcomes.into_iter().map(convert_outcome).collect()
     }
@@ -305,6 +305,20 @@ impl Store {
     /// Returns the current store time, the clock of `Features::saved_at_s`.
     pub fn get_store_time_s(&self) -> Result<u32, Stale> {
         self.lookup_all(&[], &mut [])
+    }
+
+    /// Records the store time at which the member's fresh window starts, or that it is closed.
+    pub async fn set_fresh_start_s(&self, start_s: Option<u32>) -> Result<(), StoreError> {
+        let operations = [Operation::SetFreshStart(start_s)].into_iter();
+        let queue = &self.inner.live_writes;
+        queue.write(&self.inner.node, operations, false).await?;
+        Ok(())
+    }
+
+    /// Returns the last value of [`Store::set_fresh_start_s`] on any node, from memory.
+    pub fn get_fresh_start_s(&self) -> Result<Option<u32>, Stale> {
+        let lease = &self.inner.node.lease;
+        lease.read_state(|state| *state.fresh_start_s.lock())
     }
 
     /// Returns whether the node holds a lease, is a voter and is not drained.

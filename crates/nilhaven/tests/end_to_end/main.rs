@@ -6,6 +6,7 @@ mod client_commands;
 mod consortium;
 mod disk_faults;
 mod fresh_lane;
+mod fresh_window;
 mod harness;
 mod key_share;
 mod launcher;

@@ -92,6 +92,17 @@ impl Absences {
             .collect()
     }
 
+    /// Returns whether a neighbour of `member` has been absent ever since this node started.
+    pub fn has_unseen_neighbour(&self, consortium: &Consortium, member: MemberId) -> bool {
+        let is_unseen = |index: usize| {
+            let presence = self.0.get(&consortium.manifest.members[index].id);
+            presence.is_none_or(|presence| !presence.was_ever_present)
+        };
+        consortium
+            .get_member_index(member)
+            .is_some_and(|member_index| list_neighbours(consortium, member_index).any(is_unseen))
+    }
+
     /// Returns the age of the longest outage among the neighbours of `member`.
     pub fn get_neighbour_outage(
         &self,

@@ -530,6 +530,7 @@ impl Coordinator {
             neighbour_outage: self
                 .absences
                 .get_neighbour_outage(newest, member, now.monotonic),
+            has_unseen_neighbour: self.absences.has_unseen_neighbour(newest, member),
         })
     }
 }

@@ -331,15 +331,21 @@ impl Links {
         select_median_clock(readings, threshold).unwrap_or(now.unix_ms)
     }
 
-    /// Returns the longest outage of a neighbour that a majority of organizations vouches for: 0 if
-    /// there is none, and `None` if no majority is heard.
-    pub fn get_neighbour_outage(&self, threshold: usize, now: Micros) -> Option<Micros> {
-        let outages = self.read_organizations(now, |_, status, age| {
-            status
-                .neighbour_outage
-                .map_or(0, |outage| outage.saturating_add(age))
-        });
-        let rank = (outages.clone().count() + 1).checked_sub(threshold)?;
-        select_smallest(outages, rank)
+    /// Returns the bounds that a majority of organizations vouches for on the longest outage of a
+    /// neighbour: 0 if there is none, and `None` if no majority is heard.
+    pub fn get_neighbour_outage(&self, threshold: usize, now: Micros) -> Option<[Micros; 2]> {
+        let select_bound = |is_upper: bool| {
+            let outages = self.read_organizations(now, |_, status, age| {
+                if is_upper && status.has_unseen_neighbour {
+                    return Micros::MAX;
+                }
+                status
+                    .neighbour_outage
+                    .map_or(0, |outage| outage.saturating_add(age))
+            });
+            let rank = (outages.clone().count() + 1).checked_sub(threshold)?;
+            select_smallest(outages, rank)
+        };
+        Some([select_bound(false)?, select_bound(true)?])
     }
 }

@@ -22,19 +22,43 @@ const MAX_BATCH_SKEW_MS: u64 = 30_000;
 pub struct FreshWindow {
     /// Reports younger than this many seconds are fresh; 0 while no neighbour is in an outage.
     age_limit_s: u32,
+    /// Above `age_limit_s` if the aggregators have restarted, and so may not know an outage's start.
+    max_age_limit_s: u32,
 }
 
 impl FreshWindow {
-    pub(super) fn from_outage(outage: Micros) -> Self {
-        // Store time counts whole seconds, so round up.
-        let age_limit = outage.saturating_add(REPORT_VISIBILITY).div_ceil(SECOND) + 1;
-        Self {
-            age_limit_s: if outage == 0 {
+    pub(super) fn from_outage(bounds: [Micros; 2]) -> Self {
+        let [age_limit_s, max_age_limit_s] = bounds.map(|outage| {
+            // Store time counts whole seconds, so round up.
+            let age_limit = outage.saturating_add(REPORT_VISIBILITY).div_ceil(SECOND) + 1;
+            if outage == 0 {
                 0
             } else {
                 age_limit.try_into().unwrap_or(u32::MAX)
-            },
+            }
+        });
+        Self {
+            age_limit_s,
+            max_age_limit_s,
         }
+    }
+
+    /// Widens the window back to `start_s`, which the member recorded earlier, as far as the
+    /// aggregators cannot rule that out. Both arguments are store times.
+    pub fn extend_to(self, start_s: Option<u32>, store_time_s: u32) -> Self {
+        let recorded_limit_s =
+            start_s.map_or(0, |start_s| store_time_s.saturating_sub(start_s) + 1);
+        Self {
+            age_limit_s: self
+                .age_limit_s
+                .max(recorded_limit_s.min(self.max_age_limit_s)),
+            ..self
+        }
+    }
+
+    /// Returns the store time of the oldest fresh report, or `None` if the window is closed.
+    pub fn get_start_s(self, store_time_s: u32) -> Option<u32> {
+        Some(store_time_s.saturating_sub(self.age_limit_s.checked_sub(1)?))
     }
 
     /// Returns whether a token whose latest report was saved `age_s` seconds ago is fresh.
@@ -63,7 +87,8 @@ pub struct OpenedBatch {
     version: Arc<Version<MemberSecrets>>,
     digest: [u8; 32],
     labels: Vec<Label>,
-    fresh_window: FreshWindow,
+    /// Which reports go into the fresh lane.
+    pub fresh_window: FreshWindow,
     /// The batch's timestamp, which scorers use as the current time.
     pub unix_ms: u64,
     /// The tokens to score.
@@ -117,5 +142,27 @@ impl OpenedBatch {
             nonce,
             masked_values,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recorded_start_applies_only_while_the_aggregators_lack_it() {
+        let get_start_s = |bounds, recorded_s| {
+            let window = FreshWindow::from_outage(bounds);
+            window.extend_to(recorded_s, 1_000).get_start_s(1_000)
+        };
+        assert_eq!(get_start_s([0, 0], Some(100)), None);
+        assert_eq!(get_start_s([10 * SECOND; 2], Some(100)), Some(985));
+        assert_eq!(get_start_s([0, Micros::MAX], None), None);
+        assert_eq!(get_start_s([0, Micros::MAX], Some(100)), Some(100));
+        assert_eq!(get_start_s([10 * SECOND, Micros::MAX], None), Some(985));
+        assert_eq!(
+            get_start_s([10 * SECOND, Micros::MAX], Some(100)),
+            Some(100)
+        );
     }
 }

@@ -122,6 +122,9 @@ pub struct Status {
     pub queue_time: u32,
     /// The age of the longest ongoing outage among the receiver's neighbours.
     pub neighbour_outage: Option<Micros>,
+    /// Whether a neighbour has been absent since the sender started, so that its outage may be
+    /// older than `neighbour_outage`.
+    pub has_unseen_neighbour: bool,
 }
 
 /// The quota that pays for an OPRF request.

@@ -3,6 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `e`, expiry time, report ID | empty |
+//! | `f` | the store time at which the fresh window starts, if it is open |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `p` | [`Progress`] |
 //! | `r`, report ID | [`Record`] |
@@ -19,6 +20,7 @@ use crate::raft_types::{LogId, StoredMembership};
 use crate::report::{ReportRecord, ReportState, StoredReport};
 
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
+pub(super) const FRESH_START_KEY: &[u8] = b"f";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const REPORT_PREFIX: u8 = b'r';
 

@@ -21,8 +21,8 @@ use super::engine::{
     convert_error, create_database, create_keyspace, open_database, open_keyspace, sync_database,
 };
 use super::schema::{
-    PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key, create_report_key,
-    parse_report_id,
+    FRESH_START_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
+    create_report_key, parse_report_id,
 };
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
@@ -72,6 +72,8 @@ impl Drop for DeferredRemoval {
 
 pub(crate) struct State {
     pub index: Index,
+    /// A copy of the row `FRESH_START_KEY`, for readers that must not block.
+    pub fresh_start_s: Mutex<Option<u32>>,
     pub(super) records: Keyspace,
     changes: Keyspace,
     pub(super) database: Database,
@@ -129,6 +131,7 @@ impl State {
         let database = open_database(&path.join(RECORDS_DIRECTORY), options.cache_bytes)?;
         let state = Self {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
+            fresh_start_s: Mutex::default(),
             records: open_keyspace(&database, "records")?,
             changes: open_keyspace(&database, "changes")?,
             database,
@@ -141,7 +144,14 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
+        state.load_fresh_start()?;
         Ok((state, progress))
+    }
+
+    pub(super) fn load_fresh_start(&self) -> io::Result<()> {
+        let start_s: Option<Option<u32>> = self.read_value(FRESH_START_KEY)?;
+        *self.fresh_start_s.lock() = start_s.flatten();
+        Ok(())
     }
 
     fn replay_changes(&self, progress: &Progress) -> io::Result<()> {

@@ -10,7 +10,9 @@ use nilhaven_crypto::Token;
 
 use openraft::EntryPayload;
 
-use super::schema::{Progress, Record, create_leader_key, create_report_key, create_tally_key};
+use super::schema::{
+    FRESH_START_KEY, Progress, Record, create_leader_key, create_report_key, create_tally_key,
+};
 use super::state::State;
 use super::tally::Tally;
 use crate::clock::convert_to_seconds;
@@ -69,6 +71,11 @@ impl<'a> Transaction<'a> {
             Operation::Save(report) => self.save_report(report).map(Outcome::Save),
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
+            }
+            Operation::SetFreshStart(start_s) => {
+                self.pending_rows
+                    .insert(FRESH_START_KEY.to_vec(), encode(start_s));
+                Ok(Outcome::SetFreshStart)
             }
         };
         let outcomes = command
@@ -196,12 +203,16 @@ impl<'a> Transaction<'a> {
                 .then(|| encode(&pending.tally));
             (value.is_some() || pending.was_stored).then(|| (create_tally_key(token), value))
         });
+        let sets_fresh_start = self.pending_rows.contains_key(FRESH_START_KEY);
         let rows = self
             .pending_rows
             .into_iter()
             .map(|(key, value)| (key, Some(value)));
         self.state
             .commit(rows.chain(tally_rows), &changes, &self.progress)?;
+        if sets_fresh_start {
+            self.state.load_fresh_start()?;
+        }
         Ok(self.progress)
     }
 }

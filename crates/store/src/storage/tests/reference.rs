@@ -104,6 +104,7 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
                         .or_insert(Some((report.clone(), index as u32))),
                 ),
                 Operation::Retract { report_id } => drop(reference.insert(report_id.clone(), None)),
+                Operation::SetFreshStart(_) => {}
             }
         }
         entries.push(create_entry(index as u64, Some(day * DAY_MS), operations));
