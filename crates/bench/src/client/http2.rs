@@ -9,18 +9,23 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Uri};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::task::JoinHandle;
 
 use super::{Origin, Request, Response};
 
 /// Large enough that flow control never delays a response.
 const WINDOW_BYTES: u32 = 1 << 26;
 
-type Connection = OnceCell<SendRequest<Bytes>>;
+struct Connection {
+    sender: SendRequest<Bytes>,
+    /// Ends when the connection closes.
+    task: JoinHandle<Result<(), h2::Error>>,
+}
 
 #[derive(Default)]
 pub(super) struct Multiplexer {
     /// Concurrent requests wait for one connection attempt. A failure replaces the cell.
-    current: Mutex<Arc<Connection>>,
+    current: Mutex<Arc<OnceCell<Connection>>>,
 }
 
 impl Multiplexer {
@@ -29,10 +34,11 @@ impl Multiplexer {
         origin: &Origin,
         request: &Request,
     ) -> io::Result<Response> {
-        let connection = self.current.lock().clone();
+        let connection = self.select_connection();
         let sender = connection
             .get_or_try_init(|| Box::pin(open_connection(origin)))
             .await?
+            .sender
             .clone();
         exchange_messages(sender, origin, request)
             .await
@@ -45,12 +51,24 @@ impl Multiplexer {
             })
     }
 
+    /// Discards a connection that closed while it was idle, so that it does not fail the next request.
+    fn select_connection(&self) -> Arc<OnceCell<Connection>> {
+        let mut current = self.current.lock();
+        if current
+            .get()
+            .is_some_and(|connection| connection.task.is_finished())
+        {
+            *current = Arc::default();
+        }
+        current.clone()
+    }
+
     pub(super) fn clear(&self) {
         *self.current.lock() = Arc::default();
     }
 }
 
-async fn open_connection(origin: &Origin) -> io::Result<SendRequest<Bytes>> {
+async fn open_connection(origin: &Origin) -> io::Result<Connection> {
     let (sender, connection) = h2::client::Builder::new()
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
@@ -58,8 +76,8 @@ async fn open_connection(origin: &Origin) -> io::Result<SendRequest<Bytes>> {
         .await
         .map_err(io::Error::other)?;
     // The requests in flight receive the error with which the connection ends.
-    tokio::spawn(connection);
-    Ok(sender)
+    let task = tokio::spawn(connection);
+    Ok(Connection { sender, task })
 }
 
 async fn exchange_messages(
@@ -102,4 +120,52 @@ async fn exchange_messages(
         status,
         body: body.freeze(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use http::Method;
+    use nilhaven_workload::Target;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::NodeEndpoint;
+
+    #[tokio::test]
+    async fn connection_that_closed_while_idle_does_not_fail_the_next_request() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = NodeEndpoint {
+            target: Target::MemberNode { member: 0, node: 0 },
+            url: format!("http://{}", listener.local_addr().unwrap()),
+            api_token: "token".into(),
+            ca_certificates: Arc::default(),
+        };
+        // Closes each connection after one response.
+        tokio::spawn(async move {
+            loop {
+                let (stream, _) = listener.accept().await.unwrap();
+                let mut connection = h2::server::handshake(stream).await.unwrap();
+                let (_, mut responder) = connection.accept().await.unwrap().unwrap();
+                responder
+                    .send_response(http::Response::new(()), true)
+                    .unwrap();
+                connection.graceful_shutdown();
+                while connection.accept().await.is_some() {}
+            }
+        });
+        let (origin, multiplexer) = (
+            Origin::new(&endpoint, b"h2").unwrap(),
+            Multiplexer::default(),
+        );
+        let request = Request::new(Method::GET, "/", "");
+
+        for _ in 0..2 {
+            let response = multiplexer.send_request(&origin, &request).await.unwrap();
+            assert_eq!(response.status, 200);
+            let connection = multiplexer.current.lock().clone();
+            while !connection.get().unwrap().task.is_finished() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
 }
