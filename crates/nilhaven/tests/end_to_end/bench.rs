@@ -113,21 +113,49 @@ fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
 
 #[test]
 fn shards_drive_a_cluster_that_was_started_separately() {
+    run_separately("--set consortium.committees=2", false);
+}
+
+#[test]
+fn scoring_services_return_the_levels_that_the_checker_expects() {
+    run_separately("--set consortium.committees=1", true);
+}
+
+/// Runs every step for separate machines on two loopback addresses, with `overrides` applied to the workload.
+fn run_separately(overrides: &str, has_scoring_services: bool) {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
-    let ports = PortReservation::choose_range(2 * (6 * 3 + 3)).unwrap();
+    let ports = PortReservation::choose_range(3 * 6 * 3 + 2 * 2 * 3).unwrap();
     let hosts = ["127.0.0.1", "127.0.0.2"];
     fs::write(
         directory.join("hosts.toml"),
         format!("member_hosts = {hosts:?}\naggregator_hosts = {hosts:?}"),
     )
     .unwrap();
-    run_in(
-        &directory,
-        &format!(
-            "bench prepare --workload WORKLOAD --dir cluster --hosts hosts.toml --base-port {}",
-            ports.base_port
-        ),
+    let inputs = format!("--workload WORKLOAD {overrides} --dir cluster");
+    let prepare = format!(
+        "bench prepare {inputs} --hosts hosts.toml --base-port {}",
+        ports.base_port
     );
+    let _services = if has_scoring_services {
+        run_in(&directory, &format!("{prepare} --scoring-services"));
+        assert_eq!(
+            raise_response_times(&directory.join("cluster/nodes")),
+            6 * 3
+        );
+        let start_services = |host| {
+            let arguments = format!("bench score {inputs} --host {host}");
+            BackgroundProcess::spawn(&mut build_in(&directory, &arguments))
+        };
+        Some(hosts.map(start_services))
+    } else {
+        run_in(&directory, &prepare);
+        let error = run_failing(&mut build_in(
+            &directory,
+            &format!("bench score {inputs} --host 127.0.0.1"),
+        ));
+        assert!(error.contains("without --scoring-services"), "{error}");
+        None
+    };
     let _launchers = hosts.map(|host| {
         run_in(
             &directory,
@@ -142,7 +170,7 @@ fn shards_drive_a_cluster_that_was_started_separately() {
         )
     });
 
-    let common = format!("--workload WORKLOAD {SHORT_RUN} --dir cluster --shards 2");
+    let common = format!("{inputs} {SHORT_RUN} --shards 2");
     let arguments = format!("bench collect {common} --listen 127.0.0.1:0 --json run.json");
     let mut collector =
         BackgroundProcess::spawn(build_in(&directory, &arguments).stderr(Stdio::piped()));
@@ -167,6 +195,19 @@ fn shards_drive_a_cluster_that_was_started_separately() {
     let log: Vec<String> = log.collect();
     assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
     assert_checked_run(&read_json(&directory.join("run.json")));
+}
+
+/// Raises `response_time_ms` for a loaded machine. Returns the number of nodes that call a scoring service.
+fn raise_response_times(nodes_directory: &Path) -> usize {
+    let mut node_count = 0;
+    for entry in fs::read_dir(nodes_directory).unwrap() {
+        let path = entry.unwrap().path().join("node.toml");
+        let config = fs::read_to_string(&path).unwrap();
+        let raised = config.replace("response_time_ms = 15", "response_time_ms = 80");
+        node_count += usize::from(raised != config);
+        fs::write(path, raised).unwrap();
+    }
+    node_count
 }
 
 #[test]
