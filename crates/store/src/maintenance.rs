@@ -25,9 +25,6 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
         publish_metrics(node);
         let pass = async {
             purge_log(node, replica).await;
-            if node.is_drained() {
-                hand_over_leadership(node, replica).await;
-            }
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
                 log_clocks(node, replica).await;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
@@ -41,7 +40,6 @@ pub(crate) struct Node {
     pub unix_clock: RwLock<UnixClock>,
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,
-    pub drained: AtomicBool,
     pub controls: mpsc::Sender<Control>,
 }
 
@@ -65,13 +63,8 @@ impl Node {
         self.unix_clock.read()()?.try_into().ok()
     }
 
-    pub(crate) fn is_drained(&self) -> bool {
-        self.drained.load(Ordering::Relaxed)
-    }
-
     pub(crate) fn is_ready(&self) -> bool {
-        !self.is_drained()
-            && self.lease.read_state(|_| ()).is_ok()
+        self.lease.read_state(|_| ()).is_ok()
             && self.get_replica().is_ok_and(|replica| replica.is_voter())
     }
 
@@ -114,7 +107,6 @@ impl Node {
     pub(crate) fn get_status(&self) -> StoreStatus {
         let status = StoreStatus {
             is_ready: self.is_ready(),
-            is_drained: self.is_drained(),
             connected_peers: self.links.list_connected_peers().into_iter().collect(),
             lease_age_ms: self.lease.get_age_ms(),
             ..StoreStatus::default()

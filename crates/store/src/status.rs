@@ -22,10 +22,8 @@ pub enum Role {
 pub struct StoreStatus {
     /// This node's part in the group.
     pub role: Role,
-    /// Whether the node is a voter, holds a lease and is not drained.
+    /// Whether the node is a voter and holds a lease.
     pub is_ready: bool,
-    /// Whether the node has been drained for maintenance.
-    pub is_drained: bool,
     /// Number of the leader, if one is known.
     pub leader: Option<u8>,
     /// Numbers of the nodes that vote.

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -129,7 +128,6 @@ impl Store {
             clock: StoreClock::new(),
             unix_clock: RwLock::new(Arc::new(read_system_clock)),
             replica: RwLock::default(),
-            drained: AtomicBool::new(false),
             controls,
         });
         spawn_task(&node, |node| serve_requests(node, requests));
@@ -294,9 +292,6 @@ impl Store {
         features: &mut [Option<Features>],
     ) -> Result<u32, Stale> {
         let node = &self.inner.node;
-        if node.is_drained() {
-            return Err(Stale);
-        }
         node.lease
             .read_state(|state| state.index.lookup_all(tokens, features))?;
         Ok(convert_to_seconds(node.clock.get_time_ms()))
@@ -321,7 +316,7 @@ impl Store {
         lease.read_state(|state| *state.fresh_start_s.lock())
     }
 
-    /// Returns whether the node holds a lease, is a voter and is not drained.
+    /// Returns whether the node holds a lease and is a voter.
     pub fn is_ready(&self) -> bool {
         self.inner.node.is_ready()
     }
@@ -336,12 +331,6 @@ impl Store {
     /// Returns the node's role, progress and sizes.
     pub fn get_status(&self) -> StoreStatus {
         self.inner.node.get_status()
-    }
-
-    /// Drains the node for maintenance, or ends the drain. A drained node refuses lookups and
-    /// gives up leadership within a second, but still votes and stores copies.
-    pub fn set_drained(&self, is_drained: bool) {
-        self.inner.node.drained.store(is_drained, Ordering::Relaxed);
     }
 
     /// Replaces the trusted certificate authorities.

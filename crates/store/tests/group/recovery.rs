@@ -313,23 +313,6 @@ async fn group_grows_from_three_to_five_nodes() {
 }
 
 #[tokio::test]
-async fn drained_node_stops_serving_and_leading_but_still_stores() {
-    let group = Group::start(3).await;
-    let leader = group.find_leader().await;
-    let drained = group.get_store(leader);
-    drained.set_drained(true);
-    assert!(!drained.is_ready());
-    assert_eq!(look_up(drained, 0), None);
-    wait_until("the drained node follows", || {
-        drained.get_status().role == Role::Follower
-    })
-    .await;
-    save_with_retries(group.get_store((leader + 1) % 3), create_reports(0..1)).await;
-    drained.set_drained(false);
-    group.wait_for_report_count(0, 1).await;
-}
-
-#[tokio::test]
 async fn node_outside_the_configured_group_cannot_connect() {
     let mut group = Group::start(3).await;
     group.size = 4;
