@@ -212,7 +212,8 @@ pub fn validate_report_id(report_id: &str) -> Result<(), FieldError> {
     Err(FieldError::new("report_id", cause))
 }
 
-/// What a write did to a report.
+/// What a write did to a report. The order of the variants is part of the store's wire format: only
+/// append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReportOutcome {
@@ -284,7 +285,7 @@ pub struct ReportBatchResponse {
     pub results: Vec<ReportReceipt>,
 }
 
-/// Whether a saved report counts.
+/// Whether a saved report counts. The order of the variants is part of the disk format: only append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReportState {

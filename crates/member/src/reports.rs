@@ -1,14 +1,14 @@
 //! Tokenizes reports and passes them to the replicated store.
 
 use futures::future::try_join_all;
-use nilhaven_api::{ReportOutcome, ReportState, ValidReport};
+use nilhaven_api::{ReportOutcome, ValidReport};
 use nilhaven_crypto::oprf::Verification;
 use nilhaven_http::{ReportError, SavedReport};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_node::clock::read_monotonic;
 use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
 use nilhaven_protocol::time::{Micros, SECOND};
-use nilhaven_store::{ReportRecord, SaveOutcome, StoredReport};
+use nilhaven_store::{ReportRecord, StoredReport};
 
 use crate::node::Node;
 use crate::tokenizer::RequestOptions;
@@ -60,14 +60,7 @@ impl Node {
             Allowance::Live => self.store.save_reports(reports).await,
             Allowance::Import => self.store.import_reports(reports).await,
         };
-        let outcomes = outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))?;
-        let convert_outcome = |outcome| match outcome {
-            SaveOutcome::Created => ReportOutcome::Created,
-            SaveOutcome::Duplicate => ReportOutcome::Duplicate,
-            SaveOutcome::Conflict => ReportOutcome::Conflict,
-            SaveOutcome::Retracted => ReportOutcome::Retracted,
-        };
-        Ok(outcomes.into_iter().map(convert_outcome).collect())
+        outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))
     }
 }
 
@@ -86,10 +79,6 @@ pub fn convert_record(record: ReportRecord) -> SavedReport {
             currency: report.currency,
             expires_at_ms: report.expires_at_ms,
         }),
-        state: match record.state {
-            nilhaven_store::ReportState::Live => ReportState::Live,
-            nilhaven_store::ReportState::Retracted => ReportState::Retracted,
-            nilhaven_store::ReportState::Expired => ReportState::Expired,
-        },
+        state: record.state,
     }
 }

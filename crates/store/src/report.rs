@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 
 use nilhaven_api::Category;
+pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_index::Features;
@@ -125,17 +126,6 @@ impl fmt::Debug for StoredReport {
     }
 }
 
-/// Whether a report counts in lookups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReportState {
-    /// It counts.
-    Live,
-    /// It was retracted, permanently.
-    Retracted,
-    /// Its expiry time has passed.
-    Expired,
-}
-
 /// Everything the store knows about one report ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReportRecord {
@@ -145,19 +135,6 @@ pub struct ReportRecord {
     pub report: Option<StoredReport>,
     /// Whether the report counts.
     pub state: ReportState,
-}
-
-/// Result of saving one report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SaveOutcome {
-    /// The report is new and was saved.
-    Created,
-    /// The same content was saved before, possibly by this call's own retry after a failover.
-    Duplicate,
-    /// The ID holds different content, which is unchanged.
-    Conflict,
-    /// The ID was retracted earlier, and stays retracted.
-    Retracted,
 }
 
 /// Result of retracting one report ID.
