@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AggregatorIdentity, AggregatorKeyFiles, ConfigError, HttpSection, InjectionSection,
-    TlsIdentity,
     files::Document,
+    keys::load_tls_identity,
     node::{get_default_manifest_dir, read_toml, write_toml},
     sections::{CommonSettings, resolve_paths},
 };
@@ -111,7 +111,7 @@ impl AggregatorConfig {
     /// Reads the key files. It does not compare the key share with the manifest.
     pub fn load_identity(&self) -> Result<AggregatorIdentity, ConfigError> {
         Ok(AggregatorIdentity {
-            tls: TlsIdentity::load(&self.keys.node_certificate, &self.keys.node_certificate)?,
+            tls: load_tls_identity(&self.keys.node_certificate, &self.keys.node_certificate)?,
             encryption_key: Document::read_from(&self.keys.encryption_key)?,
             key_share: Document::read_from(&self.keys.key_share)?,
         })

@@ -6,10 +6,7 @@ use nilhaven_crypto::{
     FingerprintKey, envelope::EncryptionSecretKey, oprf::KeyShare, signing::SigningKey,
 };
 use nilhaven_manifest::{Enrolment, Signed};
-use nilhaven_transport::{
-    CertificateDer, PrivateKeyDer,
-    certificates::{parse_certificate_chain, parse_private_key},
-};
+use nilhaven_transport::certificates::{TlsIdentity, parse_certificate_chain, parse_private_key};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -47,36 +44,18 @@ impl Document for Signed<Enrolment> {
     const ACCESS: Access = Access::Public;
 }
 
-/// A certificate chain, leaf first, and the leaf's private key.
-#[derive(Debug)]
-pub struct TlsIdentity {
-    /// The certificates.
-    pub certificate_chain: Vec<CertificateDer<'static>>,
-    /// The private key. Its `Debug` output is redacted.
-    pub private_key: PrivateKeyDer<'static>,
-}
-
-impl Clone for TlsIdentity {
-    fn clone(&self) -> Self {
-        Self {
-            certificate_chain: self.certificate_chain.clone(),
-            private_key: self.private_key.clone_key(),
-        }
-    }
-}
-
-impl TlsIdentity {
-    /// Reads PEM files. The two paths may name the same file.
-    pub fn load(certificate_path: &Path, key_path: &Path) -> Result<Self, ConfigError> {
-        Ok(Self {
-            certificate_chain: parse_certificate_chain(&read_text(certificate_path)?).map_err(
-                |_| ConfigError::describe_malformed(certificate_path, "no valid PEM certificate"),
-            )?,
-            private_key: parse_private_key(&read_text(key_path)?).map_err(|_| {
-                ConfigError::describe_malformed(key_path, "no valid PEM private key")
-            })?,
-        })
-    }
+/// Reads PEM files. The two paths may name the same file.
+pub(crate) fn load_tls_identity(
+    certificate_path: &Path,
+    key_path: &Path,
+) -> Result<TlsIdentity, ConfigError> {
+    Ok(TlsIdentity {
+        certificate_chain: parse_certificate_chain(&read_text(certificate_path)?).map_err(
+            |_| ConfigError::describe_malformed(certificate_path, "no valid PEM certificate"),
+        )?,
+        private_key: parse_private_key(&read_text(key_path)?)
+            .map_err(|_| ConfigError::describe_malformed(key_path, "no valid PEM private key"))?,
+    })
 }
 
 /// The `[keys]` section of a member node.

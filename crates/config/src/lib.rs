@@ -14,10 +14,9 @@ mod sections;
 
 pub use aggregator::AggregatorConfig;
 pub use error::ConfigError;
-pub use keys::{
-    AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles, TlsIdentity,
-};
+pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles};
 pub use manifest_directory::{ManifestDirectory, read_manifest};
 pub use member::{MemberConfig, StorePeer, StoreSection};
+pub use nilhaven_transport::certificates::TlsIdentity;
 pub use node::{CONFIG_FILE_NAME, MANIFEST_DIRECTORY_NAME, NodeConfig};
 pub use sections::{ApiToken, HttpSection, InjectionSection, TlsFiles};

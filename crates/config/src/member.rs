@@ -11,8 +11,9 @@ use nilhaven_scoring::ScorerConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConfigError, HttpSection, InjectionSection, MemberIdentity, MemberKeyFiles, TlsIdentity,
+    ConfigError, HttpSection, InjectionSection, MemberIdentity, MemberKeyFiles,
     files::Document,
+    keys::load_tls_identity,
     node::{get_default_manifest_dir, get_default_worker_threads, read_toml, write_toml},
     sections::{CommonSettings, resolve_paths},
 };
@@ -185,7 +186,7 @@ impl MemberConfig {
     /// Reads the key files.
     pub fn load_identity(&self) -> Result<MemberIdentity, ConfigError> {
         Ok(MemberIdentity {
-            tls: TlsIdentity::load(&self.keys.node_certificate, &self.keys.node_certificate)?,
+            tls: load_tls_identity(&self.keys.node_certificate, &self.keys.node_certificate)?,
             encryption_key: Document::read_from(&self.keys.encryption_key)?,
             fingerprint_key: Document::read_from(&self.keys.fingerprint_key)?,
         })

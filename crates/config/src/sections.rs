@@ -11,7 +11,7 @@ use nilhaven_transport::LinkDelays;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, TlsIdentity};
+use crate::{ConfigError, TlsIdentity, keys::load_tls_identity};
 
 const MIN_API_TOKEN_BYTES: usize = 16;
 const MAX_WORKER_THREADS: usize = 256;
@@ -66,7 +66,7 @@ pub struct TlsFiles {
 impl HttpSection {
     /// Reads the server's certificate and key, if TLS is configured.
     pub fn load_tls(&self) -> Result<Option<TlsIdentity>, ConfigError> {
-        let load = |files: &TlsFiles| TlsIdentity::load(&files.certificate, &files.private_key);
+        let load = |files: &TlsFiles| load_tls_identity(&files.certificate, &files.private_key);
         self.tls.as_ref().map(load).transpose()
     }
 

@@ -23,6 +23,5 @@ pub use backend::{
     QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 pub use exposition::install_metrics_recorder;
-pub use server::{
-    HttpServer, ServeError, ServerOptions, TlsIdentity, serve_aggregator, serve_member,
-};
+pub use nilhaven_transport::certificates::TlsIdentity;
+pub use server::{HttpServer, ServeError, ServerOptions, serve_aggregator, serve_member};

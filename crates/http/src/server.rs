@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use nilhaven_transport::certificates::TlsIdentity;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
@@ -19,15 +19,6 @@ use crate::{AggregatorBackend, MemberBackend};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Time that [`HttpServer::shutdown`] allows for requests in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The server's certificate chain and private key.
-#[derive(Debug)]
-pub struct TlsIdentity {
-    /// The leaf certificate first.
-    pub certificate_chain: Vec<CertificateDer<'static>>,
-    /// The key of the leaf certificate.
-    pub private_key: PrivateKeyDer<'static>,
-}
 
 /// Settings of the server.
 #[derive(Clone)]

@@ -42,10 +42,7 @@ pub async fn bind_http(
     let listener = TcpListener::bind(http.listen)
         .await
         .with_context(|| format!("cannot listen on http.listen = {}", http.listen))?;
-    let tls = http.load_tls()?.map(|identity| TlsIdentity {
-        certificate_chain: identity.certificate_chain,
-        private_key: identity.private_key,
-    });
+    let tls = http.load_tls()?;
     Ok((listener, tls, ServerOptions::new(http.api_token.as_str())))
 }
 

@@ -15,6 +15,24 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 const NODE_NAME_SUFFIX: &str = ".nilhaven.internal";
 
+/// A certificate chain, leaf first, and the leaf's private key.
+#[derive(Debug)]
+pub struct TlsIdentity {
+    /// The certificates.
+    pub certificate_chain: Vec<CertificateDer<'static>>,
+    /// The private key. Its `Debug` output is redacted.
+    pub private_key: PrivateKeyDer<'static>,
+}
+
+impl Clone for TlsIdentity {
+    fn clone(&self) -> Self {
+        Self {
+            certificate_chain: self.certificate_chain.clone(),
+            private_key: self.private_key.clone_key(),
+        }
+    }
+}
+
 /// Why a certificate could not be issued or parsed.
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {
