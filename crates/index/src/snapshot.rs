@@ -18,7 +18,6 @@ pub struct Snapshot {
     header: VecDeque<u8>,
     files: VecDeque<FileReader>,
     byte_count: u64,
-    marker: Option<Vec<u8>>,
 }
 
 impl Snapshot {
@@ -38,13 +37,7 @@ impl Snapshot {
                 .list_files()
                 .map(|file| FileReader::open(&disk.directory, file))
                 .collect::<Result<_, _>>()?,
-            marker: disk.catalog.marker.clone(),
         })
-    }
-
-    /// Returns the marker of the checkpoint that this snapshot contains.
-    pub fn get_marker(&self) -> Option<&[u8]> {
-        self.marker.as_deref()
     }
 
     /// Returns the total length of the stream.

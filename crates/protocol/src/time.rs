@@ -39,14 +39,6 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
-impl Now {
-    /// Returns what the wall clock of this reading shows at the later time `monotonic`.
-    pub fn extrapolate_unix_ms(&self, monotonic: Micros) -> u64 {
-        self.unix_ms
-            .saturating_add(monotonic.saturating_sub(self.monotonic) / MILLISECOND)
-    }
-}
-
 /// Returns the moving average `average` after the sample `wait`. One long pause fades in a few samples.
 pub fn smooth_queue_time(average: Micros, wait: Micros) -> Micros {
     (3 * average + wait.min(QUERY_DEADLINE / 2)) / 4
