@@ -12,7 +12,9 @@ use crate::{
     AggregatorIdentity, AggregatorKeyFiles, ConfigError, HttpSection, InjectionSection,
     files::Document,
     keys::load_tls_identity,
-    node::{get_default_manifest_dir, read_toml, write_toml},
+    node::{
+        FORMAT_VERSION, get_default_format_version, get_default_manifest_dir, read_toml, write_toml,
+    },
     sections::{CommonSettings, resolve_paths},
 };
 
@@ -24,6 +26,9 @@ fn get_default_worker_threads() -> usize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AggregatorConfig {
+    /// The version of the file format.
+    #[serde(default = "get_default_format_version")]
+    pub format_version: u32,
     /// The aggregator's index in the manifest.
     pub aggregator: u8,
     /// The committee that the node belongs to.
@@ -65,6 +70,7 @@ impl AggregatorConfig {
         listen: SocketAddr,
     ) -> Self {
         Self {
+            format_version: FORMAT_VERSION,
             aggregator,
             committee,
             listen,

@@ -14,7 +14,10 @@ use crate::{
     ConfigError, HttpSection, InjectionSection, MemberIdentity, MemberKeyFiles,
     files::Document,
     keys::load_tls_identity,
-    node::{get_default_manifest_dir, get_default_worker_threads, read_toml, write_toml},
+    node::{
+        FORMAT_VERSION, get_default_format_version, get_default_manifest_dir,
+        get_default_worker_threads, read_toml, write_toml,
+    },
     sections::{CommonSettings, resolve_paths},
 };
 
@@ -22,6 +25,9 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberConfig {
+    /// The version of the file format.
+    #[serde(default = "get_default_format_version")]
+    pub format_version: u32,
     /// The member's ID in the manifest.
     pub member: MemberId,
     /// The node's number within the member.
@@ -138,6 +144,7 @@ impl MemberConfig {
         store: StoreSection,
     ) -> Self {
         Self {
+            format_version: FORMAT_VERSION,
             member,
             node,
             data_dir,

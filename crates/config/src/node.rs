@@ -3,13 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use nilhaven_manifest::NodeId;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     AggregatorConfig, ConfigError, HttpSection, MemberConfig,
     files::{Access, read_text, replace_file},
 };
 
+/// The `format_version` that this release reads and writes.
+pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The name of the configuration file in a generated node directory.
 pub const CONFIG_FILE_NAME: &str = "node.toml";
 /// The name of the manifest directory in a node directory.
@@ -77,11 +79,17 @@ impl NodeConfig {
     }
 }
 
+#[derive(Deserialize)]
+struct Header {
+    #[serde(default = "get_default_format_version")]
+    format_version: u32,
+}
+
 /// Parses `path`, and also returns the absolute directory that contains it.
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<(T, PathBuf), ConfigError> {
     let text = read_text(path)?;
     // The library's own message quotes the whole line, which may hold the API token.
-    let value = toml::from_str(&text).map_err(|error| {
+    let describe_error = |error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line = text
             .bytes()
@@ -90,7 +98,14 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<(T, PathBuf)
             .count()
             + 1;
         ConfigError::describe_malformed(path, format!("line {line}: {}", error.message()))
-    })?;
+    };
+    // The version is checked first, because another version may have keys that this one rejects.
+    let Header { format_version } = toml::from_str(&text).map_err(describe_error)?;
+    if format_version != FORMAT_VERSION {
+        let reason = format!("this release reads {FORMAT_VERSION}, not {format_version}");
+        return Err(ConfigError::describe_setting("format_version", reason));
+    }
+    let value = toml::from_str(&text).map_err(describe_error)?;
     let mut directory = std::path::absolute(path).map_err(ConfigError::wrap_io("resolve", path))?;
     directory.pop();
     Ok((value, directory))
@@ -100,6 +115,11 @@ pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Conf
     let text =
         toml::to_string(value).map_err(|error| ConfigError::describe_malformed(path, error))?;
     replace_file(path, text.as_bytes(), Access::Private)
+}
+
+/// A file without `format_version` has version 1, whichever release reads it.
+pub(crate) fn get_default_format_version() -> u32 {
+    1
 }
 
 pub(crate) fn get_default_manifest_dir() -> PathBuf {

@@ -58,6 +58,22 @@ fn a_saved_configuration_is_private_and_loads_unchanged() {
 }
 
 #[test]
+fn version_1_fixtures_load_and_a_later_version_is_refused() {
+    assert_eq!(
+        load_text(MEMBER).unwrap().node_id().to_string(),
+        "member-3-node-1"
+    );
+    assert_eq!(
+        load_text(AGGREGATOR).unwrap().node_id().to_string(),
+        "aggregator-2-committee-0"
+    );
+    assert_invalid(
+        &format!("format_version = 2\nlater_key = true\n{MEMBER}"),
+        "format_version",
+    );
+}
+
+#[test]
 fn an_unknown_key_is_reported_with_its_line() {
     let message = load_text(&MEMBER.replace("node = 1\ndata_dir", "node = 1\ndata_directory"))
         .unwrap_err()
