@@ -34,6 +34,15 @@ fn capture_fixture_opens() {
     assert_eq!(frames[0].payload, b"hi");
 }
 
+#[test]
+fn capture_of_a_later_version_is_refused() {
+    let text = include_str!("../fixtures/capture-v1.jsonl").replace("version\":1", "version\":2");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let error = read_capture(file.path()).unwrap_err();
+    assert_eq!(error.to_string(), "format_version is 2; expected 1");
+}
+
 proptest! {
     #[test]
     fn decoding_is_independent_of_chunk_boundaries(
