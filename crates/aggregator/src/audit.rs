@@ -180,3 +180,54 @@ fn append_records(directory: &Path, records: &[u8]) -> io::Result<()> {
         .and_then(|()| file.sync_data())
         .inspect_err(|_| drop(file.set_len(length)))
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+    use serde_json::Value;
+
+    use super::*;
+
+    /// Parses each line, and removes its `time` after checking that it is a timestamp.
+    fn parse_records(text: &str) -> Vec<Value> {
+        let parse_record = |line| {
+            let mut record: Value = serde_json::from_str(line).unwrap();
+            serde_json::from_value::<Timestamp>(record["time"].take()).unwrap();
+            record
+        };
+        text.lines().map(parse_record).collect()
+    }
+
+    #[tokio::test]
+    async fn records_match_the_version_1_fixture() {
+        let mut previous = generate_consortium(5, 3, 2, 2, &mut rand::rng()).manifest;
+        let mut manifest = previous.clone();
+        previous.members.remove(4);
+        manifest.members.remove(0);
+        manifest.version = 2;
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = AuditLog::new(directory.path().to_owned());
+        log.add_manifest(&manifest, &[0xab; 32], Some(&previous));
+        log.add_record(Event::Usage {
+            member: "m01",
+            resource: Resource::Oprf,
+            usage: Usage {
+                granted: 120,
+                refused: 3,
+            },
+        });
+        log.flush().await;
+
+        let file = directory
+            .path()
+            .read_dir()
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap();
+        assert_eq!(
+            parse_records(&std::fs::read_to_string(file.path()).unwrap()),
+            parse_records(include_str!("../tests/fixtures/audit-v1.jsonl"))
+        );
+    }
+}
