@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use nilhaven_bench::{HistoryParameters, RunHistory};
+use serde_json::Value;
 
 fn get_fixtures_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
@@ -35,6 +36,36 @@ fn history_of_version_1_checks_without_violations() {
     assert!(
         history.summarize_run().unwrap().violations > 0,
         "the answers belong to another seed"
+    );
+}
+
+/// Asserts that `actual` has every key of `expected`, at any depth, with an equal value.
+fn assert_contains(actual: &Value, expected: &Value, path: &str) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            for (key, value) in fields {
+                let path = format!("{path}.{key}");
+                assert_contains(actual.get(key).expect(&path), value, &path);
+            }
+        }
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            for (index, value) in expected.iter().enumerate() {
+                assert_contains(&actual[index], value, &format!("{path}[{index}]"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+/// A summary may gain keys within a version.
+#[test]
+fn summary_keeps_every_key_and_value_of_version_1() {
+    let mut history = RunHistory::read_file(&get_fixtures_directory().join("v1.history")).unwrap();
+    let text = serde_json::to_string(&history.summarize_run().unwrap()).unwrap();
+    assert_contains(
+        &serde_json::from_str(&text).unwrap(),
+        &serde_json::from_str(include_str!("fixtures/v1-summary.json")).unwrap(),
+        "summary",
     );
 }
 
