@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -16,8 +15,6 @@ DASHBOARD_FILE = ROOT / "deploy/grafana/dashboard.json"
 SELECTOR = re.compile(r"\b(nilhaven_\w+)(?:\{([^}]*)\})?")
 # Prometheus attaches these labels itself.
 TARGET_LABELS = {"job", "instance"}
-
-requires_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 
 
 def list_dashboard_expressions():
@@ -85,7 +82,6 @@ def test_every_alert_is_documented():
     assert set(alerts) == set(documented)
 
 
-@requires_promtool
 def test_promtool_accepts_configuration_and_rules():
     for arguments in [
         "check config --syntax-only prometheus.yml",
@@ -97,7 +93,6 @@ def test_promtool_accepts_configuration_and_rules():
         assert result.returncode == 0
 
 
-@requires_promtool
 def test_promtool_parses_dashboard_expressions(tmp_path):
     rules = [
         {
