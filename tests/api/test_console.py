@@ -143,12 +143,12 @@ def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
 
 def test_aggregator_shows_member_health_and_no_forms(cluster, page):
     sign_in(page, cluster.aggregators[0])
-    expect(page.locator(".member.good")).to_have_count(6)
+    expect(page.locator(".member.success")).to_have_count(6)
     expect(page.locator("form")).to_have_count(0)
     with pause_nodes(cluster.members[5]):
-        expect(page.locator(".member.bad")).to_have_text([re.compile("^m05absent")])
+        expect(page.locator(".member.danger")).to_have_text([re.compile("^m05absent")])
         expect(page.locator(".member.warning")).to_have_text([re.compile("^m04not counted")])
-    expect(page.locator(".member.good")).to_have_count(6)
+    expect(page.locator(".member.success")).to_have_count(6)
 
 
 def test_unreachable_node_is_marked_as_stale(cluster, page):

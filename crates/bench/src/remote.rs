@@ -166,7 +166,7 @@ impl RemoteRun {
         let mut shards: Vec<Option<TcpStream>> = (0..shard_count).map(|_| None).collect();
         while shards.iter().any(Option::is_none) {
             let (mut stream, address) = listener.accept().map_err(BenchError::Collector)?;
-            match self.greet_shard(&mut stream, &shards, origin) {
+            match self.run_shard_handshake(&mut stream, &shards, origin) {
                 Ok(index) => shards[index] = Some(stream),
                 Err(error) => tracing::warn!(%address, %error, "rejected a connection"),
             }
@@ -175,7 +175,7 @@ impl RemoteRun {
     }
 
     /// Validates a shard's hello and answers its pings. Returns its index.
-    fn greet_shard(
+    fn run_shard_handshake(
         &self,
         stream: &mut TcpStream,
         shards: &[Option<TcpStream>],

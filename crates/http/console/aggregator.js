@@ -30,9 +30,9 @@ function recordSample(status) {
 }
 
 function createMemberTile(member, isCohortWhole) {
-  let [tone, state] = ["good", "answering"];
+  let [tone, state] = ["success", "answering"];
   if (!member.answering) {
-    [tone, state] = ["bad", `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`];
+    [tone, state] = ["danger", `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`];
   } else if (!isCohortWhole) {
     [tone, state] = ["warning", "not counted"];
   }
@@ -68,7 +68,7 @@ export function renderAggregatorView(status) {
       value: formatNumber(latest.answering),
       unit: `of ${status.member_count}`,
       note: `${countedMembers} in whole cohorts; a verdict needs ${status.min_responders}`,
-      series: [{ tone: "good", values: getValues("answering") }],
+      series: [{ tone: "success", values: getValues("answering") }],
       threshold: status.min_responders,
     },
     {

@@ -3,7 +3,7 @@
 import { ProblemError, callApi } from "./api.js";
 import { createBadge, createElement, createTable, formatName } from "./dom.js";
 
-const VERDICT_TONES = { clear: "good", suspicious: "warning", known_fraud: "bad" };
+const VERDICT_TONES = { clear: "success", suspicious: "warning", known_fraud: "danger" };
 const PLACEHOLDERS = {
   iban: "GB82 WEST 1234 5698 7654 32",
   uk_account: "12-34-56 98765432",
@@ -11,7 +11,7 @@ const PLACEHOLDERS = {
   phone: "+44 20 7946 0958",
 };
 const RECEIPTS = {
-  created: ["good", "Saved", "counts in verdicts within 5 seconds."],
+  created: ["success", "Saved", "counts in verdicts within 5 seconds."],
   duplicate: ["neutral", "Already saved", "was saved before, with the same content."],
   retracted: ["warning", "Not saved", "is retracted and does not count. Use another ID."],
 };

@@ -12,9 +12,9 @@ const signInForm = document.getElementById("sign-in");
 const formatMebibytes = (bytes) => `${formatNumber(bytes / 2 ** 20, 1)} MiB`;
 
 function createLinkBadge(link) {
-  if (!link.connected) return createBadge("bad", "disconnected");
-  if (link.key_share_verified === false) return createBadge("bad", "wrong key share");
-  return link.voting ? createBadge("good", "voting") : createBadge("warning", "recovering");
+  if (!link.connected) return createBadge("danger", "disconnected");
+  if (link.key_share_verified === false) return createBadge("danger", "wrong key share");
+  return link.voting ? createBadge("success", "voting") : createBadge("warning", "recovering");
 }
 
 function listFacts(status) {
@@ -39,7 +39,7 @@ function renderNode(status) {
   document.title = `${status.name} · Nilhaven`;
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
-  setChildren("readiness", status.ready ? createBadge("good", "ready") : createBadge("bad", "not ready"));
+  setChildren("readiness", status.ready ? createBadge("success", "ready") : createBadge("danger", "not ready"));
   setChildren("banner", ...(status.ready ? [] : [status.not_ready_reasons.join("; ")]));
   const rows = status.aggregators.map((link) => [
     link.name,
@@ -66,7 +66,7 @@ async function pollStatus() {
     await (status.role === "member" ? renderMemberView : renderAggregatorView)(status);
   } catch (error) {
     if (error.problem?.code === "unauthorized") return signOut();
-    setChildren("readiness", createBadge("bad", "unreachable"));
+    setChildren("readiness", createBadge("danger", "unreachable"));
     setChildren("banner", `The node does not respond (${error.message}). The figures below are stale.`);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);

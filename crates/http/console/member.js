@@ -47,7 +47,7 @@ export async function renderMemberView(status) {
       value: formatNumber(total.mean_responders, 1),
       unit: `of ${status.member_count} members`,
       note: `A verdict needs ${status.min_responders}`,
-      series: [{ tone: "good", values: seconds.map((sample) => sample.mean_responders) }],
+      series: [{ tone: "success", values: seconds.map((sample) => sample.mean_responders) }],
       threshold: status.min_responders,
     },
     {
@@ -56,7 +56,7 @@ export async function renderMemberView(status) {
       value: formatNumber(countRefusals(total)),
       unit: "in 2 min",
       note: causes.join(", ") || "None",
-      series: [{ tone: "bad", values: seconds.map(countRefusals) }],
+      series: [{ tone: "danger", values: seconds.map(countRefusals) }],
     },
   ];
   setChildren("charts", ...charts.map(createChart));

@@ -219,7 +219,11 @@ fn changes_that_break_stored_data_or_decisions_are_refused() {
 fn a_removed_members_id_is_never_assigned_again() {
     let consortium = &create_consortium();
     let second = verify_change(consortium, |draft| remove_member(draft, consortium, 2)).unwrap();
-    let enrolment = create_enrolment(Role::Member, "newcomer", &SecretKeys::generate(&mut rng()));
+    let enrolment = create_enrolment(
+        Role::Member,
+        "new-member",
+        &SecretKeys::generate(&mut rng()),
+    );
     let mut third = second.manifest().draft_successor();
     assert_eq!(
         third

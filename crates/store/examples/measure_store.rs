@@ -8,7 +8,7 @@
 //! | `writes` | reports/s | acknowledgement latency and CPU, on distinct tokens and on one token |
 //! | `burst` | commit interval, ms | CPU for 20,000 reports/s spread over 40 groups of 3 |
 //! | `import` | reports | import rate, and the latency of live reports and lookups meanwhile |
-//! | `failover` | repetitions | election time, the oldest lease on survivors, and a group restart |
+//! | `failover` | repetitions | election time, the oldest lease on the other nodes, and a group restart |
 //! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
 //! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
 
@@ -256,8 +256,8 @@ async fn measure_failover(repetition_count: u64) {
         };
         let mut oldest_lease_ms = 0;
         let watch_leases = wait_until("the leases have been watched", || {
-            let survivors = group.list_running().filter(|&(node, _)| node != leader);
-            oldest_lease_ms = survivors
+            let other_nodes = group.list_running().filter(|&(node, _)| node != leader);
+            oldest_lease_ms = other_nodes
                 .filter_map(|(_, store)| store.get_status().lease_age_ms)
                 .fold(oldest_lease_ms, u64::max);
             started_at.elapsed() > Duration::from_secs(3)

@@ -74,12 +74,12 @@ fn invalid_requests_get_problem_documents() {
 }
 
 /// An endpoint in the test process that dials one node of the cluster.
-struct Impostor {
+struct DialingEndpoint {
     endpoint: Endpoint,
     _runtime: tokio::runtime::Runtime,
 }
 
-impl Impostor {
+impl DialingEndpoint {
     fn dial(
         cluster: &TestCluster,
         local: NodeId,
@@ -124,7 +124,7 @@ fn invalid_peers_are_logged_and_refused() {
     cluster.processes.stop_node("m05-2").unwrap();
     let member = load_config("m05-2");
     let dial_as_member = |protocol, target| {
-        Impostor::dial(
+        DialingEndpoint::dial(
             &cluster,
             member.node_id(),
             member.load_identity().unwrap().tls,
@@ -139,7 +139,7 @@ fn invalid_peers_are_logged_and_refused() {
         certificate_chain: parse_certificate_chain(&unknown.certificate_pem).unwrap(),
         private_key: parse_private_key(&unknown.private_key_pem).unwrap(),
     };
-    let _outsider = Impostor::dial(
+    let _outsider = DialingEndpoint::dial(
         &cluster,
         member.node_id(),
         identity,
@@ -163,7 +163,7 @@ fn invalid_peers_are_logged_and_refused() {
     let _foreign_replica = dial_as_member("nilhaven-store/1", store);
     cluster.wait_for_log("m00-0", "member-5-node-2");
 
-    let impostor = dial_as_member(WIRE_PROTOCOL, aggregator());
+    let dialer = dial_as_member(WIRE_PROTOCOL, aggregator());
     let aggregator_message = Message::from(AggregatorMessage::Shares(Vec::new())).encode();
     for (frame, expected_log) in [
         (
@@ -178,7 +178,7 @@ fn invalid_peers_are_logged_and_refused() {
         let log_path = &cluster.file.find_node("a0").unwrap().log;
         wait_until(expected_log, || {
             // The aggregator may disconnect after an invalid frame, which can lose the next one.
-            impostor.endpoint.send(AGGREGATOR, frame.clone());
+            dialer.endpoint.send(AGGREGATOR, frame.clone());
             let log = std::fs::read_to_string(log_path).unwrap();
             log.contains(expected_log).then_some(()).ok_or(log)
         });

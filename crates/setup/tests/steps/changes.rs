@@ -19,7 +19,7 @@ fn a_review_lists_exactly_the_requested_changes() {
         .add_ca()
         .unwrap();
     let changes = ManifestChanges {
-        add_members: list_names(&["newcomer"]),
+        add_members: list_names(&["new-member"]),
         remove_members: list_names(&["m02"]),
         update_enrolments: list_names(&["m04"]),
         rotate_seeds: list_names(&["m01"]),
@@ -34,11 +34,11 @@ fn a_review_lists_exactly_the_requested_changes() {
     };
     let successor = consortium.sign_successor(&changes).unwrap();
     successor.verify_successor(&genesis).unwrap();
-    let newcomer = successor.manifest().find_member("newcomer").unwrap();
-    assert_eq!(newcomer.id, MemberId(6));
+    let added_member = successor.manifest().find_member("new-member").unwrap();
+    assert_eq!(added_member.id, MemberId(6));
     let addition = format!(
-        "add member newcomer: fingerprint {}, quotas 12000/48000/100000",
-        newcomer.keys.format_fingerprint()
+        "add member new-member: fingerprint {}, quotas 12000/48000/100000",
+        added_member.keys.format_fingerprint()
     );
     assert_eq!(
         list_changes(successor.manifest(), genesis.manifest()),
@@ -51,7 +51,7 @@ fn a_review_lists_exactly_the_requested_changes() {
             &addition,
             "update m04: [serial 1, 1 CA] -> [serial 2, 2 CA]",
             "new sealing key",
-            "new cohort m03+newcomer",
+            "new cohort m03+new-member",
         ]
     );
     let removed = consortium.open_organization("m02").unwrap();

@@ -32,11 +32,11 @@ async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
     group.start_all().await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
     let leader = group.find_leader().await;
-    let (survivor, isolated) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (remaining, isolated) = ((leader + 1) % 3, (leader + 2) % 3);
 
     // The link stays open, so the leader commits on two nodes and must still not acknowledge.
     group.set_partition(isolated, true, true);
-    let store = group.get_store(survivor);
+    let store = group.get_store(remaining);
     let (new, duplicate, retraction) = tokio::join!(
         store.save_reports(create_reports(1..2)),
         store.import_reports(create_reports(0..1)),
@@ -56,7 +56,7 @@ async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
     assert_never_missing(&group, 1).await;
     assert!(
         group
-            .get_store(survivor)
+            .get_store(remaining)
             .save_reports(create_reports(2..3))
             .await
             .is_err()
@@ -72,7 +72,7 @@ async fn three_nodes_acknowledge_nothing_with_one_down_but_keep_serving() {
 async fn five_nodes_save_with_two_down_and_readmit_an_old_and_an_empty_disk() {
     let mut group = Group::start(5).await;
     let leader = group.find_leader().await;
-    let (other, survivor) = ((leader + 1) % 5, (leader + 2) % 5);
+    let (other, remaining) = ((leader + 1) % 5, (leader + 2) % 5);
     group.kill_node(other);
     group.save_disk(other);
     group.start_all().await;
@@ -80,7 +80,7 @@ async fn five_nodes_save_with_two_down_and_readmit_an_old_and_an_empty_disk() {
 
     group.kill_node(leader);
     group.kill_node(other);
-    save_with_retries(group.get_store(survivor), create_reports(10..20)).await;
+    save_with_retries(group.get_store(remaining), create_reports(10..20)).await;
     group.erase_disk(leader);
     group.restore_disk(other);
     sleep(LEASE_DURATION).await;

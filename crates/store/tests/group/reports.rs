@@ -190,7 +190,7 @@ async fn invalid_report_fails_the_call_and_saves_nothing() {
         without_tokens,
     ] {
         let result = store
-            .save_reports(vec![create_report("good", &[1]), invalid])
+            .save_reports(vec![create_report("valid", &[1]), invalid])
             .await;
         assert!(
             matches!(result, Err(StoreError::InvalidReport { position: 1, .. })),

@@ -252,10 +252,10 @@ impl World {
             }
             if !self.is_compatible(leader, node) {
                 self.machines[node].disk = Disk::default();
-                // Discarding a good disk would exceed the fault model.
+                // Discarding an intact disk would exceed the fault model.
                 assert!(
                     self.machines[node].has_bad_disk || self.mutation.is_some(),
-                    "a good disk diverged"
+                    "an intact disk diverged"
                 );
                 return self.start_run(node, Role::Follower);
             }
