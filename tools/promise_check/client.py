@@ -75,13 +75,13 @@ class Client:
         )
         try:
             reader, writer = await self._connect(node)
-        except (OSError, asyncio.TimeoutError):
+        except (TimeoutError, OSError):
             return Response(read_clock(), read_clock(), NOT_CONNECTED)
         sent_s = read_clock()
         try:
             writer.write(header.encode() + body)
             response = Response(sent_s, *await asyncio.wait_for(read_response(reader), timeout_s))
-        except (OSError, EOFError, asyncio.TimeoutError):
+        except (TimeoutError, OSError, EOFError):
             writer.transport.abort()
             return Response(sent_s, read_clock(), NO_RESPONSE)
         self._idle[node.name].append((response.received_s, (reader, writer)))

@@ -11,7 +11,7 @@ import uuid
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
@@ -151,7 +151,7 @@ class Workload:
         member = self._random.randrange(self._setup.member_count)
         key, identifiers = self.create_query_id(), self._select_identifiers()
         if case == "payment":
-            created_at = datetime.fromtimestamp(read_clock(), timezone.utc).isoformat()
+            created_at = datetime.fromtimestamp(read_clock(), UTC).isoformat()
             key = f"{PAYMENT_PREFIX}{created_at}@{self._create_name('p')}"
         variants = [identifiers]
         if case == "race":
