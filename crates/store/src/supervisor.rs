@@ -75,7 +75,7 @@ async fn run_on_storage(
     controls: &mut mpsc::Receiver<Control>,
 ) -> io::Result<Infallible> {
     let mut storage = Storage::open(node.directory.clone(), &node.options, disk).await?;
-    storage.settle().await?;
+    storage.prepare_for_run().await?;
     let mut raft_id = RaftId::generate(node.number);
     loop {
         let replica = Arc::new(Replica::start(node, raft_id, storage.clone()).await?);
@@ -84,7 +84,7 @@ async fn run_on_storage(
         *node.replica.write() = None;
         replica.raft.shutdown().await.map_err(io::Error::other)?;
         let reporter = freeze?;
-        storage.settle().await?;
+        storage.prepare_for_run().await?;
         raft_id = stay_frozen(node, &mut storage, reporter, controls).await?;
     }
 }

@@ -123,7 +123,7 @@ impl Storage {
     ///
     /// The sync matters after a process crash too. Entries that are only in the page cache would
     /// otherwise be reported to the leader as durable.
-    pub(crate) async fn settle(&mut self) -> io::Result<()> {
+    pub(crate) async fn prepare_for_run(&mut self) -> io::Result<()> {
         self.machine = self.machine.fence_and_sync().await?;
         self.log
             .align_with(self.machine.get_current().progress.applied)

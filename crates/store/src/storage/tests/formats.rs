@@ -102,7 +102,7 @@ async fn version_1_data_directory_opens() {
     let mut storage = open_storage(directory.path(), &StoreOptions::default())
         .await
         .unwrap();
-    storage.settle().await.unwrap();
+    storage.prepare_for_run().await.unwrap();
     assert_eq!(
         encode(&storage.log.try_get_log_entries(..).await.unwrap()),
         encode(&create_fixture_entries())
@@ -175,7 +175,7 @@ async fn open_corrupt_directory(
     let Ok(mut storage) = open_storage(directory.path(), &StoreOptions::default()).await else {
         return;
     };
-    let Ok(()) = storage.settle().await else {
+    let Ok(()) = storage.prepare_for_run().await else {
         return;
     };
     let current = storage.machine.get_current();

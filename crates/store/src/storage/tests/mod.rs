@@ -79,7 +79,7 @@ async fn log_that_conflicts_with_the_applied_state_is_restarted() {
     )
     .await
     .unwrap();
-    storage.settle().await.unwrap();
+    storage.prepare_for_run().await.unwrap();
     let log_state = storage.log.get_log_state().await.unwrap();
     assert_eq!(
         (log_state.last_purged_log_id, log_state.last_log_id),
@@ -98,7 +98,7 @@ async fn state_behind_the_purged_log_is_corrupt() {
         .purge(create_entry(3, None, Vec::new()).log_id)
         .await
         .unwrap();
-    assert!(storage.settle().await.is_err());
+    assert!(storage.prepare_for_run().await.is_err());
     assert_eq!(storage.disk.get_failure(), Some(Failure::Corrupt));
 }
 
@@ -109,7 +109,7 @@ async fn previous_run_cannot_apply_after_a_freeze() {
         .await
         .unwrap();
     let mut previous = storage.machine.clone();
-    storage.settle().await.unwrap();
+    storage.prepare_for_run().await.unwrap();
     assert!(
         apply_entries(&mut previous, vec![create_entry(0, None, Vec::new())])
             .await
