@@ -1,14 +1,26 @@
 """The history file, the scorer configuration and the scan for leaked identifiers."""
 
+import gzip
+from pathlib import Path
+
 import pytest
 from promise_check.cluster import SCORER_TABLE, Cluster, Node, configure_scorers
-from promise_check.history import load_history, save_history
+from promise_check.history import RECORD_TYPES, load_history, save_history
 from promise_check.scan import scan_node
 
 
 def test_history_file_round_trips(builder, tmp_path):
     save_history(builder.history, tmp_path / "history.jsonl.gz")
     assert load_history(tmp_path / "history.jsonl.gz") == builder.history
+
+
+def test_version_1_history_opens(tmp_path):
+    fixture = Path(__file__).parent / "fixtures/history-v1.jsonl"
+    (tmp_path / "history.jsonl.gz").write_bytes(gzip.compress(fixture.read_bytes()))
+    history = load_history(tmp_path / "history.jsonl.gz")
+    assert history.setup.member_count == 4
+    assert history.exchanges[0].get_outcome() == "created"
+    assert all(len(getattr(history, name)) == 1 for name in RECORD_TYPES)
 
 
 def test_configure_replaces_scorer_and_its_subtables(tmp_path):
