@@ -1,4 +1,7 @@
-//! The coordinator: admits queries, batches them, and tells member nodes the committee's state.
+//! The coordinator: its state, and the dispatch of messages and ticks.
+
+mod announcements;
+mod batching;
 
 use std::collections::BTreeMap;
 
@@ -8,33 +11,25 @@ use rand::rngs::StdRng;
 
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
-use super::collection::{Collection, Context, PendingQuery};
+use super::collection::{Collection, PendingQuery};
 use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
-use super::proposer::{Proposer, QUERY_LIFETIME};
+use super::proposer::Proposer;
 use super::quotas::{Quotas, Resource};
 use super::responders::Responders;
 use crate::consortium::Versions;
 use crate::message::{
-    AcceptorMessage, AggregatorMessage, CoordinatorMessage, Heartbeat, MAX_BATCH_TOKENS,
-    MemberMessage, NodeBits, Outbox, Rejection, Status, Submit,
+    AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, NodeBits, Outbox,
 };
-use crate::query::{MAX_FUTURE_MS, MAX_IDENTIFIERS, QueryKey};
 use crate::time::{MILLISECOND, Micros, Now, smooth_queue_time};
 use crate::tuning::Tuning;
 
 /// How often links are checked for absences.
 const LINK_CHECK_INTERVAL: Micros = 100 * MILLISECOND;
-/// How long after the committee's last query a node counts as idle.
-const IDLE_TIME: Micros = 2_000 * MILLISECOND;
 /// How late a tick must be to show that the process was not running.
 const PAUSE_THRESHOLD: Micros = 15 * MILLISECOND;
 /// How long after a pause the node reads its sockets before it blames anybody for being late.
 const CATCH_UP_TIME: Micros = 3 * MILLISECOND;
-/// How late a tick is on an idle machine.
-const TIMER_SLACK: Micros = 2 * MILLISECOND;
-/// The most queries in a batch.
-const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
 
 /// What an aggregator's operator may see of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -285,136 +280,6 @@ impl Coordinator {
         }
     }
 
-    /// Returns to frequent heartbeats, at once if the node was idle.
-    fn observe_query(&mut self, now: Micros) {
-        if now >= std::mem::replace(&mut self.idle_at, now + IDLE_TIME) {
-            self.next_heartbeat_at = now;
-            self.next_tick_at = self.next_tick_at.min(now);
-        }
-    }
-
-    fn admit_query(
-        &mut self,
-        member: MemberId,
-        node: u8,
-        submit: Submit,
-        now: Now,
-    ) -> Result<(), Rejection> {
-        let key = QueryKey {
-            query_id: submit.query_id,
-            member,
-        };
-        if self.proposer.join_query(key, node, &submit) {
-            return Ok(());
-        }
-        if now.monotonic >= submit.expires_at {
-            return Err(Rejection::Overloaded);
-        }
-        let newest = self.versions.get_newest();
-        let version = self
-            .versions
-            .get_current(submit.manifest_version, now.monotonic);
-        let querier_index = version.and_then(|version| version.consortium.get_member_index(member));
-        let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
-        let is_servable = self.is_coordinating(now.monotonic)
-            && key.select_committee(&newest.manifest) == self.position.committee
-            && key.query_id.get_timestamp_ms() <= unix_ms.saturating_add(2 * MAX_FUTURE_MS);
-        let querier_index = querier_index
-            .filter(|_| is_servable)
-            .ok_or(Rejection::Unavailable)?;
-
-        // Half of the limit is open to anybody. The other half is reserved in equal shares.
-        let limit = self.tuning.coordinator_query_limit as usize;
-        let (total_count, member_count) = self.proposer.count_queries(member);
-        if total_count >= limit / 2
-            && member_count >= (limit / 2).div_ceil(newest.manifest.members.len())
-        {
-            return Err(Rejection::Overloaded);
-        }
-        if !self.try_charge(member, Resource::Queries, 1, now.monotonic) {
-            return Err(Rejection::QuotaExceeded);
-        }
-        self.proposer.start_query(key, node, &submit, now.monotonic);
-        if submit.preempts {
-            // A hedge has no time to spare. Others from the same failure arrive within moments.
-            self.next_batch_at = self.next_batch_at.min(now.monotonic + 2 * MILLISECOND);
-        }
-        let pending = self.pending.entry(submit.manifest_version).or_default();
-        pending.push(PendingQuery {
-            key,
-            querier_index,
-            submit,
-        });
-        if pending.len() >= MAX_BATCH_QUERIES {
-            self.next_batch_at = now.monotonic;
-        }
-        Ok(())
-    }
-
-    /// Larger batches cost less per query, so the interval grows, up to twice, with the queueing time.
-    fn get_batch_interval(&self) -> Micros {
-        let interval = Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
-        let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
-        interval
-            + if self.tuning.adaptive_intervals {
-                (2 * queue_time).min(interval)
-            } else {
-                0
-            }
-    }
-
-    fn send_due_batches(&mut self, now: Now, outbox: &mut Outbox) {
-        if self.pending.is_empty() || now.monotonic < self.next_batch_at {
-            return;
-        }
-        self.next_batch_at = now.monotonic + self.get_batch_interval();
-        let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
-        let first_batch_id = self.next_batch_id;
-        for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {
-            let Some(version) = self.versions.get(manifest_version) else {
-                continue;
-            };
-            // After a pause, a pending query can outlive its proposer state and be admitted again.
-            queries.sort_by_key(|query| query.key);
-            queries.dedup_by_key(|query| query.key);
-            let batch_id = self.next_batch_id;
-            self.next_batch_id += 1;
-            let collection =
-                Collection::new(batch_id, version.clone(), queries, unix_ms, now.monotonic);
-            self.collections.insert(batch_id, collection);
-        }
-        self.proposer.send_prepares(now.monotonic, outbox);
-        self.poll_collections(first_batch_id..=self.next_batch_id, now.monotonic, outbox);
-    }
-
-    fn poll_collections(
-        &mut self,
-        batch_ids: std::ops::RangeInclusive<u64>,
-        now: Micros,
-        outbox: &mut Outbox,
-    ) {
-        let mut context = Context {
-            responders: &mut self.responders,
-            absences: &self.absences,
-            tuning: &self.tuning,
-            may_refuse: self.peers.is_warm(now)
-                && now >= self.caught_up_at
-                && now < self.next_tick_at + PAUSE_THRESHOLD,
-            now,
-            outbox,
-        };
-        let finished = self.collections.extract_if(batch_ids, |_, collection| {
-            if now >= collection.created_at + QUERY_LIFETIME {
-                return true;
-            }
-            for group in collection.poll(&mut context) {
-                self.proposer.handle_values(group, context.outbox);
-            }
-            collection.is_finished()
-        });
-        finished.for_each(drop);
-    }
-
     /// Returns when [`Self::handle_tick`] is next due.
     pub fn get_next_tick(&self) -> Micros {
         self.next_tick_at
@@ -467,70 +332,5 @@ impl Coordinator {
         {
             self.proposer.send_prepares(time, outbox);
         }
-    }
-
-    fn send_heartbeats(&self, now: Now, outbox: &mut Outbox) {
-        let newest = self.versions.get_newest();
-        let absences = self.absences.list_outages(newest, now.monotonic);
-        for aggregator in
-            (0..self.position.aggregator_count).filter(|&peer| peer != self.position.aggregator)
-        {
-            let heartbeat = Heartbeat {
-                now,
-                echo: self.peers.get_echo(aggregator, now.monotonic),
-                manifest_version: newest.manifest.version,
-                is_voting: self.peers.acceptor.is_voting,
-                is_isolated: self.suspected & (1 << self.position.aggregator) != 0,
-                is_idle: now.monotonic >= self.idle_at,
-                usable_epoch: self.proposer.get_epoch(),
-                absences: absences.clone(),
-            };
-            outbox.send(
-                self.position.get_node(aggregator),
-                CoordinatorMessage::Heartbeat(heartbeat),
-            );
-        }
-    }
-
-    /// Tells every member node at once when the committee's state changes, so that gateways hedge.
-    fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
-        self.suspected = self.peers.get_suspected(now.monotonic);
-        self.proposer.may_preempt = self.suspected != 0 || self.peers.is_any_isolated();
-        let state = (
-            self.peers.acceptor.is_voting,
-            self.is_coordinating(now.monotonic),
-            self.suspected,
-        );
-        if std::mem::replace(&mut self.announced, state) == state {
-            return;
-        }
-        for destination in self.responders.list_linked(now.monotonic) {
-            if let NodeId::Member { member, .. } = destination {
-                outbox.send(destination, self.create_status(member, None, now));
-            }
-        }
-    }
-
-    fn create_status(&self, member: MemberId, echo: Option<Micros>, now: Now) -> AggregatorMessage {
-        let newest = self.versions.get_newest();
-        let narrow = |duration: Micros| u32::try_from(duration).unwrap_or(u32::MAX);
-        let round_trips = self.peers.list_round_trips(now.monotonic);
-        AggregatorMessage::Status(Status {
-            echo,
-            now,
-            manifest_version: newest.manifest.version,
-            is_voting: self.peers.acceptor.is_voting,
-            is_coordinating: self.is_coordinating(now.monotonic),
-            suspected: self.suspected,
-            peer_round_trips: round_trips
-                .map(|round_trip| round_trip.map(narrow))
-                .collect(),
-            scoring_time: narrow(self.scoring_time),
-            queue_time: self.get_queue_time(),
-            neighbour_outage: self
-                .absences
-                .get_neighbour_outage(newest, member, now.monotonic),
-            has_unseen_neighbour: self.absences.has_unseen_neighbour(newest, member),
-        })
     }
 }

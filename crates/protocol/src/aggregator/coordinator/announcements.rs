@@ -1,0 +1,90 @@
+//! Tells peers and member nodes the state of this node and its committee.
+
+use nilhaven_manifest::{MemberId, NodeId};
+
+use super::Coordinator;
+use crate::message::{AggregatorMessage, CoordinatorMessage, Heartbeat, Outbox, Status};
+use crate::time::{MILLISECOND, Micros, Now};
+
+/// How long after the committee's last query a node counts as idle.
+const IDLE_TIME: Micros = 2_000 * MILLISECOND;
+
+impl Coordinator {
+    /// Returns to frequent heartbeats, at once if the node was idle.
+    pub(super) fn observe_query(&mut self, now: Micros) {
+        if now >= std::mem::replace(&mut self.idle_at, now + IDLE_TIME) {
+            self.next_heartbeat_at = now;
+            self.next_tick_at = self.next_tick_at.min(now);
+        }
+    }
+
+    pub(super) fn send_heartbeats(&self, now: Now, outbox: &mut Outbox) {
+        let newest = self.versions.get_newest();
+        let absences = self.absences.list_outages(newest, now.monotonic);
+        for aggregator in
+            (0..self.position.aggregator_count).filter(|&peer| peer != self.position.aggregator)
+        {
+            let heartbeat = Heartbeat {
+                now,
+                echo: self.peers.get_echo(aggregator, now.monotonic),
+                manifest_version: newest.manifest.version,
+                is_voting: self.peers.acceptor.is_voting,
+                is_isolated: self.suspected & (1 << self.position.aggregator) != 0,
+                is_idle: now.monotonic >= self.idle_at,
+                usable_epoch: self.proposer.get_epoch(),
+                absences: absences.clone(),
+            };
+            outbox.send(
+                self.position.get_node(aggregator),
+                CoordinatorMessage::Heartbeat(heartbeat),
+            );
+        }
+    }
+
+    /// Tells every member node at once when the committee's state changes, so that gateways hedge.
+    pub(super) fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
+        self.suspected = self.peers.get_suspected(now.monotonic);
+        self.proposer.may_preempt = self.suspected != 0 || self.peers.is_any_isolated();
+        let state = (
+            self.peers.acceptor.is_voting,
+            self.is_coordinating(now.monotonic),
+            self.suspected,
+        );
+        if std::mem::replace(&mut self.announced, state) == state {
+            return;
+        }
+        for destination in self.responders.list_linked(now.monotonic) {
+            if let NodeId::Member { member, .. } = destination {
+                outbox.send(destination, self.create_status(member, None, now));
+            }
+        }
+    }
+
+    pub(super) fn create_status(
+        &self,
+        member: MemberId,
+        echo: Option<Micros>,
+        now: Now,
+    ) -> AggregatorMessage {
+        let newest = self.versions.get_newest();
+        let narrow = |duration: Micros| u32::try_from(duration).unwrap_or(u32::MAX);
+        let round_trips = self.peers.list_round_trips(now.monotonic);
+        AggregatorMessage::Status(Status {
+            echo,
+            now,
+            manifest_version: newest.manifest.version,
+            is_voting: self.peers.acceptor.is_voting,
+            is_coordinating: self.is_coordinating(now.monotonic),
+            suspected: self.suspected,
+            peer_round_trips: round_trips
+                .map(|round_trip| round_trip.map(narrow))
+                .collect(),
+            scoring_time: narrow(self.scoring_time),
+            queue_time: self.get_queue_time(),
+            neighbour_outage: self
+                .absences
+                .get_neighbour_outage(newest, member, now.monotonic),
+            has_unseen_neighbour: self.absences.has_unseen_neighbour(newest, member),
+        })
+    }
+}

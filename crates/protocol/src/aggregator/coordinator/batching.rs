@@ -1,0 +1,140 @@
+//! Admits queries, gathers them into batches, and passes closed batches to the proposer.
+
+use nilhaven_manifest::MemberId;
+
+use super::{Coordinator, PAUSE_THRESHOLD};
+use crate::aggregator::collection::{Collection, Context, PendingQuery};
+use crate::aggregator::proposer::QUERY_LIFETIME;
+use crate::aggregator::quotas::Resource;
+use crate::message::{MAX_BATCH_TOKENS, Outbox, Rejection, Submit};
+use crate::query::{MAX_FUTURE_MS, MAX_IDENTIFIERS, QueryKey};
+use crate::time::{MILLISECOND, Micros, Now};
+
+/// How late a tick is on an idle machine.
+const TIMER_SLACK: Micros = 2 * MILLISECOND;
+/// The most queries in a batch.
+const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
+
+impl Coordinator {
+    pub(super) fn admit_query(
+        &mut self,
+        member: MemberId,
+        node: u8,
+        submit: Submit,
+        now: Now,
+    ) -> Result<(), Rejection> {
+        let key = QueryKey {
+            query_id: submit.query_id,
+            member,
+        };
+        if self.proposer.join_query(key, node, &submit) {
+            return Ok(());
+        }
+        if now.monotonic >= submit.expires_at {
+            return Err(Rejection::Overloaded);
+        }
+        let newest = self.versions.get_newest();
+        let version = self
+            .versions
+            .get_current(submit.manifest_version, now.monotonic);
+        let querier_index = version.and_then(|version| version.consortium.get_member_index(member));
+        let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
+        let is_servable = self.is_coordinating(now.monotonic)
+            && key.select_committee(&newest.manifest) == self.position.committee
+            && key.query_id.get_timestamp_ms() <= unix_ms.saturating_add(2 * MAX_FUTURE_MS);
+        let querier_index = querier_index
+            .filter(|_| is_servable)
+            .ok_or(Rejection::Unavailable)?;
+
+        // Half of the limit is open to anybody. The other half is reserved in equal shares.
+        let limit = self.tuning.coordinator_query_limit as usize;
+        let (total_count, member_count) = self.proposer.count_queries(member);
+        if total_count >= limit / 2
+            && member_count >= (limit / 2).div_ceil(newest.manifest.members.len())
+        {
+            return Err(Rejection::Overloaded);
+        }
+        if !self.try_charge(member, Resource::Queries, 1, now.monotonic) {
+            return Err(Rejection::QuotaExceeded);
+        }
+        self.proposer.start_query(key, node, &submit, now.monotonic);
+        if submit.preempts {
+            // A hedge has no time to spare. Others from the same failure arrive within moments.
+            self.next_batch_at = self.next_batch_at.min(now.monotonic + 2 * MILLISECOND);
+        }
+        let pending = self.pending.entry(submit.manifest_version).or_default();
+        pending.push(PendingQuery {
+            key,
+            querier_index,
+            submit,
+        });
+        if pending.len() >= MAX_BATCH_QUERIES {
+            self.next_batch_at = now.monotonic;
+        }
+        Ok(())
+    }
+
+    /// Larger batches cost less per query, so the interval grows, up to twice, with the queueing time.
+    fn get_batch_interval(&self) -> Micros {
+        let interval = Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
+        let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
+        interval
+            + if self.tuning.adaptive_intervals {
+                (2 * queue_time).min(interval)
+            } else {
+                0
+            }
+    }
+
+    pub(super) fn send_due_batches(&mut self, now: Now, outbox: &mut Outbox) {
+        if self.pending.is_empty() || now.monotonic < self.next_batch_at {
+            return;
+        }
+        self.next_batch_at = now.monotonic + self.get_batch_interval();
+        let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
+        let first_batch_id = self.next_batch_id;
+        for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {
+            let Some(version) = self.versions.get(manifest_version) else {
+                continue;
+            };
+            // After a pause, a pending query can outlive its proposer state and be admitted again.
+            queries.sort_by_key(|query| query.key);
+            queries.dedup_by_key(|query| query.key);
+            let batch_id = self.next_batch_id;
+            self.next_batch_id += 1;
+            let collection =
+                Collection::new(batch_id, version.clone(), queries, unix_ms, now.monotonic);
+            self.collections.insert(batch_id, collection);
+        }
+        self.proposer.send_prepares(now.monotonic, outbox);
+        self.poll_collections(first_batch_id..=self.next_batch_id, now.monotonic, outbox);
+    }
+
+    pub(super) fn poll_collections(
+        &mut self,
+        batch_ids: std::ops::RangeInclusive<u64>,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let mut context = Context {
+            responders: &mut self.responders,
+            absences: &self.absences,
+            tuning: &self.tuning,
+            may_refuse: self.peers.is_warm(now)
+                && now >= self.caught_up_at
+                && now < self.next_tick_at + PAUSE_THRESHOLD,
+            now,
+            outbox,
+        };
+        let finished = self.collections.extract_if(batch_ids, |_, collection| {
+            if now >= collection.created_at + QUERY_LIFETIME {
+                return true;
+            }
+            for group in collection.poll(&mut context) {
+                self.proposer.handle_values(group, context.outbox);
+            }
+            collection.is_finished()
+        });
+        finished.for_each(drop);
+    }
+}
