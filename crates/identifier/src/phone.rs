@@ -30,7 +30,7 @@ pub(crate) fn normalize_phone(
     if region.is_none() && !dialed.starts_with('+') {
         return Err(InvalidIdentifier::PhoneCountryMissing);
     }
-    let number = parse_number(&dialed, region)?;
+    let number = remove_mexican_prefix(parse_number(&dialed, region)?)?;
     if !is_complete_number(&number) {
         return Err(InvalidIdentifier::PhoneLayout);
     }
@@ -92,6 +92,23 @@ fn parse_number(dialed: &str, region: Option<Region>) -> Result<PhoneNumber, Inv
     PhoneNumber::parse(dialed, region).map_err(|error| match error {
         ParseError::InvalidCountryCode => InvalidIdentifier::PhoneCallingCode,
         _ => InvalidIdentifier::PhoneLayout,
+    })
+}
+
+/// Removes a dialling prefix that Mexico abolished in 2019. The library no longer knows them, but
+/// older records and messaging services still have them.
+fn remove_mexican_prefix(number: PhoneNumber) -> Result<PhoneNumber, InvalidIdentifier> {
+    if number.country_code != 52 {
+        return Ok(number);
+    }
+    let national = number.get_national_significant_number().to_string();
+    let current = ["1", "01", "044", "045"].into_iter().find_map(|prefix| {
+        national
+            .strip_prefix(prefix)
+            .filter(|rest| rest.len() == 10)
+    });
+    current.map_or(Ok(number), |digits| {
+        parse_number(&format!("+52{digits}"), None)
     })
 }
 

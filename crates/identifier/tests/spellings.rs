@@ -216,6 +216,23 @@ fn phone_spellings() {
 }
 
 #[test]
+fn abolished_mexican_prefixes_are_removed() {
+    for value in [
+        "+52 1 222 123 4567",
+        "00521 222 123 4567",
+        "01 222 123 4567",
+        "044 222 123 4567",
+        "045 222 123 4567",
+    ] {
+        assert_eq!(
+            normalize(Phone, value, Some("MX")).expect(value).value(),
+            "+522221234567"
+        );
+    }
+    assert!(normalize(Phone, "+52 2 222 123 4567", None).is_err());
+}
+
+#[test]
 fn phone_country_selects_the_numbering_plan() {
     for (value, country) in [
         ("(020) 7946 0123", "gb"),
