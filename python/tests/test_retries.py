@@ -35,7 +35,7 @@ def start_nodes():
     """Starts two servers that share one list of responses, and record (port, body) per request."""
     servers = []
 
-    def start(responses):
+    def start(responses, create_client=lambda urls: Client(urls, "token", query_policy=POLICY)):
         requests = []
 
         class Handler(BaseHTTPRequestHandler):
@@ -55,7 +55,7 @@ def start_nodes():
             servers.append(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
             threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
         urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
-        return Client(urls, "token", query_policy=POLICY), requests
+        return create_client(urls), requests
 
     yield start
     for server in servers:
@@ -100,6 +100,14 @@ def test_a_retry_after_beyond_the_timeout_ends_the_call(start_nodes):
         client.query(DEVICE)
     assert raised.value.__cause__.status == 429
     assert len(requests) == 2
+
+
+def test_urls_from_one_string_and_a_token_from_a_file_are_accepted(start_nodes):
+    client, requests = start_nodes(
+        [NOT_READY, FINAL], lambda urls: Client(", ".join(urls), "token\n", query_policy=POLICY)
+    )
+    assert client.query(DEVICE).final
+    assert len({port for port, _ in requests}) == 2
 
 
 def test_invalid_arguments_are_rejected_before_any_request(start_nodes):

@@ -39,6 +39,8 @@ class Client:
     answer and a report counts once. Methods raise `ProblemError` if a node rejects the request,
     and `UnavailableError` if no attempt succeeds in time.
 
+    `urls` is a sequence, or one string of URLs separated by commas, as in `NILHAVEN_URL`.
+    Whitespace around `token`, such as the last newline of a file, is ignored.
     `ca_file` holds PEM certificates to trust instead of the operating system's.
     `provisional_refusal_retries` is the number of retries after a `Refusal` that is not final;
     each may add 200 ms.
@@ -54,7 +56,9 @@ class Client:
         report_policy: RetryPolicy = DEFAULT_REPORT_POLICY,
         provisional_refusal_retries: int = 1,
     ) -> None:
-        self._pool = NodePool([urls] if isinstance(urls, str) else urls, token, ca_file)
+        if isinstance(urls, str):
+            urls = [url.strip() for url in urls.split(",")]
+        self._pool = NodePool(urls, token.strip(), ca_file)
         self._query_policy = query_policy
         self._report_policy = report_policy
         self._provisional_refusal_retries = provisional_refusal_retries
