@@ -72,6 +72,15 @@ pub struct RestoreSummary {
     pub first_conflicts: Vec<String>,
 }
 
+/// Checks that `path` is missing, empty or an earlier backup, and not the source of an import.
+fn check_replaceable(path: &Path) -> Result<(), ImportError> {
+    let has_content = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+    if has_content && matches!(BackupReader::open(path), Err(ImportError::NotBackup)) {
+        return Err(ImportError::DestinationNotBackup(path.to_owned()));
+    }
+    Ok(())
+}
+
 /// Writes a backup to `path`, which is replaced only when the backup is complete. It contains
 /// every change that was acknowledged before the call.
 pub async fn create_backup(
@@ -80,6 +89,7 @@ pub async fn create_backup(
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
+    check_replaceable(path)?;
     let mut pages = pin!(stream_pages(client).await?);
     let mut summary = BackupSummary::default();
     let mut hasher = blake3::Hasher::new();

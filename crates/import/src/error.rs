@@ -43,6 +43,8 @@ pub enum ImportError {
     RowTooLong { line: u64, max_bytes: usize },
     #[error("the file is not a Nilhaven backup; load CSV or JSON Lines with `nilhaven import`")]
     NotBackup,
+    #[error("{} exists and is not a Nilhaven backup, so it is not replaced", .0.display())]
+    DestinationNotBackup(PathBuf),
     #[error("the backup has format version {0}, which this release cannot read")]
     UnsupportedBackupVersion(u32),
     #[error("the backup is damaged at line {line}: {cause}")]

@@ -290,3 +290,31 @@ proptest! {
         prop_assert_eq!(reports.len() + messages.len(), 5);
     }
 }
+
+#[test]
+fn category_labels_map_to_categories() {
+    let labels = ["APP fraud", "Authorised push payment", "other", "Romance"];
+    let rows = labels.map(|label| format!("{label},device,d-1,{label},2024-01-05\n"));
+    let mappings = ["authorized_push_payment=app-fraud", "card_fraud=Other"];
+    let options = ReadOptions {
+        category_labels: mappings.map(|text| text.parse().unwrap()).to_vec(),
+        ..ReadOptions::default()
+    };
+    let (reports, messages) = read_with(format!("{HEADER}\n{}", rows.concat()), options).unwrap();
+    let categories: Vec<_> = reports
+        .iter()
+        .map(|report| report.category.as_str())
+        .collect();
+    assert_eq!(
+        categories,
+        [
+            "authorized_push_payment",
+            "authorized_push_payment",
+            "card_fraud"
+        ]
+    );
+    assert!(
+        matches!(&messages[..], [message] if message.contains("--category-label")),
+        "{messages:?}"
+    );
+}

@@ -3,27 +3,29 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use nilhaven_client::{Client, ClientConfig};
 use nilhaven_cluster::ClusterFile;
 
+// The variables are read here and not by clap, so that an option overrides every variable that it
+// competes with. Otherwise `--token` would lose to NILHAVEN_TOKEN_FILE, and act as another member.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArgs {
-    /// Base URL of a member node. Repeat it, or separate URLs with commas, for failover.
-    #[arg(long, global = true, env = "NILHAVEN_URL", value_delimiter = ',')]
+    /// Base URL of a node. Repeat it, or separate URLs with commas, for failover. [env: NILHAVEN_URL]
+    #[arg(long, global = true, value_delimiter = ',')]
     url: Vec<String>,
-    /// The member's API token. Other users can see arguments, so prefer --token-file.
-    #[arg(long, global = true, env = "NILHAVEN_TOKEN", hide_env_values = true)]
+    /// The API token. Other users can see arguments, so prefer --token-file. [env: NILHAVEN_TOKEN]
+    #[arg(long, global = true, conflicts_with = "token_file")]
     token: Option<String>,
-    /// File that contains the API token; overrides --token.
-    #[arg(long, global = true, env = "NILHAVEN_TOKEN_FILE", value_name = "FILE")]
+    /// File that contains only the API token. [env: NILHAVEN_TOKEN_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// PEM certificates to trust instead of the operating system's.
-    #[arg(long, global = true, env = "NILHAVEN_CA_FILE", value_name = "FILE")]
+    /// PEM certificates to trust instead of the operating system's. [env: NILHAVEN_CA_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Directory of a cluster from `cluster up`, instead of --url and --token.
-    #[arg(long, global = true, conflicts_with = "url")]
+    #[arg(long, global = true, conflicts_with_all = ["url", "token", "token_file"])]
     dir: Option<PathBuf>,
     /// The member of that cluster to act as, such as m00.
     #[arg(long, global = true, value_name = "NAME")]
@@ -35,10 +37,10 @@ impl ConnectionArgs {
         let (config, ca_file) = match (&self.dir, &self.member) {
             (Some(directory), member) => load_cluster_member(directory, member.as_deref())?,
             (None, Some(_)) => bail!("--member requires --dir"),
-            (None, None) if self.url.is_empty() => {
-                bail!("pass --url and --token-file, or --dir and --member")
-            }
-            (None, None) => (ClientConfig::new(&self.url, self.read_token()?), None),
+            (None, None) => (
+                ClientConfig::new(self.read_urls()?, self.read_token()?),
+                read_variable("NILHAVEN_CA_FILE").map(PathBuf::from),
+            ),
         };
         self.add_ca_certificates(config, ca_file.as_deref())
     }
@@ -48,7 +50,7 @@ impl ConnectionArgs {
         let (Some(directory), None) = (&self.dir, &self.member) else {
             return Ok(vec![self.load_config()?]);
         };
-        let cluster = ClusterFile::load(directory)?;
+        let cluster = load_cluster_file(directory)?;
         let aggregators = (cluster.aggregators.iter())
             .map(|aggregator| ClientConfig::new([&aggregator.node.url], &aggregator.api_token));
         let members = cluster.members.iter().map(|member| {
@@ -76,15 +78,51 @@ impl ConnectionArgs {
         Ok(Client::new(self.load_config()?)?)
     }
 
-    fn read_token(&self) -> anyhow::Result<String> {
-        let token = match &self.token_file {
-            Some(path) => fs::read_to_string(path)
-                .with_context(|| format!("cannot read {}", path.display()))?,
-            None => (self.token.clone())
-                .context("--url requires --token-file, --token or NILHAVEN_TOKEN")?,
-        };
-        Ok(token.trim().to_owned())
+    fn read_urls(&self) -> anyhow::Result<Vec<String>> {
+        if !self.url.is_empty() {
+            return Ok(self.url.clone());
+        }
+        let urls = read_variable("NILHAVEN_URL")
+            .context("pass --url and --token-file, or --dir and --member")?;
+        Ok(urls.split(',').map(|url| url.trim().to_owned()).collect())
     }
+
+    fn read_token(&self) -> anyhow::Result<String> {
+        if let Some(token) = &self.token {
+            return Ok(token.trim().to_owned());
+        }
+        let path = self.token_file.clone();
+        match path.or_else(|| read_variable("NILHAVEN_TOKEN_FILE").map(PathBuf::from)) {
+            Some(path) => read_token_file(&path),
+            None => read_variable("NILHAVEN_TOKEN")
+                .context("--url requires --token-file, --token or NILHAVEN_TOKEN"),
+        }
+    }
+}
+
+/// Returns the trimmed value of the environment variable `name`, unless it is unset or empty.
+fn read_variable(name: &str) -> Option<String> {
+    let value = std::env::var(name).ok()?;
+    Some(value.trim().to_owned()).filter(|value| !value.is_empty())
+}
+
+fn read_token_file(path: &Path) -> anyhow::Result<String> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let token = text.trim_start_matches('\u{feff}').trim();
+    ensure!(
+        !token.is_empty() && !token.contains(char::is_whitespace),
+        "{} must contain only the API token, as `nilhaven org token` prints it",
+        path.display()
+    );
+    Ok(token.to_owned())
+}
+
+fn load_cluster_file(directory: &Path) -> anyhow::Result<ClusterFile> {
+    ClusterFile::load(directory).with_context(|| {
+        let directory = directory.display();
+        format!("--dir {directory} requires a running `nilhaven cluster up` with ready nodes")
+    })
 }
 
 /// Returns the configuration of the member `name`, and the cluster's CA file.
@@ -92,7 +130,7 @@ fn load_cluster_member(
     directory: &Path,
     name: Option<&str>,
 ) -> anyhow::Result<(ClientConfig, Option<PathBuf>)> {
-    let cluster = ClusterFile::load(directory)?;
+    let cluster = load_cluster_file(directory)?;
     let Some(member) = cluster
         .members
         .iter()

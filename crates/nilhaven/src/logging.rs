@@ -21,7 +21,9 @@ pub struct LogOptions {
     log_filter: String,
 }
 
-const DEFAULT_FILTER: &str = "info,openraft=error,fjall=warn,lsm_tree=error";
+// The verifier logs on every retry the error that it also returns.
+const DEFAULT_FILTER: &str =
+    "info,openraft=error,fjall=warn,lsm_tree=error,rustls_platform_verifier=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {

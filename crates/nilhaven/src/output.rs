@@ -16,6 +16,18 @@ pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> anyhow
     Ok(())
 }
 
+/// Joins the messages of `error` and its causes. A cause that the preceding message already ends
+/// with is omitted.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let mut text = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !text.ends_with(&cause) {
+            text = format!("{text}: {cause}");
+        }
+    }
+    text.trim_end().to_owned()
+}
+
 /// Creates a progress display with an `indicatif` template. It is hidden unless standard error is
 /// a terminal, and is erased when dropped.
 pub fn create_progress_bar(template: &'static str) -> ProgressBar {
@@ -23,4 +35,20 @@ pub fn create_progress_bar(template: &'static str) -> ProgressBar {
     ProgressBar::no_length()
         .with_style(style)
         .with_finish(ProgressFinish::AndClear)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cause_is_printed_once() {
+        let error = anyhow::anyhow!("address in use")
+            .context("cannot listen: address in use")
+            .context("cannot start");
+        assert_eq!(
+            format_error(&error),
+            "cannot start: cannot listen: address in use"
+        );
+    }
 }

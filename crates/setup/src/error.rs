@@ -31,6 +31,14 @@ pub enum SetupError {
     /// The step would overwrite something that cannot be recreated.
     #[error("{0} already exists and is not overwritten")]
     AlreadyExists(PathBuf),
+    /// The next version has a draft, possibly with contributions and signatures.
+    #[error(
+        "the next version already has a draft; --replace discards it with its contributions and signatures"
+    )]
+    DraftExists,
+    /// The exchange has an enrolment under the name of a new organization.
+    #[error("an organization named {0} is already enrolled in the exchange")]
+    NameTaken(String),
     /// The step belongs to the other role.
     #[error("{name} does not have the role {expected}, which this step requires")]
     WrongRole {
@@ -156,7 +164,9 @@ pub enum Prerequisite {
     #[error("the draft has not been assembled")]
     DraftAssembled,
     /// The organization has a root of trust.
-    #[error("this organization has not accepted a manifest; the first one needs a confirmed hash")]
+    #[error(
+        "this organization has not accepted a manifest; run `nilhaven manifest accept --hash HASH`"
+    )]
     ManifestAccepted,
     /// The organization has one CA.
     #[error("a CA rotation is in progress; retire the old CA first")]

@@ -35,6 +35,12 @@ impl Exchange {
     pub fn read_enrolment(&self, name: &str) -> Result<Signed<Enrolment>, SetupError> {
         validate_name("name", name)?;
         let path = self.get_enrolment_path(name)?;
+        if !path.exists() {
+            return Err(SetupError::MissingMessages {
+                kind: "enrolment",
+                senders: vec![name.to_owned()],
+            });
+        }
         let enrolment = Signed::<Enrolment>::read_from(&path)?;
         enrolment.verify_enrolment()?;
         if enrolment.statement.name != name {
@@ -42,6 +48,15 @@ impl Exchange {
             return Err(ConfigError::describe_malformed(&path, reason).into());
         }
         Ok(enrolment)
+    }
+
+    /// Checks that no organization is enrolled as `name`.
+    pub fn check_name_available(&self, name: &str) -> Result<(), SetupError> {
+        validate_name("name", name)?;
+        if self.get_enrolment_path(name)?.exists() {
+            return Err(SetupError::NameTaken(name.to_owned()));
+        }
+        Ok(())
     }
 
     /// Reads and verifies every enrolment with `role`, in order of name.

@@ -95,7 +95,7 @@ impl Proposal {
     ) -> Result<Self, SetupError> {
         let (previous, directory) = locate_proposal(exchange)?;
         if directory.join(DRAFT_FILE).exists() && !replace {
-            return Err(SetupError::AlreadyExists(directory.join(DRAFT_FILE)));
+            return Err(SetupError::DraftExists);
         }
         let draft = match &previous {
             Some(previous) => {

@@ -54,7 +54,7 @@ impl NodeOptions {
             .ok_or_else(|| {
                 ConfigError::describe_setting(
                     "store.peers",
-                    format!("node {} has no host:port", self.number),
+                    format!("node {} has no host:port; --store-peers lists one for each node, starting with node 0", self.number),
                 )
             })
     }

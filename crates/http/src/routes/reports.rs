@@ -52,7 +52,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             ReportOutcome::Created => StatusCode::CREATED,
             ReportOutcome::Duplicate | ReportOutcome::Retracted => StatusCode::OK,
             ReportOutcome::Conflict => {
-                let cause = "a report with this ID and other content is saved, and is unchanged";
+                let cause = "this ID belongs to a saved or retracted report with other content, which is unchanged; use a new ID";
                 return Err(reject_report_id(ProblemCode::ReportIdConflict, cause));
             }
         };

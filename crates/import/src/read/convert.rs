@@ -1,14 +1,13 @@
 //! Converts the text of rows to a validated report.
 
 use nilhaven_api::{
-    Category, Identifier, IdentifierType, ReportRequest, UnknownCategory, ValidReport,
-    limits::MAX_REPORT_IDENTIFIERS,
+    Identifier, IdentifierType, ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS,
 };
 use nilhaven_identifier::{UnknownIdentifierType, is_floating_point_number};
 
 use super::{
     DecimalSeparator, Field, ReadOptions, Rejection, RowGroup, amount::parse_amount,
-    columns::is_same_name, date::parse_timestamp,
+    category::resolve_category, date::parse_timestamp,
 };
 
 /// What databases and spreadsheets print for a missing value. `NA` is also Namibia's code.
@@ -87,7 +86,9 @@ impl RowValues {
             report_id: report_id.unwrap_or_else(|| "derived".to_owned()),
             identifiers,
             category: (self
-                .parse_value(Field::Category, parse_category)?
+                .parse_value(Field::Category, |text| {
+                    resolve_category(text, &options.category_labels)
+                })?
                 .or(options.category))
             .ok_or("category: the value is missing")?,
             confirmed_at: (self
@@ -268,16 +269,6 @@ impl RowGroup {
             })
             .collect()
     }
-}
-
-/// Parses a category in any letter case and with any word separator.
-pub fn parse_category(name: &str) -> Result<Category, UnknownCategory> {
-    name.parse().or_else(|error| {
-        let mut categories = Category::ALL.into_iter();
-        categories
-            .find(|category| is_same_name(category.as_str(), name))
-            .ok_or(error)
-    })
 }
 
 fn parse_identifier_type(name: &str) -> Result<IdentifierType, UnknownIdentifierType> {

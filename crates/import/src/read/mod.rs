@@ -1,6 +1,7 @@
 //! Turns a CSV or JSON Lines file into validated reports and rejected rows.
 
 mod amount;
+mod category;
 mod columns;
 mod convert;
 mod csv_rows;
@@ -24,8 +25,8 @@ use nilhaven_api::{ValidReport, limits::MAX_REPORT_IDENTIFIERS};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    category::{CategoryLabel, parse_category},
     columns::{ColumnMapping, Field},
-    convert::parse_category,
     date::parse_timestamp,
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
 };

@@ -6,7 +6,7 @@ use encoding_rs::Encoding;
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_api::{Category, IdentifierType};
 
-use super::ColumnMapping;
+use super::{CategoryLabel, ColumnMapping};
 
 /// The format of an input or export file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -60,6 +60,8 @@ pub struct ReadOptions {
     pub delimiter: Option<u8>,
     /// Columns or JSON keys that do not have their field's name.
     pub columns: Vec<ColumnMapping>,
+    /// Values of the category column that do not have their category's name.
+    pub category_labels: Vec<CategoryLabel>,
     /// See [`DateOrder`].
     pub date_order: Option<DateOrder>,
     /// The time zone of a date without a UTC offset.
@@ -85,6 +87,7 @@ impl Default for ReadOptions {
             encoding: encoding_rs::UTF_8,
             delimiter: None,
             columns: Vec::new(),
+            category_labels: Vec::new(),
             date_order: None,
             time_zone: TimeZone::UTC,
             decimal_separator: None,

@@ -40,7 +40,7 @@ pub fn run_ceremony(command: CeremonyCommand) -> anyhow::Result<()> {
             );
         }
         CeremonyCommand::Verify(exchange) => {
-            let outcome = ceremony::verify_ceremony(&exchange.open())?;
+            let outcome = ceremony::verify_ceremony(&exchange.open()?)?;
             println!("transcript hash: {}", hex::encode(outcome.transcript_hash));
             println!(
                 "all {} aggregators signed this outcome",

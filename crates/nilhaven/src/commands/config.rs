@@ -27,10 +27,10 @@ pub struct GenerateOptions {
     /// The address of the HTTP API; any but loopback needs a certificate
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8400")]
     http_listen: SocketAddr,
-    /// The PEM certificate chain of the HTTP API, on the node's machine
+    /// The PEM certificate chain of the HTTP API; a relative path is inside the node directory
     #[arg(long, value_name = "FILE", requires = "http_private_key")]
     http_certificate: Option<PathBuf>,
-    /// The PEM private key of the HTTP API, on the node's machine
+    /// The PEM private key of the HTTP API; a relative path is inside the node directory
     #[arg(long, value_name = "FILE", requires = "http_certificate")]
     http_private_key: Option<PathBuf>,
     /// The data directory; a relative path is inside the node directory

@@ -3,6 +3,7 @@
 use std::io::BufWriter;
 use std::path::PathBuf;
 
+use anyhow::{bail, ensure};
 use nilhaven_import::{AtomicFile, Format, export_reports};
 use serde_json::json;
 
@@ -16,6 +17,9 @@ pub struct ExportArgs {
     /// [default: from the file's extension, or else jsonl]
     #[arg(long)]
     format: Option<Format>,
+    /// Replace FILE if it exists.
+    #[arg(long, requires = "file")]
+    overwrite: bool,
     /// Print the number of reports in FILE as JSON.
     #[arg(long)]
     json: bool,
@@ -25,14 +29,21 @@ pub struct ExportArgs {
 
 pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
-    let by_extension = args.file.as_deref().and_then(Format::from_path);
-    let format = args.format.or(by_extension).unwrap_or(Format::JsonLines);
+    let format = select_format(&args)?;
     block_on(async {
         let Some(path) = &args.file else {
             let mut stdout = BufWriter::new(std::io::stdout().lock());
             export_reports(&client, format, &mut stdout, |_| {}).await?;
             return Ok(());
         };
+        let has_content = path
+            .metadata()
+            .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0);
+        ensure!(
+            args.overwrite || !has_content,
+            "{} already exists; pass --overwrite to replace it",
+            path.display()
+        );
         let mut file = AtomicFile::create(path)?;
         let progress = create_progress_bar("{spinner} {human_pos} reports");
         let on_progress = move |count| progress.set_position(count);
@@ -41,4 +52,19 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         let text = format!("exported {count} reports to {}", path.display());
         print_result(args.json, &json!({"reports": count}), &text)
     })
+}
+
+fn select_format(args: &ExportArgs) -> anyhow::Result<Format> {
+    let path = args
+        .file
+        .as_deref()
+        .filter(|path| path.extension().is_some());
+    match (args.format.or(path.and_then(Format::from_path)), path) {
+        (Some(format), _) => Ok(format),
+        (None, None) => Ok(Format::JsonLines),
+        (None, Some(path)) => bail!(
+            "the extension of {} is not .csv or .jsonl; change it or pass --format",
+            path.display()
+        ),
+    }
 }

@@ -10,8 +10,9 @@ use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::Client;
 use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
 use nilhaven_import::{
-    ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, Format, ImportJob,
-    ImportSummary, OutcomeCounts, ReadOptions, ReportReader, import_file, parse_category,
+    CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, Format,
+    ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, import_file,
+    parse_category,
 };
 use serde::Serialize;
 
@@ -58,6 +59,9 @@ struct InputArgs {
     /// `ignore` skips a column. May be repeated.
     #[arg(long = "column", visible_alias = "map", value_name = "FIELD=NAME")]
     columns: Vec<ColumnMapping>,
+    /// Read the value LABEL of the category column as CATEGORY, such as card_fraud=CNP. May be repeated.
+    #[arg(long = "category-label", value_name = "CATEGORY=LABEL")]
+    category_labels: Vec<CategoryLabel>,
     /// [default: from the file's extension or content]
     #[arg(long)]
     format: Option<Format>,
@@ -100,6 +104,7 @@ impl From<InputArgs> for ReadOptions {
             encoding: args.encoding,
             delimiter: args.delimiter,
             columns: args.columns,
+            category_labels: args.category_labels,
             date_order: args.date_order,
             time_zone: args.time_zone,
             decimal_separator: args.decimal_separator,

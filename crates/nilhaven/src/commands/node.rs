@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use nilhaven_config::{AggregatorConfig, MemberConfig};
+use anyhow::bail;
+use nilhaven_config::NodeConfig;
 use signal_hook::consts::SIGXFSZ;
 
 #[derive(clap::Args)]
@@ -16,12 +17,24 @@ pub struct NodeArgs {
 
 pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {
     prepare_process()?;
-    nilhaven_member::run_node(MemberConfig::load(&args.config)?)
+    match NodeConfig::load(&args.config)? {
+        NodeConfig::Member(config) => nilhaven_member::run_node(*config),
+        NodeConfig::Aggregator(_) => bail!(
+            "{} configures an aggregator node; run `nilhaven aggregator`",
+            args.config.display()
+        ),
+    }
 }
 
 pub fn run_aggregator(args: NodeArgs) -> anyhow::Result<()> {
     prepare_process()?;
-    nilhaven_aggregator::run_node(AggregatorConfig::load(&args.config)?)
+    match NodeConfig::load(&args.config)? {
+        NodeConfig::Aggregator(config) => nilhaven_aggregator::run_node(*config),
+        NodeConfig::Member(_) => bail!(
+            "{} configures a member node; run `nilhaven member`",
+            args.config.display()
+        ),
+    }
 }
 
 fn prepare_process() -> std::io::Result<()> {

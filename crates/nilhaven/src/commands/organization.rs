@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nilhaven_manifest::Role;
 use nilhaven_setup::{Exchange, Organization, Profile};
 
@@ -31,8 +31,15 @@ pub struct ExchangeOption {
 }
 
 impl ExchangeOption {
-    pub fn open(&self) -> Exchange {
-        Exchange::new(&self.exchange_directory)
+    /// Opens an existing exchange. A mistyped path would otherwise be created, and appear empty.
+    pub fn open(&self) -> anyhow::Result<Exchange> {
+        let directory = &self.exchange_directory;
+        ensure!(
+            directory.is_dir(),
+            "the exchange {} is not a directory; check --exchange or NILHAVEN_EXCHANGE",
+            directory.display()
+        );
+        Ok(Exchange::new(directory))
     }
 }
 
@@ -47,7 +54,7 @@ pub struct StepOptions {
 
 impl StepOptions {
     pub fn open(&self) -> anyhow::Result<(Organization, Exchange)> {
-        Ok((self.organization.open()?, self.exchange.open()))
+        Ok((self.organization.open()?, self.exchange.open()?))
     }
 }
 
@@ -82,6 +89,8 @@ pub enum OrganizationCommand {
     },
     /// Write the enrolment to the exchange again, and print its fingerprint
     Enrol(StepOptions),
+    /// Print the API token that `config generate` gives to the organization's nodes
+    Token(OrganizationOption),
     /// Start a certificate rotation: add a second CA to the enrolment
     RotateCa(StepOptions),
     /// End a certificate rotation: remove the old CA from the enrolment
@@ -115,10 +124,15 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
                 role,
                 addresses,
             };
+            Exchange::new(&step.exchange.exchange_directory).check_name_available(&profile.name)?;
             Organization::create(&step.organization.organization_directory, profile)?;
             publish_revision(&step, |_| Ok(()))
         }
         OrganizationCommand::Enrol(step) => publish_revision(&step, |_| Ok(())),
+        OrganizationCommand::Token(organization) => {
+            println!("{}", organization.open()?.read_api_token()?.as_str());
+            Ok(())
+        }
         OrganizationCommand::RotateCa(step) => publish_revision(&step, Organization::add_ca),
         OrganizationCommand::RetireCa(step) => publish_revision(&step, Organization::retire_ca),
         OrganizationCommand::SetAddresses { step, addresses } => {
@@ -131,7 +145,8 @@ fn publish_revision(
     step: &StepOptions,
     revise: impl FnOnce(&mut Organization) -> Result<(), nilhaven_setup::SetupError>,
 ) -> anyhow::Result<()> {
-    let (mut organization, exchange) = step.open()?;
+    let mut organization = step.organization.open()?;
+    let exchange = Exchange::new(&step.exchange.exchange_directory);
     revise(&mut organization)?;
     organization.publish_enrolment(&exchange)?;
     let enrolment = organization.get_enrolment();

@@ -34,7 +34,9 @@ impl IdentifierArgs {
 }
 
 fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {
-    let (name, value) = text.split_once([':', '=']).context("expected TYPE:VALUE")?;
+    let (name, value) = text
+        .split_once([':', '='])
+        .context("expected TYPE:VALUE, such as device:d-17; quote a value that contains spaces")?;
     Ok(Identifier::new(name.parse()?, value))
 }
 

@@ -8,7 +8,7 @@ use nilhaven_client::{Client, ClientError, NodeClient};
 use serde::Serialize;
 
 use crate::connection::{ConnectionArgs, block_on};
-use crate::output::print_result;
+use crate::output::{format_error, print_result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const HEADINGS: [&str; 9] = [
@@ -63,7 +63,7 @@ pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         let result = fetch_status(&node)
             .await
             .unwrap_or_else(|error| NodeResult::Failed {
-                error: format!("{:#}", anyhow::Error::from(error)),
+                error: format_error(&error.into()),
             });
         NodeReport {
             url: node.url().to_owned(),
@@ -103,7 +103,10 @@ fn format_reports(reports: &[NodeReport]) -> String {
             }
             NodeResult::Failed { error } => {
                 rows.push(vec![url.clone(), "unknown".to_owned()]);
-                faults.push(error.clone());
+                faults.push(match error.contains(url.as_str()) {
+                    true => error.clone(),
+                    false => format!("{url}: {error}"),
+                });
             }
         }
     }

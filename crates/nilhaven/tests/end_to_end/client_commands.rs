@@ -110,7 +110,8 @@ fn a_report_is_saved_queried_and_retracted() {
         .ancestors()
         .nth(2)
         .unwrap();
-    let mut by_directory = build_command(&["report", "get", "case/1", "--member", "m00", "--dir"]);
+    // --dir overrides the URLs and the token in the querier's environment.
+    let mut by_directory = querier.build_command("report get case/1 --member m00 --dir");
     assert!(run_failing(by_directory.arg(cluster_directory)).contains("report_retracted"));
 }
 
@@ -202,4 +203,38 @@ fn an_import_larger_than_the_burst_completes_under_a_low_quota() {
     fs::write(directory.join("devices.csv"), format!("device\n{rows}")).unwrap();
     importer.run_for_text("import devices.csv --category other --confirmed-at 2024-01-25");
     assert_eq!(importer.run_for_text("export").lines().count(), 800);
+}
+
+#[test]
+fn options_override_variables_and_output_files_are_protected() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [member, ..] = create_clis(&cluster, &directory);
+    let token = &cluster.file.members[0].api_token;
+    fs::write(directory.join("token"), format!("\u{feff}{token}\r\n")).unwrap();
+    fs::write(
+        directory.join("token.json"),
+        format!("{{\n  \"content\": \"{token}\"\n}}"),
+    )
+    .unwrap();
+    member.run_for_text("report --token-file token --category other device:d-1");
+    member.assert_failure("export --token-file token.json", "only the API token");
+    let mut wrong_token = member.build_command("export --token wrong");
+    assert!(run_failing(wrong_token.env("NILHAVEN_TOKEN_FILE", "token")).contains("unauthorized"));
+    member.assert_failure("export --dir . --member m00", "requires a running");
+
+    fs::write(directory.join("history.csv"), HISTORY).unwrap();
+    member.assert_failure("export history.csv", "--overwrite");
+    member.assert_failure("backup history.csv", "is not a Nilhaven backup");
+    member.assert_failure("export reports.xlsx", "--format");
+    assert_eq!(
+        fs::read_to_string(directory.join("history.csv")).unwrap(),
+        HISTORY
+    );
+    assert_eq!(
+        member.run_for_json("export history.csv --overwrite")["reports"],
+        1
+    );
+    for _ in 0..2 {
+        assert_eq!(member.run_for_json("backup reports.backup")["reports"], 1);
+    }
 }

@@ -50,7 +50,8 @@ fn status_shows_every_node_and_each_fault() {
         "status", "--url", url, "--token", "wrong",
     ]));
     assert!(error.contains("only 0 of 1 nodes are ready"), "{error}");
-    wait_for_text(&["--url", url, "--token", "wrong"], false, "unauthorized");
+    let expected = format!("{url}: unauthorized");
+    wait_for_text(&["--url", url, "--token", "wrong"], false, &expected);
 
     cluster.kill_member("m02");
     let arguments = ["--url", url, "--token", &aggregator.api_token];

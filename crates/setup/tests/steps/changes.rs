@@ -160,10 +160,7 @@ fn an_aggregator_signs_one_manifest_per_version() {
         }))
     ));
 
-    assert!(matches!(
-        propose(4, false),
-        Err(SetupError::AlreadyExists(_))
-    ));
+    assert!(matches!(propose(4, false), Err(SetupError::DraftExists)));
     let (second_hash, second) = propose(4, true).unwrap();
     assert!(matches!(
         second.sign_manifest(&a0, first_hash, None),

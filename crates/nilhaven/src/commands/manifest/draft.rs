@@ -91,7 +91,7 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
         },
         add_routing,
     };
-    let proposal = Proposal::create(&options.exchange.open(), &changes, options.replace)?;
+    let proposal = Proposal::create(&options.exchange.open()?, &changes, options.replace)?;
     let draft = proposal.get_draft();
     super::print_review(draft, proposal.get_previous());
     let unseeded = draft.members.iter().filter(|entry| entry.seeds.is_none());

@@ -132,7 +132,7 @@ fn contribute_secrets(step: &StepOptions) -> anyhow::Result<()> {
 }
 
 fn assemble_manifest(exchange: &ExchangeOption) -> anyhow::Result<()> {
-    let proposal = Proposal::open(&exchange.open())?;
+    let proposal = Proposal::open(&exchange.open()?)?;
     let assembled = proposal.assemble_manifest()?;
     print_review(assembled.manifest(), proposal.get_previous());
     println!("hash: {}", hex::encode(assembled.hash()));
@@ -162,7 +162,7 @@ fn sign_manifest(
 }
 
 fn finalize_manifest(exchange: &ExchangeOption) -> anyhow::Result<()> {
-    let signed = Proposal::open(&exchange.open())?.finalize_manifest()?;
+    let signed = Proposal::open(&exchange.open()?)?.finalize_manifest()?;
     let version = signed.manifest().version;
     println!(
         "version {version} is final, with {} signatures",
@@ -189,7 +189,7 @@ fn accept_manifests(step: &StepOptions, hash: Option<Hash>) -> anyhow::Result<()
 
 fn verify_chain(exchange: &ExchangeOption) -> anyhow::Result<()> {
     let mut previous = None;
-    for signed in &exchange.open().open_manifests()?.load_chain()? {
+    for signed in &exchange.open()?.open_manifests()?.load_chain()? {
         print_review(signed.manifest(), previous);
         println!("hash: {}\n", hex::encode(signed.hash()));
         previous = Some(signed.manifest());

@@ -1,12 +1,14 @@
 //! `nilhaven manifest publish`: delivery of new versions to a running node.
 
-use anyhow::Context;
-use nilhaven_client::NodeClient;
+use anyhow::{Context, ensure};
+use nilhaven_client::{ClientError, NodeClient};
 use nilhaven_manifest::SignedManifest;
+use nilhaven_setup::proposal::Proposal;
 use nilhaven_setup::review::check_routing_notice;
 
 use crate::commands::organization::ExchangeOption;
 use crate::connection::{ConnectionArgs, block_on};
+use crate::output::format_error;
 
 #[derive(clap::Args)]
 pub struct PublishOptions {
@@ -17,11 +19,27 @@ pub struct PublishOptions {
 }
 
 pub fn publish_manifests(options: PublishOptions) -> anyhow::Result<()> {
-    let chain = options.exchange.open().open_manifests()?.load_chain()?;
+    let exchange = options.exchange.open()?;
+    let chain = exchange.open_manifests()?.load_chain()?;
+    if Proposal::open(&exchange).is_ok() {
+        eprintln!(
+            "warning: the draft of version {} is not published, because it is not finalized",
+            chain.len() + 1
+        );
+    }
     block_on(async {
+        let mut is_published = false;
         for node in options.connection.create_client()?.nodes() {
-            submit_chain(node, &chain).await?;
+            match submit_chain(node, &chain).await {
+                Ok(()) => is_published = true,
+                // A node that is down receives the versions from its peers later.
+                Err(error) if error.downcast_ref().is_some_and(ClientError::is_transient) => {
+                    eprintln!("warning: {}", format_error(&error));
+                }
+                Err(error) => return Err(error),
+            }
         }
+        ensure!(is_published, "no node received the manifest");
         Ok(())
     })
 }

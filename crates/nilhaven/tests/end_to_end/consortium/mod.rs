@@ -3,6 +3,7 @@
 mod changes;
 mod committees;
 pub mod load;
+mod mistakes;
 mod rotation;
 mod setup;
 

@@ -126,7 +126,7 @@ fn a_premature_or_mistaken_command_names_the_cause() {
     enrol_organizations(&operators, 7400);
     assert_fails(
         "a0",
-        "org init --consortium test --name a0 --role member",
+        "org init --consortium test --name other --role member",
         "already exists",
     );
     assert_fails(
