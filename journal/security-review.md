@@ -1,8 +1,9 @@
 # Security review
 
 A model that wrote none of the code read the cryptography, the protocol and the nodes against the threat model, and then
-the code's assumptions against its libraries' source. It is not an external audit. The findings come from reading. Each
-fix has a test of the fixed behaviour; no attack was run against a cluster.
+the code's assumptions against its libraries' source. It is not an external audit. The findings come from reading. The
+fixes have tests of the new rule, except for the order of verification, the escaped log text and the stored size limit. No
+attack was run against a cluster.
 
 ## Found and fixed
 
@@ -13,6 +14,7 @@ fix has a test of the fixed behaviour; no attack was run against a cluster.
 | A node had one fetch slot, which any peer could hold by announcing a high version. It also dropped files while it checked one, and it opened a file's secrets before verifying signatures. A member could delay its own removal. | one member | Signatures are verified first. A node takes one file for each request, and waits 5 s before asking the same organization again. |
 | A fetch of 3 bytes made a node copy and queue a whole manifest, without limit. A parser's error put the peer's text in the log. | one member | A peer gets each version once in 4 s. The text is escaped and cut. |
 | Canaries were described as indistinguishable, but have a fixed period and no deadline. A server could pass them and corrupt every query. After failing a checked request, it was reinstated by the next canary. | one aggregator | 1 in 64 query requests is checked, and a failure excludes the server for 10 minutes. Checking all costs 75 us for each identifier, against 117 for the whole OPRF. |
+| A restarted aggregator took the longest outage that any peer claimed, and passed it on. After a rolling restart during an outage, a majority could repeat one false length, which puts the mate's whole history in its fresh lane. | one aggregator, with any querier | A length needs t peers. Where fewer know it, the member's own record of the window applies. |
 | A gateway kept shares of any number of ballots, and searched them for each new one: quadratic in a 16 MiB frame. | one aggregator | 16 ballots for each acceptor, 8 shares for each query. |
 | A frame is decoded before its role is checked, and some types take about 50 times their encoded size. A member could also issue itself 256 node certificates, each with 64 MiB of buffers. | one member | 1 MiB on member links, 8,192 entries in an accept, 16 nodes. |
 | A store's port completed handshakes with every organization, and then ignored their frames. | any organization | Only the configured peers pass the handshake. |
@@ -33,7 +35,7 @@ quarantines the data and fetches a copy.
 
 Treating a crash during start-up as corruption would need no knowledge of the file layout, but cannot tell a kill from an
 abort, and could discard good disks. A checksum mismatch is proof. The layout is pinned by the stored data directory that
-the tests open.
+the tests open. With the manifests no longer excluded, 1,500 random byte flips in it gave no abort and no wrong state.
 
 ## Checked and found sound
 

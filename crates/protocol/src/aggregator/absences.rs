@@ -7,12 +7,14 @@ use nilhaven_manifest::MemberId;
 use crate::cohort_rule::list_neighbours;
 use crate::consortium::Consortium;
 use crate::member_set::MemberSet;
-use crate::time::{Micros, OUTAGE_THRESHOLD};
+use crate::time::{Micros, OUTAGE_THRESHOLD, select_smallest};
 
 struct Absence {
     /// When this node noticed the absence.
     noticed_at: Micros,
-    /// How long the member had already been absent then, according to a peer.
+    /// How long the member had already been absent then, according to each peer.
+    peer_durations: BTreeMap<u8, Micros>,
+    /// The longest of `peer_durations` that a quorum vouches for.
     earlier_duration: Micros,
 }
 
@@ -32,6 +34,7 @@ impl Presence {
         } else {
             self.absence.get_or_insert(Absence {
                 noticed_at: now,
+                peer_durations: BTreeMap::new(),
                 earlier_duration: 0,
             });
         }
@@ -59,15 +62,26 @@ impl Absences {
         }
     }
 
-    /// Extends the absences that began before this node started by what a peer knows of them.
-    pub fn observe_peer(&mut self, peer_absences: &[(MemberId, Micros)], now: Micros) {
+    /// Extends the absences that began before this node started by what `threshold` peers know of
+    /// them. Fewer could claim an outage of any length, and so put a whole history in a fresh lane.
+    pub fn observe_peer(
+        &mut self,
+        peer: u8,
+        peer_absences: &[(MemberId, Micros)],
+        threshold: usize,
+        now: Micros,
+    ) {
         for (member, duration) in peer_absences {
             if let Some(presence) = self.0.get_mut(member)
                 && let Some(absence) = &mut presence.absence
                 && !presence.was_ever_present
             {
                 let earlier = duration.saturating_sub(now.saturating_sub(absence.noticed_at));
-                absence.earlier_duration = absence.earlier_duration.max(earlier);
+                let claimed = absence.peer_durations.entry(peer).or_default();
+                *claimed = earlier.max(*claimed);
+                let durations = absence.peer_durations.values().copied();
+                let rank = (durations.len() + 1).saturating_sub(threshold);
+                absence.earlier_duration = select_smallest(durations, rank).unwrap_or_default();
             }
         }
     }
@@ -113,5 +127,26 @@ impl Absences {
         list_neighbours(consortium, consortium.get_member_index(member)?)
             .filter_map(|index| self.get_outage(consortium.manifest.members[index].id, now))
             .max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::SECOND;
+
+    #[test]
+    fn minority_of_peers_cannot_lengthen_an_outage() {
+        let (mut absences, member) = (Absences::default(), MemberId(0));
+        absences.observe_link(member, false, 0);
+        let mut claim_outage = |peer, duration| {
+            absences.observe_peer(peer, &[(member, duration)], 3, 0);
+            absences.get_outage(member, 0)
+        };
+        assert_eq!(claim_outage(1, Micros::MAX), None);
+        assert_eq!(claim_outage(1, Micros::MAX), None);
+        assert_eq!(claim_outage(2, Micros::MAX), None);
+        assert_eq!(claim_outage(3, 60 * SECOND), Some(60 * SECOND));
+        assert_eq!(claim_outage(4, 3 * SECOND), Some(60 * SECOND));
     }
 }

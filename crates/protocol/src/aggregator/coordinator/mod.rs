@@ -247,7 +247,9 @@ impl Coordinator {
             CoordinatorMessage::Heartbeat(heartbeat) => {
                 self.peers.handle_heartbeat(sender, &heartbeat, now);
                 self.proposer.observe_epoch(heartbeat.usable_epoch);
-                self.absences.observe_peer(&heartbeat.absences, now);
+                let threshold = self.position.get_threshold();
+                self.absences
+                    .observe_peer(sender, &heartbeat.absences, threshold, now);
             }
             CoordinatorMessage::Promise(promise) => {
                 self.proposer.handle_promise(sender, promise, outbox)
