@@ -12,9 +12,10 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+
+import tomllib
 
 ROOT = Path(__file__).resolve().parent.parent
 MUTATIONS_FILE = ROOT / "crates/simulator/mutations.toml"
@@ -58,7 +59,8 @@ def run_cargo(workspace: Path, command: str, *arguments: str) -> str:
 
 def run_traces(workspace: Path) -> str:
     """Returns the number of scripted traces that fail, or an empty string."""
-    output = run_cargo(workspace, "test", "--test", "traces")
+    # The paging trace is slow, and no mutation concerns it.
+    output = run_cargo(workspace, "test", "--test", "traces", "--", "--skip", "page")
     failure_count = len(re.findall(r"^---- ", output, re.MULTILINE))
     return f"{failure_count} failed" if failure_count else ""
 

@@ -130,7 +130,9 @@ fn an_accept_that_arrives_after_the_handover_gets_no_vote() {
     run_ballot(&mut cluster, A[0], request, &A, &[]);
     cluster.hold_frames(is_accept);
     install_routing(&mut cluster, &[A, B].concat());
-    run_ballot_on(&mut cluster, B[0], request, &B);
+    run_ballot(&mut cluster, B[0], request, &B, &B);
+    cluster.hold_frames(|_| false);
+    cluster.run_for(BALLOT_TIME);
     assert_quorums(&cluster, request, 1);
 }
 
@@ -148,6 +150,9 @@ fn one_damaged_store_that_had_finished_its_handover_does_not_replace_the_others(
     assert_voting(&cluster, &B[..1]);
 
     cluster.restart_node(B[0], Damaged);
+    for &node in &B[1..] {
+        cluster.restart_node(node, UnsyncedLost);
+    }
     assert!(
         !requests
             .iter()

@@ -1,0 +1,74 @@
+# The simulator
+
+## Problem
+
+The query protocol's safety depends on orders of events that real clusters almost never produce: a vote that is forgotten
+while its accept is still on the way, or two recoveries that overlap. They have to be searched for, in the production code,
+at a cost that allows a million schedules.
+
+## Two modes on one engine
+
+A full system spends most of its frames on heartbeats and pings. The first version sent 21,600 frames in a schedule, and
+took 42 ms of CPU time at `opt-level = 1`. With only proposers and acceptors, it sent 2,200 and took 4.6 ms. That mode has
+the same network, disks, checker and schedule generator; the simulator makes the masked values itself, with the real seeds.
+`opt-level = 3` brings it to 3.4 ms, with overflow checks still on.
+
+| option | result |
+|---|---|
+| an abstract model of the rules | not built: it would check the design and not the code |
+| real node crates on a simulated runtime | not built: TLS and threads in every step, for code that holds no safety rule |
+| a scheduler that picks any pending event, with no time | not built: recovery and the watermark are driven by timers |
+| virtual time, with long delays and held frames | chosen |
+
+Tokens are given to the gateway, since the OPRF alone would cost more than the rest of a schedule. A key ceremony runs once
+for each scenario and is cached.
+
+## No violation proves little
+
+The first version found no violation in 5,000 schedules. To learn what that was worth, 36 safety rules were removed, one
+at a time. Random schedules noticed only 24 in 6,000 seeds. Four rules were noticed by nothing at all, not counting one that
+is redundant, and one of the four was the epoch fence. It had been assumed that random search would find that one.
+
+Two causes:
+
+- **Votes were rarely split.** Delays and losses applied to all frames alike, and rates high enough to split votes would
+  keep recoveries from finishing. Prepares and accepts now have their own rate, of up to 50%, and a crash on a chosen
+  message picks an accept half of the time.
+- **A lost value showed only after an unlucky retry.** The retry needed a quorum that missed every remaining copy, before any
+  other retry repaired it. The checker now looks into the stores, and reports a chosen value that a quorum lacks.
+
+Both changes were made together. The table gives the first failing seed; the kind of violation shows which change was
+needed. `ChosenValueLost` is the new check, and may have needed the split votes too.
+
+| rule removed | before | after |
+|---|---|---|
+| sync before shares | 1,839 | 8, `ChosenValueLost` |
+| a quorum of voting sources | 947 | 18, `ChosenValueLost` |
+| the epoch fence | none in 6,000 | 1,793, `ChosenValueLost` |
+| sync the merged values | none in 6,000 | 2,395, `ChosenValueLost` |
+| the watermark after the values | none in 6,000 | 7,786, `ChosenValueLost` |
+| the incarnation check | none in 6,000 | 146, split votes alone |
+| no vote for a moved key | none in 6,000 | 23, split votes alone |
+| handover sources are voting | 507 | 1,439: worse |
+
+Random schedules now notice 29 of the 36 in 10,000 seeds. Scripted traces cover six more, and the last is the redundant
+one (`aggregator-recovery.md`). Two new traces passed at first even with their rule removed: one dropped the frames that it
+meant to delay, and in the other the nodes kept replies from before the fault. A trace is not done until its mutation fails it.
+
+## A timeout hid a class of traces
+
+A proposer gives up a prepare after about 100 ms, and a recovery takes over 350 ms. So no promise could be forgotten and
+then counted, unless the proposer's timer was late. In a paused process it can be, and safety must not rest on it. The
+simulator therefore stalls a proposer's timers while its frames still arrive.
+
+## Corrupted frames
+
+Property tests of the decoder stop at the message. To reach the state machines, one test corrupts a tenth of all frames in a
+running system, often with an extreme integer. It found one overflow, in the ballot round. After that fix, 3,000 seeds gave
+no panic.
+
+## What it does not show
+
+Four rules about epochs are guarded by scripted traces alone, so the million schedules say little about them. An acceptor
+that votes without sending shares is invisible to the checker in system mode; registers mode has every acceptor send them.
+Seeds mean other schedules after any change to the protocol or the generator.
