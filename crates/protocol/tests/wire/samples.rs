@@ -1,0 +1,263 @@
+//! One message of each kind, with every optional field and nested variant in use.
+
+use std::sync::Arc;
+
+use nilhaven_crypto::Label;
+use nilhaven_crypto::sealing::SealedToken;
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_manifest::MemberId;
+use nilhaven_protocol::decision_store::BucketDigest;
+use nilhaven_protocol::message::*;
+use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
+use nilhaven_protocol::time::Now;
+use nilhaven_protocol::value::{Accepted, Ballot, Basis, Entry, Proposal, Scoring};
+use smallvec::smallvec;
+
+const QUERY_ID: QueryId = QueryId([0x11; 16]);
+const FINGERPRINT: Fingerprint = Fingerprint([0x22; 16]);
+const KEY: QueryKey = QueryKey {
+    query_id: QUERY_ID,
+    member: MemberId(300),
+};
+const BALLOT: Ballot = Ballot {
+    epoch: 2,
+    round: 1_000,
+    incarnation: u64::MAX,
+};
+const NOW: Now = Now {
+    monotonic: 5_000_000,
+    unix_ms: 1_800_000_000_000,
+};
+
+pub fn create_submit() -> Submit {
+    Submit {
+        query_id: QUERY_ID,
+        fingerprint: FINGERPRINT,
+        manifest_version: 3,
+        sealed_tokens: smallvec![SealedToken([0x33; 16])],
+        cut_off: 150_000,
+        expires_at: 194_000,
+        preempts: true,
+        share_senders: 0b10110,
+    }
+}
+
+pub fn create_evaluate() -> Evaluate {
+    Evaluate {
+        request_id: 7,
+        allowance: Allowance::Import,
+        expires_at: 194_000,
+        elements: vec![[0x44; 32]],
+    }
+}
+
+pub fn create_batch() -> Batch {
+    Batch {
+        batch_id: 9,
+        manifest_version: 3,
+        unix_ms: NOW.unix_ms,
+        labels: vec![Label([0x55; 16]), Label([0x56; 16])],
+        sealed_tokens: vec![SealedToken([0x33; 16]), SealedToken([0x34; 16])],
+    }
+}
+
+pub fn create_accept() -> Accept {
+    let scoring = Scoring {
+        digest: [0x66; 32],
+        answered: [0, 9].into_iter().collect(),
+        nonces: vec![Nonce([0x77; 8]), Nonce([0x78; 8])],
+    };
+    let entry = Entry {
+        key: KEY,
+        fingerprint: FINGERPRINT,
+        masked_sums: smallvec![FieldElement::new(0x0102_0304)],
+    };
+    Accept {
+        proposal: Proposal {
+            ballot: BALLOT,
+            basis: Arc::new(Basis {
+                manifest_version: 3,
+                scoring: Some(scoring),
+            }),
+            entries: vec![entry],
+        },
+        gateways: vec![0b101],
+        share_senders: vec![0b10110],
+        zero_seed: [0x88; 32],
+        is_new: true,
+    }
+}
+
+pub fn create_promise() -> Promise {
+    let refusal = Accepted {
+        ballot: BALLOT,
+        basis: Arc::new(Basis {
+            manifest_version: 3,
+            scoring: None,
+        }),
+        entry: Entry {
+            key: KEY,
+            fingerprint: FINGERPRINT,
+            masked_sums: smallvec![],
+        },
+    };
+    Promise {
+        ballot: BALLOT,
+        exceptions: vec![
+            (0, PromiseException::Accepted(refusal)),
+            (2, PromiseException::Blocked(BALLOT)),
+            (5, PromiseException::Expired),
+        ],
+    }
+}
+
+pub fn wrap_reply(reply: RecoveryReply) -> AcceptorMessage {
+    AcceptorMessage::RecoveryReply {
+        request_id: 7,
+        incarnation: 8,
+        reply,
+    }
+}
+
+fn list_member_messages() -> Vec<MemberMessage> {
+    vec![
+        MemberMessage::Ping(Ping {
+            sent_at: 1_000,
+            round_trip: Some(25_000),
+            manifest_version: 3,
+            is_responder_ready: true,
+        }),
+        MemberMessage::Evaluate(create_evaluate()),
+        MemberMessage::Submit(create_submit()),
+        MemberMessage::Scores(Scores {
+            batch_id: 9,
+            nonce: Nonce([0x77; 8]),
+            masked_values: vec![[1, 2].map(FieldElement::new)],
+        }),
+        MemberMessage::Decline { batch_id: 9 },
+    ]
+}
+
+fn list_aggregator_messages() -> Vec<AggregatorMessage> {
+    let status = Status {
+        echo: Some(1_000),
+        now: NOW,
+        manifest_version: 3,
+        is_voting: true,
+        is_coordinating: false,
+        suspected: 0b100,
+        peer_round_trips: vec![Some(0), Some(20_000), None],
+        scoring_time: 40_000,
+        queue_time: 500,
+        neighbour_outage: Some(3_000_000),
+        has_unseen_neighbour: true,
+    };
+    let shares = QueryShares {
+        query_id: QUERY_ID,
+        ballot: BALLOT,
+        fingerprint: FINGERPRINT,
+        manifest_version: 3,
+        responder_count: Some(34),
+        shares: smallvec![FieldElement::new(5)],
+    };
+    let mut messages = vec![
+        AggregatorMessage::Status(status),
+        AggregatorMessage::Batch(create_batch()),
+        AggregatorMessage::Shares(vec![shares]),
+    ];
+    let results = [Ok(vec![[0x44; 32]]), Err(Rejection::QuotaExceeded)];
+    messages.extend(results.map(|result| AggregatorMessage::Evaluated {
+        request_id: 7,
+        result,
+        queue_time: 500,
+    }));
+    let rejections = [
+        Rejection::Unavailable,
+        Rejection::Overloaded,
+        Rejection::Expired,
+    ];
+    messages.extend(rejections.map(|rejection| AggregatorMessage::Rejected {
+        query_id: QUERY_ID,
+        rejection,
+    }));
+    messages
+}
+
+fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
+    let heartbeat = Heartbeat {
+        now: NOW,
+        echo: Some(1_000),
+        manifest_version: 3,
+        is_voting: true,
+        is_isolated: false,
+        is_idle: true,
+        usable_epoch: 2,
+        absences: vec![(MemberId(300), 3_000_000)],
+    };
+    vec![
+        CoordinatorMessage::Heartbeat(heartbeat),
+        CoordinatorMessage::Promise(create_promise()),
+    ]
+}
+
+fn list_acceptor_messages() -> Vec<AcceptorMessage> {
+    let requests = [
+        RecoveryRequest::ReadEpoch,
+        RecoveryRequest::SyncEpoch(2),
+        RecoveryRequest::Confirm,
+        RecoveryRequest::Fence(2),
+        RecoveryRequest::ReadValues {
+            buckets: vec![1_800_000_000],
+            from: Some(KEY),
+        },
+        RecoveryRequest::ReadWatermark,
+        RecoveryRequest::ListBuckets,
+    ];
+    let replies = [
+        RecoveryReply::Epoch(SourceState {
+            epoch: 2,
+            is_voting: false,
+            has_recovered: true,
+            manifest_version: 3,
+        }),
+        RecoveryReply::Synced,
+        RecoveryReply::Confirmed,
+        RecoveryReply::Buckets(vec![BucketDigest {
+            bucket: 1_800_000_000,
+            digest: 99,
+        }]),
+        RecoveryReply::Values {
+            proposals: vec![create_accept().proposal],
+            resume_from: Some(KEY),
+        },
+        RecoveryReply::Watermark(NOW.unix_ms),
+    ];
+    let prepare = Prepare {
+        ballot: BALLOT,
+        preempts: true,
+        keys: vec![KEY],
+    };
+    let mut messages = vec![
+        AcceptorMessage::Prepare(prepare),
+        AcceptorMessage::Accept(create_accept()),
+    ];
+    messages.extend(requests.map(|request| AcceptorMessage::RecoveryRequest {
+        request_id: 7,
+        request,
+    }));
+    messages.extend(replies.map(wrap_reply));
+    messages
+}
+
+pub fn list_messages() -> Vec<Message> {
+    let manifest_messages = [
+        ManifestMessage::Fetch { version: 4 },
+        ManifestMessage::Signed("{}".into()),
+    ];
+    let mut messages = Vec::from_iter(list_member_messages().into_iter().map(Message::from));
+    messages.extend(list_aggregator_messages().into_iter().map(Message::from));
+    messages.extend(list_coordinator_messages().into_iter().map(Message::from));
+    messages.extend(list_acceptor_messages().into_iter().map(Message::from));
+    messages.extend(manifest_messages.map(Message::from));
+    messages
+}
