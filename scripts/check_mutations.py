@@ -12,10 +12,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
-
-import tomllib
 
 ROOT = Path(__file__).resolve().parent.parent
 MUTATIONS_FILE = ROOT / "crates/simulator/mutations.toml"
