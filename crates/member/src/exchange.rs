@@ -27,7 +27,7 @@ impl Drop for Operation<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         if state.waiters.remove(&self.1).is_some() {
-            state.gateway.cancel(self.1);
+            state.gateway.cancel_operation(self.1);
         }
     }
 }

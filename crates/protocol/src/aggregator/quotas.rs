@@ -99,7 +99,12 @@ impl Quotas {
             return false;
         }
         // Each committee sees its share of a member's traffic, and grants that share of the rate.
-        let units = unit_count as u64 * u64::from(consortium.manifest.committee_count());
+        // A committee serves OPRF requests as soon as it has addresses, but queries only once routed.
+        let committee_count = match resource {
+            Resource::Queries => consortium.manifest.get_committee_count_at(u64::MAX),
+            Resource::Oprf | Resource::Import => consortium.manifest.committee_count(),
+        };
+        let units = unit_count as u64 * u64::from(committee_count);
         account.paid_until_ns =
             account.paid_until_ns.max(now * 1000) + units * SECOND * 1000 / rate;
         true

@@ -62,7 +62,7 @@ pub struct Gateway {
     submissions: BTreeMap<Ticket, Submission>,
     tickets_by_query: BTreeSet<(QueryId, Ticket)>,
     /// The smoothed time that OPRF replies take beyond their round trip.
-    queueing_time: Micros,
+    oprf_excess_time: Micros,
     is_responder_ready: bool,
     next_ping_at: Micros,
     /// Finished operations, for the owner to drain.
@@ -80,7 +80,7 @@ impl Gateway {
             evaluations: BTreeMap::new(),
             submissions: BTreeMap::new(),
             tickets_by_query: BTreeSet::new(),
-            queueing_time: 0,
+            oprf_excess_time: 0,
             is_responder_ready: false,
             next_ping_at: 0,
             completions: Vec::new(),
@@ -236,7 +236,7 @@ impl Gateway {
                     evaluation.and_then(|state| state.handle_reply(sender, result, now))
                 {
                     let excess = time.saturating_sub(link.get_round_trip().unwrap_or_default());
-                    self.queueing_time = (7 * self.queueing_time + excess) / 8;
+                    self.oprf_excess_time = (7 * self.oprf_excess_time + excess) / 8;
                 }
                 self.poll_evaluation(request_id, now, outbox);
             }
@@ -317,7 +317,7 @@ impl Gateway {
     fn poll_evaluation(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
         let threshold = self.get_threshold();
         // The margin grows under load, so that hedges do not add to an overload.
-        let hedge_margin = MIN_HEDGE_MARGIN.max(4 * self.queueing_time);
+        let hedge_margin = MIN_HEDGE_MARGIN.max(4 * self.oprf_excess_time);
         if let Some(evaluation) = self.evaluations.get_mut(&ticket)
             && let Some(result) =
                 evaluation.poll(&mut self.links, threshold, hedge_margin, now, outbox)
@@ -400,13 +400,13 @@ impl Gateway {
     }
 
     fn finish_query(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.cancel(ticket);
+        self.cancel_operation(ticket);
         self.completions
             .push((ticket, Completion::Decided(outcome)));
     }
 
     /// Forgets the operation.
-    pub fn cancel(&mut self, ticket: Ticket) {
+    pub fn cancel_operation(&mut self, ticket: Ticket) {
         self.evaluations.remove(&ticket);
         if let Some(submission) = self.submissions.remove(&ticket) {
             self.tickets_by_query

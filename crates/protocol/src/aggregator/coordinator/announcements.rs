@@ -3,11 +3,19 @@
 use nilhaven_manifest::{MemberId, NodeId};
 
 use super::Coordinator;
-use crate::message::{AggregatorMessage, CoordinatorMessage, Heartbeat, Outbox, Status};
+use crate::message::{AggregatorMessage, CoordinatorMessage, Heartbeat, NodeBits, Outbox, Status};
 use crate::time::{MILLISECOND, Micros, Now};
 
 /// How long after the committee's last query a node counts as idle.
 const IDLE_TIME: Micros = 2_000 * MILLISECOND;
+
+/// The part of a status whose change is sent to every member node at once.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct AnnouncedState {
+    is_voting: bool,
+    is_coordinating: bool,
+    suspected: NodeBits,
+}
 
 impl Coordinator {
     /// Returns to frequent heartbeats, at once if the node was idle.
@@ -45,11 +53,11 @@ impl Coordinator {
     pub(super) fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
         self.suspected = self.peers.get_suspected(now.monotonic);
         self.proposer.may_preempt = self.suspected != 0 || self.peers.is_any_isolated();
-        let state = (
-            self.peers.acceptor.is_voting,
-            self.is_coordinating(now.monotonic),
-            self.suspected,
-        );
+        let state = AnnouncedState {
+            is_voting: self.peers.acceptor.is_voting,
+            is_coordinating: self.is_coordinating(now.monotonic),
+            suspected: self.suspected,
+        };
         if std::mem::replace(&mut self.announced, state) == state {
             return;
         }

@@ -12,6 +12,9 @@ use crate::time::{MILLISECOND, Micros, Now};
 
 /// How late a tick is on an idle machine.
 const TIMER_SLACK: Micros = 2 * MILLISECOND;
+/// How long a hedge waits for a batch. It has no time to spare, but others from the same failure
+/// arrive within moments.
+const HEDGE_BATCH_DELAY: Micros = 2 * MILLISECOND;
 /// The most queries in a batch.
 const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
 
@@ -59,8 +62,7 @@ impl Coordinator {
         }
         self.proposer.start_query(key, node, &submit, now.monotonic);
         if submit.preempts {
-            // A hedge has no time to spare. Others from the same failure arrive within moments.
-            self.next_batch_at = self.next_batch_at.min(now.monotonic + 2 * MILLISECOND);
+            self.next_batch_at = self.next_batch_at.min(now.monotonic + HEDGE_BATCH_DELAY);
         }
         let pending = self.pending.entry(submit.manifest_version).or_default();
         pending.push(PendingQuery {

@@ -9,6 +9,7 @@ use nilhaven_manifest::{AggregatorSecrets, MemberId, NodeId};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
+use self::announcements::AnnouncedState;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
@@ -58,11 +59,12 @@ pub struct Coordinator {
     collections: BTreeMap<u64, Collection>,
     next_batch_id: u64,
     scoring_time: Micros,
-    /// The smoothed waits of the ticks and of the acceptor's messages.
-    queue_times: [Micros; 2],
+    /// The smoothed lateness of ticks.
+    tick_wait: Micros,
+    /// The smoothed wait of the local acceptor's messages.
+    acceptor_wait: Micros,
     suspected: NodeBits,
-    /// The voting, coordinating and suspicion state that member nodes were last sent.
-    announced: (bool, bool, NodeBits),
+    announced: AnnouncedState,
     next_batch_at: Micros,
     next_heartbeat_at: Micros,
     next_link_check_at: Micros,
@@ -95,9 +97,10 @@ impl Coordinator {
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),
             scoring_time: 0,
-            queue_times: [0; 2],
+            tick_wait: 0,
+            acceptor_wait: 0,
             suspected: 1 << position.aggregator,
-            announced: (false, false, 0),
+            announced: AnnouncedState::default(),
             next_batch_at: now,
             next_heartbeat_at: now,
             next_link_check_at: now,
@@ -120,12 +123,12 @@ impl Coordinator {
 
     /// Takes the time that the local acceptor's last input waited for it.
     pub fn observe_acceptor_wait(&mut self, wait: Micros) {
-        self.queue_times[1] = smooth_queue_time(self.queue_times[1], wait);
+        self.acceptor_wait = smooth_queue_time(self.acceptor_wait, wait);
     }
 
     /// Returns how long work currently waits for one of the node's threads.
     pub fn get_queue_time(&self) -> u32 {
-        self.queue_times[0].max(self.queue_times[1]) as u32
+        self.tick_wait.max(self.acceptor_wait) as u32
     }
 
     /// Returns whether the node can coordinate a query.
@@ -290,8 +293,7 @@ impl Coordinator {
     /// Sends heartbeats and due batches, hedges, and closes batches at their cut-off.
     pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
-        self.queue_times[0] =
-            smooth_queue_time(self.queue_times[0], time.saturating_sub(self.next_tick_at));
+        self.tick_wait = smooth_queue_time(self.tick_wait, time.saturating_sub(self.next_tick_at));
         if time >= self.next_tick_at + PAUSE_THRESHOLD
             && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
         {
