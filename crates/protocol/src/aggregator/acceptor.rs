@@ -12,6 +12,7 @@ use super::recovery::Recovery;
 use super::recovery_source::answer_request;
 use super::registers::Registers;
 use super::shares::compute_shares;
+use super::sync_timer::SyncTimer;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorNode;
@@ -35,6 +36,8 @@ pub struct AcceptorState {
     pub usable_epoch: u32,
     /// Whether the acceptor reads from older committees, and so needs links to their nodes.
     pub is_in_handover: bool,
+    /// See [`crate::message::Status::sync_time`].
+    pub sync_time: Micros,
 }
 
 /// One run of an acceptor over an opened store.
@@ -50,6 +53,7 @@ pub struct Acceptor<S> {
     synced_sequence: Sequence,
     /// Frames that may leave once the write with this sequence number is synced.
     unsynced_replies: BTreeMap<Sequence, Outbox>,
+    sync_timer: SyncTimer,
     maintained_at: Micros,
 }
 
@@ -71,6 +75,7 @@ impl<S: DecisionStore> Acceptor<S> {
             recovery: Recovery::new(position, rng, now),
             synced_sequence: 0,
             unsynced_replies: BTreeMap::new(),
+            sync_timer: SyncTimer::default(),
             maintained_at: now,
         }
     }
@@ -82,6 +87,7 @@ impl<S: DecisionStore> Acceptor<S> {
                 && self.unsynced_replies.len() < MAX_UNSYNCED_WRITES,
             usable_epoch: self.recovery.get_usable_epoch(),
             is_in_handover: self.recovery.is_in_handover(),
+            sync_time: self.sync_timer.sync_time,
         }
     }
 
@@ -233,6 +239,8 @@ impl<S: DecisionStore> Acceptor<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         self.recovery.poll(now, outbox);
+        self.sync_timer
+            .observe_progress(self.registers.last_sequence, self.synced_sequence, now);
         let elapsed = now.saturating_sub(self.maintained_at);
         if elapsed < MAINTENANCE_INTERVAL {
             return Ok(());

@@ -16,6 +16,7 @@ mod recovery_source;
 mod registers;
 mod responders;
 mod shares;
+mod sync_timer;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use coordinator::{Coordinator, MemberHealth};

@@ -256,14 +256,19 @@ impl Links {
                 }
                 let voters = nodes.iter().filter(|(_, status, ..)| status.is_voting);
                 let mut acceptors: SmallVec<[_; 8]> = voters
-                    .filter_map(|&(acceptor, _, gateway_round_trip, is_suspect)| {
-                        let peer_round_trip = (*status
-                            .peer_round_trips
-                            .get(usize::from(acceptor.aggregator))?)?;
-                        let time = (Micros::from(peer_round_trip) + gateway_round_trip) / 2
-                            + self.links[&acceptor].queue_time;
-                        Some((is_suspect, time, acceptor.aggregator))
-                    })
+                    .filter_map(
+                        |&(acceptor, acceptor_status, gateway_round_trip, is_suspect)| {
+                            let peer_round_trip = (*status
+                                .peer_round_trips
+                                .get(usize::from(acceptor.aggregator))?)?;
+                            let time = (Micros::from(peer_round_trip) + gateway_round_trip) / 2
+                                + self.links[&acceptor].queue_time;
+                            // A slow disk changes only the order. In the opening time, one stall of every
+                            // disk would move the cut-off and cost responders for seconds.
+                            let rank = (is_suspect, time + Micros::from(acceptor_status.sync_time));
+                            Some((rank, time, acceptor.aggregator))
+                        },
+                    )
                     .collect();
                 acceptors.sort_unstable();
                 let senders = acceptors
@@ -347,5 +352,46 @@ impl Links {
             select_smallest(outages, rank)
         };
         Some([select_bound(false)?, select_bound(true)?])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acceptors_with_slow_disks_are_the_last_to_be_asked_for_shares() {
+        let mut links = Links::default();
+        for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
+            let status = Status {
+                echo: Some(0),
+                now: Now {
+                    monotonic: 0,
+                    unix_ms: 0,
+                },
+                manifest_version: 1,
+                is_voting: true,
+                is_coordinating: true,
+                suspected: 0,
+                peer_round_trips: vec![Some(10_000); 5],
+                scoring_time: 0,
+                queue_time: 0,
+                sync_time,
+                neighbour_outage: None,
+                has_unseen_neighbour: false,
+            };
+            let node = AggregatorNode {
+                committee: 0,
+                aggregator,
+            };
+            links
+                .links
+                .entry(node)
+                .or_default()
+                .handle_status(status, 10_000);
+        }
+        let route = links.select_route(0, 0, 1, 3, 10_000).unwrap();
+        assert_eq!(route.share_senders & 0b11101, 0b11100);
+        assert_eq!(route.opening_time, 10_000);
     }
 }

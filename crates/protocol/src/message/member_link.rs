@@ -120,6 +120,8 @@ pub struct Status {
     pub scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
+    /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
+    pub sync_time: u32,
     /// The age of the longest ongoing outage among the receiver's neighbours.
     pub neighbour_outage: Option<Micros>,
     /// Whether a neighbour has been absent since the sender started, so that its outage may be

@@ -149,6 +149,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         peer_round_trips: vec![Some(0), Some(20_000), None],
         scoring_time: 40_000,
         queue_time: 500,
+        sync_time: 60_000,
         neighbour_outage: Some(3_000_000),
         has_unseen_neighbour: true,
     };

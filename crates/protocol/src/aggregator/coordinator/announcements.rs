@@ -89,6 +89,7 @@ impl Coordinator {
                 .collect(),
             scoring_time: narrow(self.scoring_time),
             queue_time: self.get_queue_time(),
+            sync_time: narrow(self.peers.acceptor.sync_time),
             neighbour_outage: self
                 .absences
                 .get_neighbour_outage(newest, member, now.monotonic),
