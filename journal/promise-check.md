@@ -1,0 +1,106 @@
+# Checking the promises from outside
+
+The benchmark's checker shares the scorers and the workload code with the nodes, so one misunderstanding could be in both.
+`tools/promise_check` is a second client and checker, written from the documents. [Its page](../docs/promise-check.md)
+says how to run it.
+
+## The promises
+
+| promise | checked |
+|---|---|
+| P1: within 200 ms, a verdict over a stated count of at least k members, or a refusal without sums | yes |
+| P2: a query ID is opened once; retries on any node get the same bytes; other identifiers get 409; a payment ID gives one query ID | yes |
+| P3: no other organization holds a member's identifiers or score; logs hold no identifiers | identifiers on disks and in logs only |
+| P4: an acknowledged report survives two lost disks, counts once, and shows within 5 s, also in a mate's outage | yes |
+| A retraction is as durable, shows within 5 s, and outlives a late save; one report ID has one content | yes |
+| P5: no linear combination of one member's sums isolates another member | over the sets of each run; the fresh lane is exempt |
+| P6: kills, pauses, partitions and old or empty disks cost only time; nodes recover by themselves | yes |
+| P7: clock skew and jumps cost only availability | on separate machines |
+| An expired query ID is never opened again | in one run with 60 s of retention |
+| Report expiry, quotas, manifest changes, several committees, scoring services, overload | no; the end-to-end tests and the benchmark cover them |
+
+## Design
+
+The client must know who was counted, or it can only bound a sum. `GET /v1/decisions` says so, but then the system vouches
+for itself. Levels stop at 4, so one identifier cannot give each member a bit. Three members with levels 1, 2 and 4 fit in
+one, and three such probes cover eight members and leave five identifiers per query. About 88% of the checked sums then have
+exactly one allowed value. The rest fall within the 5 s after a write, or may include a fresh lane.
+
+Retries can hide a loss: a repeated save recreates a lost report, and a repeated query rewrites its decision. So only 30% of
+the reports are saved again, and the final audit reads exports and decisions before it repeats any query.
+
+The checker's 68 tests are hand-built histories. As a control for the power-loss test, one run replaced `fsync` and
+`fdatasync` with no-ops through `LD_PRELOAD`. One power loss then gave 109 changed answers and a store that did not recover.
+
+## The runs
+
+On one machine: all ten scenarios, at 50 query cases/s and 15 report cases/s, beside unrelated builds and benchmarks.
+
+On separate machines: 11 virtual machines of 4 cores. Five held one replica of each of 8 members, five held an aggregator
+each, and one ran two clients, with together 240 query cases/s and 30 report cases/s for 400 s. Round trips were 12 ms.
+That is a light load. `nilhaven bench` covers faults at peak.
+
+| second | fault |
+|---|---|
+| 22, 36, 50 | power loss of two member machines, of two aggregators, of all ten |
+| 76 | power loss of all; every group restarts with one old and one empty disk |
+| 96, 116 | one-way partitions of two member machines and two aggregators, one in each direction |
+| 136 | 3% loss, 5% reordering and 2% duplication |
+| 157, 172, 184 | 20 IOPS on two member machines and two aggregators; 400 IOPS on all; power loss of all |
+| 204, 218 | full disks on two machines of each group, then on three |
+| 250, 260, 267 | clocks off by +2 h, -2 h and +20 s; all jump to +2 h; all jump to -2 h |
+| 284, 298 | one member is killed; power loss of all during its outage |
+| 326 | a member machine and an aggregator are destroyed and replaced |
+
+### First round
+
+| where | commit | final query IDs | repeated answers | reports | retractions | violations |
+|---|---|---|---|---|---|---|
+| one machine, 8 x 5 nodes | about 157b7db | 6,411 | 8,544 | 2,706 | 1,022 | 42 of finding 1; 8 late |
+| one machine, 7 x 3 nodes, 3 aggregators, 60 s retention | about 870e70d | 6,552 | 3,506 | 2,928 | 1,179 | 41 of finding 1; 22 late |
+| one machine, the three outage scenarios | 5ee4eb5 with fix 1 | 3,032 | 4,089 | 1,329 | 484 | 1 late |
+| separate machines | 5ee4eb5 with fix 1 | 72,359 | 102,018 | 13,623 | 5,083 | 1 late |
+| one machine, 8 x 3 nodes | 54e1043 | 6,304 | 8,527 | 2,484 | 985 | 0 |
+
+The first two used release builds of a working tree near that commit, and the others development builds. No acknowledged
+report was lost, and no final answer changed.
+
+## Findings
+
+### 1. A restart of the committee closed the fresh lane (P4; fixed in 3c4fdaf)
+
+Aggregators knew an outage's start only in memory, and a restarted one learned it from its peers. When all restarted, the
+outage began anew. The reports filed earlier in it vanished from verdicts until the mate returned. A rolling restart was fine.
+
+| option | verdict |
+|---|---|
+| Treat an unknown start as infinitely old | Puts the member's whole history in the fresh lane, which exposes its mate (P5). |
+| Aggregators write the start to disk | The downtime needs a wall clock (P7), and an old disk brings back an old outage. |
+| Member nodes remember it in memory | Lost when they restart too, as in a general power loss. |
+| The member records it in its replicated store, in store time | Chosen. It needs no wall clock and is as durable as the reports. |
+
+Each aggregator says whether it has seen all of the member's neighbours since it started. The record applies only while a
+majority has not, so it changes nothing otherwise. It costs a few Raft entries per outage. After the fix, 264 of 264 sums that
+needed the fresh lane had it.
+
+One case remains, found by reading and not run: a mate whose nodes are connected but answer no batch counts as seen. A restart
+of the whole committee during such an outage still restarts the window, and the reports are delayed until the mate answers.
+
+### 2. A store leader that only sends keeps its followers (availability; not fixed)
+
+With an injected inbound partition of every store leader, all queries got final refusals for about 5 s. The leader's messages
+suppress elections until its links time out after 7 s, while the followers' leases end after 3 s. On a real network the one-way
+partitions caused no such refusal, presumably because TCP stops sending without acknowledgements. A leader that falls silent
+without a quorum would fix it, but risks needless elections on slow disks.
+
+### 3. Two slow aggregator disks timed out half of all queries (availability; fixed in 54e1043)
+
+Only four of five acceptors send shares, chosen by round trip and queueing time. A slow disk shows in neither, and its node is
+not suspected. With two slow disks, 40 to 60% of new queries timed out although a healthy majority existed. Acceptors now report
+their sync time, and gateways rank by it. One client's provisional refusals in 15 s of that fault fell from 1,549 to 9.
+
+### 4. Some answers are a few milliseconds late (P1; not fixed)
+
+A gateway gives up at 194 ms, which leaves 6 ms for scheduling and the response. On the shared machine, at load averages of 20
+to 55, up to 22 answers per run were late; the worst example printed took 242 ms. On separate machines one refusal took 201 ms.
+The tool cannot tell a node's delay from the network's, and counts both.
