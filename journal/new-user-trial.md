@@ -37,7 +37,7 @@ Not tried: the systemd units, the console in a browser, a second committee, a co
 
 ## Left as it is
 
-- A member node starts from another member's data directory. A check needs an owner record in the store's format.
+- A member node starts from another member's data directory. Fixed afterwards: a marker file names the directory's owner.
 - `confirmed_at` may be in the future, so a year typed as 2204 never decays. A check would make a report's validity
   depend on a clock, and a restore could then refuse what a save accepted.
 - Retracting a mistyped ID reserves that ID for ever. This is what stops a delayed save, and the message says so.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nilhaven_config::AggregatorConfig;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
 use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
-use nilhaven_node::{Manifests, Network};
+use nilhaven_node::{Manifests, Network, claim_data_directory};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{CoordinatorMessage, MemberMessage, Message, Outbox};
@@ -48,6 +48,7 @@ impl Node {
             manifest.version,
             manifest.committee_count()
         );
+        claim_data_directory(&config.data_dir, config.node_id(), manifest)?;
         let position = Position {
             aggregator,
             committee: config.committee,

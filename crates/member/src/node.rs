@@ -8,7 +8,7 @@ use nilhaven_config::MemberConfig;
 use nilhaven_crypto::FingerprintKey;
 use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NodeId};
 use nilhaven_node::clock::read_clocks;
-use nilhaven_node::{Manifests, Network};
+use nilhaven_node::{Manifests, Network, claim_data_directory};
 use nilhaven_protocol::member::{AggregatorNode, Gateway};
 use nilhaven_protocol::message::{AggregatorMessage, Message};
 use nilhaven_protocol::time::{PING_INTERVAL, QUERY_DEADLINE};
@@ -65,6 +65,7 @@ impl Node {
         })?;
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
+        claim_data_directory(&config.data_dir, config.node_id(), manifest)?;
         let network = Network::new(config.node_id(), config.injection.as_ref())?;
         let scoring_injection = config
             .injection

@@ -4,6 +4,7 @@ mod bad_input;
 mod bench;
 mod client_commands;
 mod consortium;
+mod data_owner;
 mod disk_faults;
 mod fresh_lane;
 mod fresh_window;
