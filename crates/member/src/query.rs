@@ -93,7 +93,7 @@ impl Node {
         let timeout_at = received_at + client_timeout.min(GATEWAY_TIMEOUT);
         let tokens = self
             .tokenizer
-            .get_tokens(&query.identifiers, timeout_at)
+            .get_query_tokens(&query.identifiers, timeout_at)
             .await
             .map_err(Outcome::Rejected)?;
         let inputs: Vec<&[u8]> = query

@@ -1,20 +1,15 @@
 //! Tokenizes reports and passes them to the replicated store.
 
-use futures::future::try_join_all;
 use nilhaven_api::{ReportOutcome, ValidReport};
-use nilhaven_crypto::oprf::Verification;
 use nilhaven_http::{ReportError, SavedReport};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_node::clock::read_monotonic;
-use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
+use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_store::{ReportRecord, StoredReport};
 
 use crate::node::Node;
-use crate::tokenizer::RequestOptions;
 
-/// The identifiers in one OPRF request, which leaves room for the check element.
-const CHUNK_SIZE: usize = MAX_ELEMENTS / 2;
 /// How long the tokenization of one batch of reports may take.
 const TOKENIZATION_TIMEOUT: Micros = 8 * SECOND;
 
@@ -25,26 +20,20 @@ impl Node {
         reports: Vec<ValidReport>,
         allowance: Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        // A wrong token would hide a report for ever, so every evaluation is verified.
-        let options = RequestOptions {
-            verification: Verification::Checked,
-            allowance,
-            timeout_at: read_monotonic() + TOKENIZATION_TIMEOUT,
-        };
+        let timeout_at = read_monotonic() + TOKENIZATION_TIMEOUT;
         let identifiers: Vec<NormalizedIdentifier> = reports
             .iter()
             .flat_map(|report| report.identifiers.iter().cloned())
             .collect();
-        let evaluations = identifiers
-            .chunks(CHUNK_SIZE)
-            .map(|chunk| self.tokenizer.evaluate(chunk.into(), options));
-        let tokens = try_join_all(evaluations)
+        let tokens = self
+            .tokenizer
+            .get_report_tokens(&identifiers, allowance, timeout_at)
             .await
             .map_err(|rejection| match rejection {
                 Rejection::QuotaExceeded => ReportError::QuotaExceeded,
                 _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
             })?;
-        let mut tokens = tokens.into_iter().flatten();
+        let mut tokens = tokens.into_iter();
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
             report_id: report.report_id,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::{Client, Element, PublicKeys, Verification};
 use nilhaven_identifier::NormalizedIdentifier;
@@ -9,7 +10,7 @@ use nilhaven_manifest::NodeId;
 use nilhaven_node::clock::{convert_to_instant, read_monotonic};
 use nilhaven_node::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 use nilhaven_protocol::member::{AggregatorNode, Completion, KeyChecks, KeyState};
-use nilhaven_protocol::message::{Allowance, Outbox, Rejection};
+use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Outbox, Rejection};
 use nilhaven_protocol::time::Micros;
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
@@ -17,19 +18,27 @@ use parking_lot::Mutex;
 use crate::exchange::Exchange;
 use crate::token_cache::{Lookup, TokenCache};
 
+/// The identifiers in one OPRF request, which leaves room for the check element.
+const CHUNK_SIZE: usize = MAX_ELEMENTS / 2;
+/// Enough for the identifiers that are being reported many times a second.
+const REPORT_CACHE_CAPACITY: usize = 1_024;
+
 /// How one OPRF request is made.
 #[derive(Clone, Copy)]
-pub struct RequestOptions {
-    pub verification: Verification,
-    pub allowance: Allowance,
-    pub timeout_at: Micros,
+struct RequestOptions {
+    verification: Verification,
+    allowance: Allowance,
+    timeout_at: Micros,
 }
 
 /// The OPRF client of a member node.
 pub struct Tokenizer {
     exchange: Arc<Exchange>,
     client: Arc<Client>,
-    cache: TokenCache,
+    /// The tokens of queries, of which only a sample is verified.
+    query_cache: TokenCache,
+    /// The tokens of reports, all verified.
+    report_cache: TokenCache,
     key_checks: Mutex<KeyChecks>,
 }
 
@@ -38,7 +47,8 @@ impl Tokenizer {
         Self {
             exchange,
             client: Arc::new(Client::new(public_keys)),
-            cache: TokenCache::new(tuning.token_cache_capacity as usize),
+            query_cache: TokenCache::new(tuning.token_cache_capacity as usize),
+            report_cache: TokenCache::new(REPORT_CACHE_CAPACITY),
             key_checks: Mutex::default(),
         }
     }
@@ -84,22 +94,62 @@ impl Tokenizer {
             .update_gateway(|gateway, _, _| gateway.set_key_state(server, state));
         if state == KeyState::Wrong && previous != KeyState::Wrong {
             tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
-            self.cache.clear();
+            self.query_cache.clear();
         }
     }
 
     /// Returns the tokens of a query's identifiers, from the cache where possible.
-    pub async fn get_tokens(
+    pub async fn get_query_tokens(
         &self,
         identifiers: &[NormalizedIdentifier],
         timeout_at: Micros,
     ) -> Result<Vec<Token>, Rejection> {
+        let verification = KeyChecks::sample_verification(&mut rand::rng());
+        let options = RequestOptions {
+            verification,
+            allowance: Allowance::Live,
+            timeout_at,
+        };
+        self.get_tokens(&self.query_cache, identifiers, options)
+            .await
+    }
+
+    /// Returns the tokens of reported identifiers. A wrong token would hide a report for ever, so every
+    /// evaluation is verified.
+    pub async fn get_report_tokens(
+        &self,
+        identifiers: &[NormalizedIdentifier],
+        allowance: Allowance,
+        timeout_at: Micros,
+    ) -> Result<Vec<Token>, Rejection> {
+        let options = RequestOptions {
+            verification: Verification::Checked,
+            allowance,
+            timeout_at,
+        };
+        if allowance == Allowance::Live && identifiers.len() <= INLINE_ELEMENT_LIMIT {
+            return self
+                .get_tokens(&self.report_cache, identifiers, options)
+                .await;
+        }
+        let evaluations = identifiers
+            .chunks(CHUNK_SIZE)
+            .map(|chunk| self.evaluate(chunk.into(), options));
+        Ok(try_join_all(evaluations).await?.concat())
+    }
+
+    async fn get_tokens(
+        &self,
+        cache: &TokenCache,
+        identifiers: &[NormalizedIdentifier],
+        options: RequestOptions,
+    ) -> Result<Vec<Token>, Rejection> {
         let mut tokens = vec![None; identifiers.len()];
-        // A second pass is needed only if another query's evaluation has failed.
+        // A second pass is needed only if another request's evaluation has failed.
         while tokens.contains(&None) {
             let (mut claims, mut pending) = (Vec::new(), Vec::new());
             for (index, identifier) in identifiers.iter().enumerate() {
-                match tokens[index].map_or_else(|| self.cache.look_up(identifier), Lookup::Hit) {
+                match tokens[index].map_or_else(|| cache.look_up(identifier), Lookup::Hit) {
                     Lookup::Hit(token) => tokens[index] = Some(token),
                     Lookup::Pending(receiver) => pending.push((index, receiver)),
                     Lookup::Miss(claim) => claims.push((index, claim)),
@@ -110,11 +160,7 @@ impl Tokenizer {
                     .iter()
                     .map(|(_, claim)| claim.identifier.clone())
                     .collect();
-                let options = RequestOptions {
-                    verification: KeyChecks::sample_verification(&mut rand::rng()),
-                    allowance: Allowance::Live,
-                    timeout_at,
-                };
+
                 for ((index, claim), token) in claims
                     .into_iter()
                     .zip(self.evaluate(inputs, options).await?)
@@ -125,7 +171,7 @@ impl Tokenizer {
             }
             for (index, receiver) in pending {
                 let result =
-                    tokio::time::timeout_at(convert_to_instant(timeout_at), receiver).await;
+                    tokio::time::timeout_at(convert_to_instant(options.timeout_at), receiver).await;
                 tokens[index] = result.map_err(|_| Rejection::Unavailable)?.ok();
             }
         }
@@ -134,7 +180,7 @@ impl Tokenizer {
 
     /// Evaluates `identifiers` in one request. A server whose reply is wrong is excluded, and the
     /// request is made again without it.
-    pub async fn evaluate(
+    async fn evaluate(
         &self,
         identifiers: Arc<[NormalizedIdentifier]>,
         options: RequestOptions,
