@@ -60,3 +60,12 @@ Not built:
   the deadline is as scarce as the cores. It is the next thing to try.
 - **Curve arithmetic on eight points at once** with IFMA, an estimated threefold gain (oprf.md). No maintained library
   has it, and the project writes no primitives.
+
+## Wide networks
+
+At round trips of 30 to 60 ms the seven hops alone take about 175 ms, so the batch interval, pacing and the 20 ms margin
+decide whether k members fit. Sending a batch within 2 ms when a query has no time to spare was tried (8,000 queries/s, one
+run each, on a day when this machine's host was busy): `verdict_fraction` went from 0.016 to 0.026, and CPU per query from
+1,935 to 2,442 us. Turning pacing off as well gave 0.14. The rule also fires on a normal network under load, where more
+batches make things worse, so it was reverted; it is in the commit "Batch urgent queries sooner, and route quiet gateways
+to the nearest coordinator". Such a network needs fewer hops, not shorter waits.

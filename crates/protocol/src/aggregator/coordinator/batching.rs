@@ -12,8 +12,9 @@ use crate::time::{MILLISECOND, Micros, Now};
 
 /// How late a tick is on an idle machine.
 const TIMER_SLACK: Micros = 2 * MILLISECOND;
-/// How long a query with no time to spare, such as a hedge, waits for others like it.
-const URGENT_BATCH_DELAY: Micros = 2 * MILLISECOND;
+/// How long a hedge waits for a batch. It has no time to spare, but others from the same failure
+/// arrive within moments.
+const HEDGE_BATCH_DELAY: Micros = 2 * MILLISECOND;
 /// The most queries in a batch.
 const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
 
@@ -60,10 +61,8 @@ impl Coordinator {
             return Err(Rejection::QuotaExceeded);
         }
         self.proposer.start_query(key, node, &submit, now.monotonic);
-        // On a wide network, a full interval would cost this query its slowest members.
-        let is_urgent = submit.cut_off < self.next_batch_at + self.scoring_time;
-        if submit.preempts || is_urgent {
-            self.next_batch_at = self.next_batch_at.min(now.monotonic + URGENT_BATCH_DELAY);
+        if submit.preempts {
+            self.next_batch_at = self.next_batch_at.min(now.monotonic + HEDGE_BATCH_DELAY);
         }
         let pending = self.pending.entry(submit.manifest_version).or_default();
         pending.push(PendingQuery {
