@@ -57,6 +57,8 @@ pub struct Gateway {
     member: MemberId,
     versions: Versions<MemberSecrets>,
     rng: StdRng,
+    /// Keeps gateways whose clocks agree from choosing the same OPRF servers.
+    slice_offset: Micros,
     links: Links,
     evaluations: BTreeMap<Ticket, Evaluation>,
     submissions: BTreeMap<Ticket, Submission>,
@@ -72,10 +74,12 @@ pub struct Gateway {
 impl Gateway {
     /// Creates the gateway of a node of `member`. `seed` must be fresh randomness.
     pub fn new(member: MemberId, versions: Versions<MemberSecrets>, seed: [u8; 32]) -> Self {
+        let mut rng = StdRng::from_seed(seed);
         Self {
             member,
             versions,
-            rng: StdRng::from_seed(seed),
+            slice_offset: rng.next_u32().into(),
+            rng,
             links: Links::default(),
             evaluations: BTreeMap::new(),
             submissions: BTreeMap::new(),
@@ -308,8 +312,10 @@ impl Gateway {
             expires_at: timeout_at,
             elements,
         };
-        self.evaluations
-            .insert(request_id, Evaluation::new(message));
+        self.evaluations.insert(
+            request_id,
+            Evaluation::new(message, now + self.slice_offset),
+        );
         self.poll_evaluation(request_id, now, outbox);
         request_id
     }
