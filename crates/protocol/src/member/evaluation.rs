@@ -14,9 +14,6 @@ pub type Partials = SmallVec<[(AggregatorNode, Vec<Element>); 4]>;
 const ELEMENT_TIME: Micros = 100;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
-/// How long a gateway sends its live requests to one committee's nodes before it moves to the next.
-/// Requests that follow each other then share packets (journal/scale-runs.md).
-const SERVER_SLICE: Micros = 20 * MILLISECOND;
 
 struct Request {
     server: AggregatorNode,
@@ -28,8 +25,6 @@ struct Request {
 pub(super) struct Evaluation {
     /// Its `expires_at` is on the local clock.
     message: Evaluate,
-    /// Selects among the nodes of an organization.
-    spread: u64,
     asked: NodeBits,
     requests: SmallVec<[Request; 5]>,
     partials: Partials,
@@ -37,15 +32,9 @@ pub(super) struct Evaluation {
 }
 
 impl Evaluation {
-    /// `slice_time` is the gateway's clock plus an offset that differs between gateways.
-    pub fn new(message: Evaluate, slice_time: Micros) -> Self {
-        let spread = match message.allowance {
-            Allowance::Live => slice_time / SERVER_SLICE,
-            Allowance::Import => message.request_id,
-        };
+    pub fn new(message: Evaluate) -> Self {
         Self {
             message,
-            spread,
             asked: 0,
             requests: SmallVec::new(),
             partials: Partials::new(),
@@ -107,7 +96,8 @@ impl Evaluation {
             on_time_count += usize::from(request.hedge_at.is_some());
         }
         while on_time_count < threshold && now < self.message.expires_at {
-            let Some(server) = links.select_oprf_server(self.asked, self.spread, threshold, now)
+            let Some(server) =
+                links.select_oprf_server(self.asked, self.message.request_id, threshold, now)
             else {
                 break;
             };

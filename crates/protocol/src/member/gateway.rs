@@ -57,8 +57,6 @@ pub struct Gateway {
     member: MemberId,
     versions: Versions<MemberSecrets>,
     rng: StdRng,
-    /// Keeps gateways whose clocks agree from choosing the same OPRF servers.
-    slice_offset: Micros,
     links: Links,
     evaluations: BTreeMap<Ticket, Evaluation>,
     submissions: BTreeMap<Ticket, Submission>,
@@ -74,12 +72,10 @@ pub struct Gateway {
 impl Gateway {
     /// Creates the gateway of a node of `member`. `seed` must be fresh randomness.
     pub fn new(member: MemberId, versions: Versions<MemberSecrets>, seed: [u8; 32]) -> Self {
-        let mut rng = StdRng::from_seed(seed);
         Self {
             member,
             versions,
-            slice_offset: rng.next_u32().into(),
-            rng,
+            rng: StdRng::from_seed(seed),
             links: Links::default(),
             evaluations: BTreeMap::new(),
             submissions: BTreeMap::new(),
@@ -312,10 +308,8 @@ impl Gateway {
             expires_at: timeout_at,
             elements,
         };
-        self.evaluations.insert(
-            request_id,
-            Evaluation::new(message, now + self.slice_offset),
-        );
+        self.evaluations
+            .insert(request_id, Evaluation::new(message));
         self.poll_evaluation(request_id, now, outbox);
         request_id
     }
