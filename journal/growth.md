@@ -11,7 +11,7 @@ Assume 12,000 queries/s of 2.3 identifiers, 3 nodes per member, one committee an
 
 | order | what breaks | estimate | remedy |
 |---|---|---|---|
-| 1 | A coordinator's socket operations | 100 batches/s x 1,000 members is 100,000 writes and as many reads a second on one machine, beside 6,000 pings. A batch's last copy leaves 10 ms or more after its first | Relay: the coordinator sends a batch to each of a few nodes of its own organization, which each serve a slice of the members and return partial sums |
+| 1 | A coordinator's socket operations | 100 batches/s x 1,000 members is 100,000 writes and as many reads a second on one machine, beside 6,000 pings. 200 members already exceeded a virtual machine's packet rate | A budget for hedges. Then a relay: the coordinator sends a batch to each of a few nodes of its own organization, which each serve a slice of the members and return partial sums |
 | 2 | The deadline's slack | With 2% of members stalled at any time, some member is always late, so nearly every batch waits for its cut-off. The median moves to about 180 ms, and an extra 20 ms anywhere is a refusal | Close a batch once a stated share of the cohorts has answered |
 | 3 | Traffic | A token is 32 B to each member and 8 B back: 92 KB per query, or 8.8 Gbit/s. Two coordinators would send 3.5 Gbit/s each. A member still receives only 7 Mbit/s | More committees divide it. Deriving a batch's labels from one seed would halve it, but acceptors rely on labels that are bound to the query ID |
 | 4 | Decision records | A proposal lists an 8-byte nonce for each member that answered: 8 KB. At 30 queries per proposal that is 310 B per query, over the 200 B target; at low rates, far more | Longer batches, or one nonce per member and second with a counter |
@@ -35,7 +35,7 @@ skew it holds 16.5%, or 3.3 billion identifiers.
 | 1 | Report writes during a restart | Loading takes 27 to 59 ns per identifier on 4 threads, so 1.5 to 3 minutes. With 3 nodes, writes wait that long | 5 nodes; more loader threads |
 | 2 | Replacing a disk | The index alone, 66 GB, takes 27 minutes at the measured 41 MB/s. Real identifiers also have report records, which the filler in the benchmarks lacks; at a guessed 150 B each they add 500 GB and over 3 hours. Past 128 MiB of new log the copy may have to start again | Split the store, and copy ranges in parallel from different peers |
 | 3 | Memory | 84 GB after a start, and up to 101 GB after growth. One machine can hold it, but no longer a cheap one | Split the store |
-| 4 | The first import, and a change of the OPRF key | 16 hours at 57,000 identifiers/s. All members together need 20 billion x 3 evaluations from the aggregators, about 530 core-hours | More committees; one apply thread per range |
+| 4 | The first import, and a change of the OPRF key | 16 hours at 57,000 identifiers/s. All members together need 20 billion x 3 evaluations from the aggregators, about 550 core-hours at 100 us per identifier | More committees; one apply thread per range |
 
 ## Splitting a member's store by token range
 
