@@ -36,7 +36,21 @@ to reach a gateway and the second attempt about 75 ms, so a query older than 60 
 None reaches 99.99% on `faults.toml`, which allows 150 lost queries in all. Its two kills of member nodes alone make about
 130 late at the peak rate (44 measured at 4,000/s), because their clients must start again.
 
-Two coordinators instead of five do not change the expected loss, only its variance.
+## All coordinators and all share senders
+
+To save CPU time, the defaults were for a while two preferred coordinators and shares from four acceptors. The guess was
+that this changes only the variance of the loss. It was wrong: `faults.toml` gave 0.9980 and 0.9985, and its partition of
+two aggregators alone lost 1,100 to 1,400 queries. Seven such partitions at 3,000 queries/s, one run each on the build
+machine, with the same targets:
+
+| coordinators | share senders | queries lost | p50, ms | CPU per query, us |
+|---|---|---|---|---|
+| 2 | 4 | 2,053 | 159 | 4,332 |
+| 2 | 5 | 1,641 | 157 | 4,308 |
+| 5 | 5 | 972 | 152 | 4,401 |
+
+Asking again for missing shares comes too late, and the nearest coordinator leaves more time for a second attempt. Both
+savings are now off by default. That also made a special route for quiet gateways (e145e8d) unnecessary.
 
 ## Recovery pages
 

@@ -32,7 +32,7 @@ wake-ups and socket operations, hardly their size. The plaintext peer pays the s
 |---|---|---|
 | 10 ms batches, wake pacing of 1 ms (members) and 0.5 ms (aggregators) | 2,107 and 1,954 | yes |
 | the same with huge pages for code, shares from four acceptors, and admission control | 1,880 and 1,910 | yes |
-| the same with both link delays applied at the aggregator, two coordinators and adaptive intervals | 1,731 | yes |
+| the same with both link delays applied at the aggregator, two coordinators and adaptive intervals | 1,731 | yes, but two coordinators and four share senders only as switches (failure-detection.md) |
 | the same without adaptive intervals | 1,788 | no |
 | the same with each member's clients on one node (`queries.single_gateway`) | 1,538 | as a workload option |
 | 40 ms batches and 8 ms pacing, as a bound | 1,450, at p50 189 ms | no |

@@ -1,5 +1,6 @@
 //! Settings that trade latency, CPU time and responders against each other. None affects safety.
 
+use nilhaven_crypto::MAX_AGGREGATORS;
 use serde::{Deserialize, Serialize};
 
 /// The `[tuning]` table of a node's configuration.
@@ -26,10 +27,13 @@ pub struct Tuning {
     pub aggregator_wake_interval_us: u16,
     /// The wait for a thread above which gateways refuse part of their queries as `overloaded`.
     pub queue_target_ms: u16,
-    /// How many acceptors beyond a quorum send their shares to the gateway.
+    /// How many acceptors beyond a quorum send their shares to the gateway; all by default. Each one
+    /// less saves a frame per query, but a failure then loses more queries. Lower it only where CPU time
+    /// or packets are scarce (journal/failure-detection.md).
     pub spare_share_senders: u8,
-    /// How many aggregators of a committee coordinate while they are healthy and near enough. Fewer
-    /// coordinators send fewer, larger batches.
+    /// How many aggregators of a committee coordinate while they are healthy and near enough; all
+    /// by default. With 2, batches are fewer and save about 5% of the CPU time, but queries are slower
+    /// and a failure loses more. Lower it only where cores are scarce (journal/failure-detection.md).
     pub preferred_coordinator_count: u8,
     /// Whether batch and wake intervals grow while threads wait for a core.
     pub adaptive_intervals: bool,
@@ -47,8 +51,8 @@ impl Default for Tuning {
             aggregator_wake_interval_us: 1_000,
 
             queue_target_ms: 12,
-            spare_share_senders: 1,
-            preferred_coordinator_count: 2,
+            spare_share_senders: MAX_AGGREGATORS,
+            preferred_coordinator_count: MAX_AGGREGATORS,
             adaptive_intervals: true,
         }
     }

@@ -351,7 +351,7 @@ impl Gateway {
             tokens,
             ..
         } = *query;
-        self.links.observe_query(now);
+
         let version = self.versions.get_active(now);
         let manifest_version = version.consortium.manifest.version;
         let key = QueryKey {

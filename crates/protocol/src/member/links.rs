@@ -17,9 +17,6 @@ use crate::tuning::Tuning;
 /// another is faster. With the OPRF and the slowest member, it still leaves time for a hedge.
 const PREFERENCE_LIMIT: Micros = 105 * MILLISECOND;
 
-/// With longer gaps between a gateway's queries, there is too little traffic for batches to fill.
-const BUSY_QUERY_GAP: Micros = 100 * MILLISECOND;
-
 /// The address of an aggregator node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AggregatorNode {
@@ -164,19 +161,9 @@ pub(super) struct Route {
 pub(super) struct Links {
     pub links: BTreeMap<AggregatorNode, Link>,
     pub tuning: Tuning,
-    /// The smoothed time between this gateway's queries, and when the last one started.
-    mean_query_gap: Micros,
-    last_query_at: Micros,
 }
 
 impl Links {
-    pub fn observe_query(&mut self, now: Micros) {
-        let gap = now
-            .saturating_sub(std::mem::replace(&mut self.last_query_at, now))
-            .min(8 * BUSY_QUERY_GAP);
-        self.mean_query_gap = (7 * self.mean_query_gap + gap) / 8;
-    }
-
     fn list_live(
         &self,
         now: Micros,
@@ -309,9 +296,8 @@ impl Links {
             .last();
         routes.min_by_key(|route| {
             let time = route.scoring_time + route.opening_time;
-            // A hedge takes the fastest route, and so does a gateway with little traffic.
+            // A hedge takes the fastest route.
             let is_preferred = excluded == 0
-                && self.mean_query_gap < BUSY_QUERY_GAP
                 && time <= PREFERENCE_LIMIT
                 && last_preferred.is_some_and(|last| route.coordinator <= last.0);
             (route.is_suspect, !is_preferred, time)
