@@ -50,7 +50,8 @@ machine, with the same targets:
 | 5 | 5 | 972 | 152 | 4,401 |
 
 Asking again for missing shares comes too late, and the nearest coordinator leaves more time for a second attempt. Both
-savings are now off by default. That also made a special route for quiet gateways (e145e8d) unnecessary.
+savings are now off by default, except that two coordinators remain above 80 members: batch frames grow with members
+times coordinators, and 200 members already take 23 cores with two. The threshold itself was not measured. That also made a special route for quiet gateways (e145e8d) unnecessary.
 
 ## Recovery pages
 

@@ -3,6 +3,9 @@
 use nilhaven_crypto::MAX_AGGREGATORS;
 use serde::{Deserialize, Serialize};
 
+/// The most members for which every aggregator coordinates by default.
+const SMALL_CONSORTIUM_SIZE: usize = 80;
+
 /// The `[tuning]` table of a node's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,10 +34,10 @@ pub struct Tuning {
     /// less saves a frame per query, but a failure then loses more queries. Lower it only where CPU time
     /// or packets are scarce (journal/failure-detection.md).
     pub spare_share_senders: u8,
-    /// How many aggregators of a committee coordinate while they are healthy and near enough; all
-    /// by default. With 2, batches are fewer and save about 5% of the CPU time, but queries are slower
-    /// and a failure loses more. Lower it only where cores are scarce (journal/failure-detection.md).
-    pub preferred_coordinator_count: u8,
+    /// How many aggregators of a committee coordinate while they are healthy and near enough. With 2,
+    /// batches are fewer, but queries are slower and a failure loses more. By default all coordinate,
+    /// unless there are so many members that batch frames dominate (journal/failure-detection.md).
+    pub preferred_coordinator_count: Option<u8>,
     /// Whether batch and wake intervals grow while threads wait for a core.
     pub adaptive_intervals: bool,
 }
@@ -52,8 +55,20 @@ impl Default for Tuning {
 
             queue_target_ms: 12,
             spare_share_senders: MAX_AGGREGATORS,
-            preferred_coordinator_count: MAX_AGGREGATORS,
+            preferred_coordinator_count: None,
             adaptive_intervals: true,
         }
+    }
+}
+
+impl Tuning {
+    /// Returns how many coordinators gateways prefer in a consortium of `member_count`.
+    pub(crate) fn get_preferred_coordinator_count(&self, member_count: usize) -> usize {
+        let default = if member_count <= SMALL_CONSORTIUM_SIZE {
+            MAX_AGGREGATORS
+        } else {
+            2
+        };
+        self.preferred_coordinator_count.unwrap_or(default).into()
     }
 }

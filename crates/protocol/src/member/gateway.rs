@@ -354,6 +354,7 @@ impl Gateway {
 
         let version = self.versions.get_active(now);
         let manifest_version = version.consortium.manifest.version;
+        self.links.member_count = version.consortium.manifest.members.len();
         let key = QueryKey {
             query_id,
             member: self.member,

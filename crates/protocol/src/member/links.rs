@@ -161,6 +161,8 @@ pub(super) struct Route {
 pub(super) struct Links {
     pub links: BTreeMap<AggregatorNode, Link>,
     pub tuning: Tuning,
+    /// The number of members in the manifest version of the last query.
+    pub member_count: usize,
 }
 
 impl Links {
@@ -292,7 +294,10 @@ impl Links {
             .iter()
             .filter(|(_, status, _, is_suspect)| status.is_coordinating && !is_suspect);
         let last_preferred = healthy
-            .take(self.tuning.preferred_coordinator_count.into())
+            .take(
+                self.tuning
+                    .get_preferred_coordinator_count(self.member_count),
+            )
             .last();
         routes.min_by_key(|route| {
             let time = route.scoring_time + route.opening_time;
