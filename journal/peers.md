@@ -52,6 +52,17 @@ Apart from handshakes at the start, the profile is flat: a third is in the kerne
 The first 40-member cluster never became ready. It has 14,400 connections, and a probe that timed out after 5 s caused
 a new handshake, which probably delayed other probes. With a timeout of 60 s it started in both runs.
 
+### Equal treatment of wake-ups
+
+Nilhaven's nodes got wake pacing and huge code pages, so the peers got both too (`--wake-interval-us`, 3,000; no other
+value was tried). On quiet 32-core machines, that took the unary peer at 4,000 queries/s from 7,086 us to 5,358 and
+4,745, and the batched peer at 12,000 from 1,146 us to 759 and 544, each figure from another host. Without it, the
+comparison would have flattered Nilhaven by a third to a half.
+
+Two differences remain against the peers. Their member nodes run a timer for each call's injected delay, while
+Nilhaven's aggregators apply the delays of member links; this cost was not isolated. And pacing leaves their 190 ms
+cut-off too little margin, so 0.1 to 0.3% of unary answers are just late. `docs/performance.md` has the figures.
+
 ## `voprf` and `prio`
 
 The libraries get their cheapest configuration: one OPRF server without proofs, two Prio3 aggregators, and the cheaper
