@@ -367,6 +367,7 @@ mod tests {
     #[test]
     fn acceptors_with_slow_disks_are_the_last_to_be_asked_for_shares() {
         let mut links = Links::default();
+        links.tuning.spare_share_senders = 1;
         for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
                 echo: Some(0),
