@@ -65,6 +65,21 @@ That is a light load. `nilhaven bench` covers faults at peak.
 The first two used release builds of a working tree near that commit, and the others development builds. No acknowledged
 report was lost, and no final answer changed.
 
+### Second round
+
+Release builds, with the schedule and seeds of the first round.
+
+| where | commit | final query IDs | repeated answers | reports | retractions | violations |
+|---|---|---|---|---|---|---|
+| one machine, 8 x 5 nodes | e145e8d | 6,414 | 8,556 | 2,635 | 988 | 0 |
+| separate machines | e145e8d | 72,774 | 102,605 | 13,593 | 5,003 | 72 late |
+| one machine, 8 x 5 nodes | 406b24d | 6,417 | 8,486 | 2,620 | 1,028 | 0 |
+| separate machines, first 80 s | 406b24d | 14,853 | 20,947 | 2,742 | 1,033 | 0 |
+
+No acknowledged report was lost, no final answer changed, no sum was wrong, and no scan found a leaked identifier. 406b24d changed
+two defaults after the full run: every aggregator coordinates and sends shares. On separate machines it got only the first four
+power losses of the schedule.
+
 ## Findings
 
 ### 1. A restart of the committee closed the fresh lane (P4; fixed in 3c4fdaf)
@@ -97,10 +112,14 @@ without a quorum would fix it, but risks needless elections on slow disks.
 
 Only four of five acceptors send shares, chosen by round trip and queueing time. A slow disk shows in neither, and its node is
 not suspected. With two slow disks, 40 to 60% of new queries timed out although a healthy majority existed. Acceptors now report
-their sync time, and gateways rank by it. One client's provisional refusals in 15 s of that fault fell from 1,549 to 9.
+their sync time, and gateways rank by it. One client's provisional refusals in 15 s of that fault fell from 1,549 to 9,
+and were 71 in the second round. Since 406b24d all acceptors send shares by default, so the ranking matters only where
+`spare_share_senders` is lowered.
 
 ### 4. Some answers are a few milliseconds late (P1; not fixed)
 
 A gateway gives up at 194 ms, which leaves 6 ms for scheduling and the response. On the shared machine, at load averages of 20
-to 55, up to 22 answers per run were late; the worst example printed took 242 ms. On separate machines one refusal took 201 ms.
+to 55, up to 22 answers per run were late; the worst example printed took 242 ms. On separate machines one refusal took 201 ms
+in the first round. In the second, 72 answers took 200 to 227 ms, and 64 of them were provisional refusals. All but one came from a
+single machine, within 2 s of the start of a partition or 5 s of the start of packet loss. The cause was not established.
 The tool cannot tell a node's delay from the network's, and counts both.
