@@ -118,7 +118,7 @@ and were 71 in the second round. Since 406b24d all acceptors send shares by defa
 
 ### 4. Some answers are a few milliseconds late (P1; not fixed)
 
-A gateway gives up at 194 ms, which leaves 6 ms for scheduling and the response. On the shared machine, at load averages of 20
+A gateway gives up at 191 ms, which leaves 9 ms for scheduling and the response. On the shared machine, at load averages of 20
 to 55, up to 22 answers per run were late; the worst example printed took 242 ms. On separate machines one refusal took 201 ms
 in the first round. In the second, 72 answers took 200 to 227 ms, and 64 of them were provisional refusals. All but one came from a
 single machine, within 2 s of the start of a partition or 5 s of the start of packet loss. The cause was not established.
