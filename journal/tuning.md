@@ -43,8 +43,10 @@ Every run had a verdict fraction of 1.0 and no violation.
 - **An adaptive cut-off.** The fixed one costs 35 ms of p50, and its gain in responders is within the noise.
 - **The token cache stays,** although it gains nothing on a population of 500 million in 7 s. It is there for hot
   identifiers: `hot-queries.toml` costs aggregators 166 us per query against about 650.
-- **One spare share sender stays.** It costs about 2%, and covers a failed acceptor.
-- **Two coordinators, not one.** One saves 11%, but its failure then hits every query in flight.
+- **All acceptors send shares, and all aggregators coordinate** (406b24d, failure-detection.md). One coordinator saves
+  11% against two, and five cost 5% more, but a failure hits every query in flight at a coordinator. On `peak.toml`,
+  the two changes together cost about 4% of CPU time and lower p50 by about 4 ms. `docs/performance.md` has their one
+  run of `faults.toml`, which was no better overall.
 - HTTP/1.1 saves the generator about 10 us per query, and the nodes nothing.
 
 ## What failed
