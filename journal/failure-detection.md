@@ -59,3 +59,10 @@ While two aggregators recovered from empty disks, about 1,400 queries were late 
 machine. All three sources were needed for every vote, and each page made one of them read up to three buckets. A page is
 now one busy bucket. A restarted member node also refused 27 queries because it listened before its links were up; it
 now waits for them for up to a second.
+
+## The full fault workload after the change of defaults
+
+One run of `faults.toml` with seed 3 did not confirm the gain of all coordinators and share senders. It gave 0.99658 at
+406b24d, against 0.99851 at f70e431. Aggregator faults lost 1,700 queries against 2,010, but the two restarts of member
+nodes lost 3,300 against 21. Its cores also waited 34 s for the host, against 3 s, so the defaults' extra CPU time and the
+contention are not separated. Alternating runs on one machine would settle it.
