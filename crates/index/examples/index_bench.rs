@@ -16,6 +16,8 @@ use rustix::fs::{Advice, fadvise};
 type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const BATCH_SIZE: usize = 64;
+/// Reading this much evicts the index from the private caches and the TLB.
+const EVICTION_BYTES: usize = 32 << 20;
 
 #[derive(Parser)]
 struct Arguments {
@@ -38,20 +40,20 @@ fn create_entry(number: u64) -> (Token, Features) {
 }
 
 /// Times and checks one batch of lookups among the first `entry_count` entries.
-fn measure_batch(
+fn measure_batch<const SIZE: usize>(
     index: &Index,
     entry_count: u64,
     match_fraction: f64,
     rng: &mut Xoshiro256PlusPlus,
 ) -> Duration {
-    let cases: [_; BATCH_SIZE] = std::array::from_fn(|_| {
+    let cases: [_; SIZE] = std::array::from_fn(|_| {
         let is_match = rng.random_bool(match_fraction);
         let (token, features) =
             create_entry(rng.random_range(0..entry_count) | u64::from(!is_match) << 63);
         (token, is_match.then_some(features))
     });
     let tokens = cases.map(|(token, _)| token);
-    let mut output = [None; BATCH_SIZE];
+    let mut output = [None; SIZE];
     let started_at = Instant::now();
     index.lookup_all(&tokens, &mut output);
     let elapsed = started_at.elapsed();
@@ -91,15 +93,48 @@ fn print_usage(index: &Index, directory: &Path) -> Result {
 fn measure_lookups(index: &Index, entry_count: u64) {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
     let mut samples = [0.0, 0.5, 1.0].map(|match_fraction| (match_fraction, Vec::new()));
-    for _ in 0..100_000 {
+    for _ in 0..20_000 {
         for (match_fraction, samples) in &mut samples {
-            samples.push(measure_batch(index, entry_count, *match_fraction, &mut rng));
+            samples.push(measure_batch::<BATCH_SIZE>(index, entry_count, *match_fraction, &mut rng));
         }
     }
     for (match_fraction, samples) in &mut samples {
         let median_ns = get_percentile(samples, 0.5).as_nanos() as f64 / BATCH_SIZE as f64;
         println!("lookup, match fraction {match_fraction}: median {median_ns:.2} ns per token");
     }
+}
+
+/// Measures batches as a member node sees them: 2% matches, with other work in between.
+fn measure_cold_lookups<const SIZE: usize>(index: &Index, entry_count: u64) {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(SIZE as u64);
+    let other_data = vec![1_u8; EVICTION_BYTES];
+    let mut samples = Vec::new();
+    for _ in 0..300 {
+        std::hint::black_box(other_data.iter().step_by(5 * 64).max());
+        samples.push(measure_batch::<SIZE>(index, entry_count, 0.02, &mut rng));
+    }
+    let median_ns = get_percentile(&mut samples, 0.5).as_nanos() / SIZE as u128;
+    println!("lookup, cold caches, batches of {SIZE}: median {median_ns} ns per token");
+}
+
+/// Opens the index, and measures how late a thread that wakes every millisecond is meanwhile.
+fn measure_open(directory: &Path, page_cache: &str) -> Result<Index> {
+    const INTERVAL: Duration = Duration::from_millis(1);
+    thread::scope(|scope| {
+        let (started_at, mut delays) = (Instant::now(), vec![Duration::ZERO]);
+        let loader = scope.spawn(|| Index::open(directory));
+        while !loader.is_finished() {
+            let due_at = Instant::now() + INTERVAL;
+            thread::sleep(INTERVAL);
+            delays.push(due_at.elapsed());
+        }
+        let [p90, p99, max] = [0.9, 0.99, 1.0].map(|rank| get_percentile(&mut delays, rank));
+        println!(
+            "open, {page_cache} page cache: {:.2?}; wake-up delay p90 {p90:.1?}, p99 {p99:.1?}, max {max:.1?}",
+            started_at.elapsed()
+        );
+        Ok(loader.join().expect("the loader panicked")?)
+    })
 }
 
 fn measure_growth(index: &Index, entry_count: u64, added_count: u64) -> Result {
@@ -109,7 +144,7 @@ fn measure_growth(index: &Index, entry_count: u64, added_count: u64) -> Result {
         scope.spawn(|| {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
             while !is_done.load(Ordering::Relaxed) {
-                read_samples.push(measure_batch(index, entry_count, 0.5, &mut rng));
+                read_samples.push(measure_batch::<BATCH_SIZE>(index, entry_count, 0.5, &mut rng));
                 thread::sleep(Duration::from_micros(50));
             }
         });
@@ -161,15 +196,12 @@ fn main() -> Result {
     for entry in fs::read_dir(&directory)? {
         fadvise(File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
     }
-    let started_at = Instant::now();
-    let index = Index::open(&directory)?;
-    println!("open, cold page cache: {:.2?}", started_at.elapsed());
-    drop(index);
-    let started_at = Instant::now();
-    let index = Index::open(&directory)?;
-    println!("open, warm page cache: {:.2?}", started_at.elapsed());
+    drop(measure_open(directory.path(), "cold")?);
+    let index = measure_open(directory.path(), "warm")?;
 
     print_usage(&index, directory.path())?;
+    measure_cold_lookups::<20>(&index, arguments.entries);
+    measure_cold_lookups::<250>(&index, arguments.entries);
     measure_lookups(&index, arguments.entries);
     if arguments.growth_percent > 0 {
         measure_growth(
