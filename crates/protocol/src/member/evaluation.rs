@@ -12,6 +12,8 @@ pub type Partials = SmallVec<[(AggregatorNode, Vec<Element>); 4]>;
 
 /// A generous bound on a server's time for one element.
 const ELEMENT_TIME: Micros = 100;
+/// The most elements in a request that merges concurrent queries.
+const MAX_TYPICAL_ELEMENTS: usize = 32;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
 
@@ -63,7 +65,7 @@ impl Evaluation {
             Ok(elements) => self.partials.push((server, elements)),
             Err(rejection) => self.rejection = rejection,
         }
-        let is_typical = self.message.elements.len() <= crate::query::MAX_IDENTIFIERS
+        let is_typical = self.message.elements.len() <= MAX_TYPICAL_ELEMENTS
             && self.message.allowance == Allowance::Live;
         is_typical.then_some(now.saturating_sub(request.sent_at))
     }
@@ -73,44 +75,44 @@ impl Evaluation {
     pub fn poll(
         &mut self,
         links: &mut Links,
-        threshold: usize,
+
         hedge_margin: Micros,
         now: Micros,
         outbox: &mut Outbox,
     ) -> Option<Result<Partials, Rejection>> {
+        let threshold = links.threshold;
         if self.partials.len() >= threshold {
             return Some(Ok(std::mem::take(&mut self.partials)));
         }
         self.requests
-            .retain(|request| links.links.contains_key(&request.server));
+            .retain(|request| links.get(request.server).is_some());
         let mut on_time_count = self.partials.len();
         for request in &mut self.requests {
             if request
                 .hedge_at
                 .take_if(|hedge_at| now >= *hedge_at)
                 .is_some()
-                && let Some(link) = links.links.get_mut(&request.server)
+                && let Some(link) = links.get_mut(request.server)
             {
                 link.is_lagging = true;
             }
             on_time_count += usize::from(request.hedge_at.is_some());
         }
         while on_time_count < threshold && now < self.message.expires_at {
-            let Some(server) =
-                links.select_oprf_server(self.asked, self.message.request_id, threshold, now)
+            let Some(link) = links.select_oprf_server(self.asked, self.message.request_id, now)
             else {
                 break;
             };
-            let link = &links.links[&server];
+            let server = link.node;
             let work_time = match self.message.allowance {
                 Allowance::Live => ELEMENT_TIME * self.message.elements.len() as Micros,
                 Allowance::Import => IMPORT_QUEUE_TIME,
             };
-            let round_trip = link.get_round_trip().unwrap_or_default();
+
             self.requests.push(Request {
                 server,
                 sent_at: now,
-                hedge_at: Some(now + round_trip + work_time + hedge_margin),
+                hedge_at: Some(now + link.round_trip + work_time + hedge_margin),
             });
             self.asked |= 1 << server.aggregator;
             on_time_count += 1;

@@ -1,15 +1,18 @@
 //! The gateway: a member node's side of OPRF requests and queries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
 
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_manifest::{MemberId, MemberSecrets};
 use rand::rngs::StdRng;
 use rand::{Rng as _, SeedableRng as _};
+use smallvec::SmallVec;
 
 use super::evaluation::{Evaluation, Partials};
-use super::links::{AggregatorNode, KeyState, Link, LinkHealth, Links};
+use super::links::{AggregatorNode, KeyState, LinkHealth, Links};
 use super::responder::FreshWindow;
 use super::submission::{Outcome, Submission};
 use crate::consortium::Versions;
@@ -58,9 +61,9 @@ pub struct Gateway {
     versions: Versions<MemberSecrets>,
     rng: StdRng,
     links: Links,
-    evaluations: BTreeMap<Ticket, Evaluation>,
-    submissions: BTreeMap<Ticket, Submission>,
-    tickets_by_query: BTreeSet<(QueryId, Ticket)>,
+    evaluations: HashMap<Ticket, Evaluation>,
+    submissions: HashMap<Ticket, Submission>,
+    tickets_by_query: HashMap<QueryId, SmallVec<[Ticket; 2]>>,
     /// The smoothed time that OPRF replies take beyond their round trip.
     oprf_excess_time: Micros,
     is_responder_ready: bool,
@@ -72,19 +75,21 @@ pub struct Gateway {
 impl Gateway {
     /// Creates the gateway of a node of `member`. `seed` must be fresh randomness.
     pub fn new(member: MemberId, versions: Versions<MemberSecrets>, seed: [u8; 32]) -> Self {
-        Self {
+        let mut gateway = Self {
             member,
-            versions,
+            versions: versions.clone(),
             rng: StdRng::from_seed(seed),
             links: Links::default(),
-            evaluations: BTreeMap::new(),
-            submissions: BTreeMap::new(),
-            tickets_by_query: BTreeSet::new(),
+            evaluations: HashMap::default(),
+            submissions: HashMap::default(),
+            tickets_by_query: HashMap::default(),
             oprf_excess_time: 0,
             is_responder_ready: false,
             next_ping_at: 0,
             completions: Vec::new(),
-        }
+        };
+        gateway.set_versions(versions);
+        gateway
     }
 
     /// Returns the manifest versions.
@@ -94,22 +99,20 @@ impl Gateway {
 
     /// Replaces the manifest versions after a new one was installed.
     pub fn set_versions(&mut self, versions: Versions<MemberSecrets>) {
+        self.links.threshold = versions.get_newest().get_threshold();
+        self.links.member_count = versions.get_newest().manifest.members.len();
         self.versions = versions;
         self.next_ping_at = 0;
     }
 
-    fn get_threshold(&self) -> usize {
-        self.versions.get_newest().get_threshold()
-    }
-
     /// Returns the committee's wall clock, or the local one while no quorum is heard.
     pub fn get_committee_unix_ms(&self, now: Now) -> u64 {
-        self.links.get_committee_unix_ms(self.get_threshold(), now)
+        self.links.get_view(now.monotonic).get_unix_ms(now)
     }
 
     /// Returns how long work currently waits at the aggregators that a query needs.
     pub fn get_queue_time(&self, now: Micros) -> Micros {
-        self.links.get_queue_time(self.get_threshold(), now)
+        self.links.get_queue_time(now)
     }
 
     /// Replaces the default tuning.
@@ -119,38 +122,35 @@ impl Gateway {
 
     /// Returns which reports belong in the fresh lane, or `None` while no majority is heard.
     pub fn get_fresh_window(&self, now: Micros) -> Option<FreshWindow> {
-        let outage = self.links.get_neighbour_outage(self.get_threshold(), now)?;
+        let outage = self.links.get_view(now).get_neighbour_outage(now)?;
         Some(FreshWindow::from_outage(outage))
     }
 
     /// Returns the state of the link to `node`, if it is connected.
     pub fn get_link_health(&self, node: AggregatorNode, now: Micros) -> Option<LinkHealth> {
-        Some(self.links.links.get(&node)?.get_health(now))
+        Some(self.links.get(node)?.get_health(now))
     }
 
     /// Returns whether a query would find its OPRF servers and its coordinator.
     pub fn has_quorums(&self, now: Now) -> bool {
-        let threshold = self.get_threshold();
         let manifest = &self.versions.get_active(now.monotonic).consortium.manifest;
         let committee_count = manifest.get_committee_count_at(self.get_committee_unix_ms(now));
         let has_route = |committee| {
-            let route =
-                self.links
-                    .select_route(committee, 0, manifest.version, threshold, now.monotonic);
-            route.is_some()
-        };
-        let servers = (0..threshold).try_fold(0, |asked, _| {
-            let server = self
+            let mut routes = self
                 .links
-                .select_oprf_server(asked, 0, threshold, now.monotonic)?;
-            Some(asked | (1 << server.aggregator))
+                .list_routes(committee, 0, manifest.version, now.monotonic);
+            routes.next().is_some()
+        };
+        let servers = (0..self.links.threshold).try_fold(0, |asked, _| {
+            let server = self.links.select_oprf_server(asked, 0, now.monotonic)?;
+            Some(asked | (1 << server.node.aggregator))
         });
         servers.is_some() && (0..committee_count).all(has_route)
     }
 
     /// Records the result of checking the key share of `server`, and returns the previous one.
     pub fn set_key_state(&mut self, server: AggregatorNode, key_state: KeyState) -> KeyState {
-        let link = self.links.links.get_mut(&server);
+        let link = self.links.get_mut(server);
         link.map_or(KeyState::Unverified, |link| {
             std::mem::replace(&mut link.key_state, key_state)
         })
@@ -158,14 +158,14 @@ impl Gateway {
 
     /// Handles a new connection to `node`.
     pub fn handle_connect(&mut self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
-        self.links.links.insert(node, Link::default());
+        self.links.insert(node, now);
         self.send_ping(node, now, outbox);
     }
 
     /// Handles the loss of the connection to `node`.
     pub fn handle_disconnect(&mut self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
-        self.links.links.remove(&node);
-        for ticket in Vec::from_iter(self.evaluations.keys().copied()) {
+        self.links.remove(node, now);
+        for ticket in sort_tickets(&self.evaluations) {
             self.poll_evaluation(ticket, now, outbox);
         }
         self.update_coordinators(now, outbox);
@@ -179,8 +179,8 @@ impl Gateway {
         {
             // A little early, so that a tick which is due at the same time does not miss it.
             self.next_ping_at = now + PING_INTERVAL - 10 * MILLISECOND;
-            for &node in self.links.links.keys() {
-                self.send_ping(node, now, outbox);
+            for link in self.links.iter() {
+                self.send_ping(link.node, now, outbox);
             }
         }
     }
@@ -191,7 +191,10 @@ impl Gateway {
     }
 
     fn send_ping(&self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
-        let round_trip = self.links.links[&node].get_round_trip();
+        let round_trip = self
+            .links
+            .get(node)
+            .and_then(|link| link.get_measured_round_trip());
         let ping = Ping {
             sent_at: now,
             round_trip: round_trip.and_then(|round_trip| round_trip.try_into().ok()),
@@ -209,15 +212,15 @@ impl Gateway {
         now: Micros,
         outbox: &mut Outbox,
     ) {
-        let Some(link) = self.links.links.get_mut(&sender) else {
+        let Some(link) = self.links.get_mut(sender) else {
             return;
         };
         link.is_lagging = false;
         match message {
             AggregatorMessage::Status(status) => {
-                let had_round_trip = link.get_round_trip().is_some();
+                let had_round_trip = link.get_measured_round_trip().is_some();
                 let reports_failure = status.suspected != 0;
-                link.handle_status(status, now);
+                self.links.handle_status(sender, status, now);
                 if !had_round_trip {
                     self.send_ping(sender, now, outbox);
                 }
@@ -235,7 +238,7 @@ impl Gateway {
                 if let Some(time) =
                     evaluation.and_then(|state| state.handle_reply(sender, result, now))
                 {
-                    let excess = time.saturating_sub(link.get_round_trip().unwrap_or_default());
+                    let excess = time.saturating_sub(link.round_trip);
                     self.oprf_excess_time = (7 * self.oprf_excess_time + excess) / 8;
                 }
                 self.poll_evaluation(request_id, now, outbox);
@@ -264,11 +267,9 @@ impl Gateway {
         }
     }
 
-    fn list_tickets(&self, query_id: QueryId) -> smallvec::SmallVec<[Ticket; 2]> {
-        let range = self
-            .tickets_by_query
-            .range((query_id, 0)..=(query_id, Ticket::MAX));
-        range.map(|&(_, ticket)| ticket).collect()
+    fn list_tickets(&self, query_id: QueryId) -> SmallVec<[Ticket; 2]> {
+        let tickets = self.tickets_by_query.get(&query_id);
+        tickets.cloned().unwrap_or_default()
     }
 
     fn handle_rejection(
@@ -315,12 +316,10 @@ impl Gateway {
     }
 
     fn poll_evaluation(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
-        let threshold = self.get_threshold();
         // The margin grows under load, so that hedges do not add to an overload.
         let hedge_margin = MIN_HEDGE_MARGIN.max(4 * self.oprf_excess_time);
         if let Some(evaluation) = self.evaluations.get_mut(&ticket)
-            && let Some(result) =
-                evaluation.poll(&mut self.links, threshold, hedge_margin, now, outbox)
+            && let Some(result) = evaluation.poll(&mut self.links, hedge_margin, now, outbox)
         {
             self.evaluations.remove(&ticket);
             self.completions
@@ -354,7 +353,7 @@ impl Gateway {
 
         let version = self.versions.get_active(now);
         let manifest_version = version.consortium.manifest.version;
-        self.links.member_count = version.consortium.manifest.members.len();
+        self.links.refresh_routes(now);
         let key = QueryKey {
             query_id,
             member: self.member,
@@ -381,21 +380,23 @@ impl Gateway {
         };
         let ticket = self.rng.next_u64();
         self.submissions.insert(ticket, submission);
-        self.tickets_by_query.insert((query_id, ticket));
+        self.tickets_by_query
+            .entry(query_id)
+            .or_default()
+            .push(ticket);
         self.update_coordinator(ticket, now, outbox);
         ticket
     }
 
     fn update_coordinators(&mut self, now: Micros, outbox: &mut Outbox) {
-        for ticket in Vec::from_iter(self.submissions.keys().copied()) {
+        for ticket in sort_tickets(&self.submissions) {
             self.update_coordinator(ticket, now, outbox);
         }
     }
 
     fn update_coordinator(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
-        let threshold = self.get_threshold();
         if let Some(submission) = self.submissions.get_mut(&ticket)
-            && !submission.update_coordinator(&self.links, threshold, now, outbox)
+            && !submission.update_coordinator(&self.links, now, outbox)
         {
             self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
         }
@@ -409,10 +410,17 @@ impl Gateway {
 
     /// Forgets the operation.
     pub fn cancel_operation(&mut self, ticket: Ticket) {
-        self.evaluations.remove(&ticket);
-        if let Some(submission) = self.submissions.remove(&ticket) {
-            self.tickets_by_query
-                .remove(&(submission.message.query_id, ticket));
+        let Some(submission) = self.submissions.remove(&ticket) else {
+            self.evaluations.remove(&ticket);
+            return;
+        };
+        if let Entry::Occupied(mut tickets) =
+            self.tickets_by_query.entry(submission.message.query_id)
+        {
+            tickets.get_mut().retain(|other| *other != ticket);
+            if tickets.get().is_empty() {
+                tickets.remove();
+            }
         }
     }
 
@@ -433,4 +441,11 @@ impl Gateway {
             self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
         }
     }
+}
+
+/// Returns the keys of `operations` in ascending order, which does not depend on the hasher's seed.
+fn sort_tickets<T>(operations: &HashMap<Ticket, T>) -> Vec<Ticket> {
+    let mut tickets = Vec::from_iter(operations.keys().copied());
+    tickets.sort_unstable();
+    tickets
 }

@@ -1,21 +1,21 @@
 //! What a member node knows of the aggregator nodes, and which of them it prefers.
+//!
+//! Every query reads this state, and only a status changes it. Whatever follows from several links
+//! is therefore computed when a status arrives.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use nilhaven_manifest::NodeId;
 use smallvec::SmallVec;
 
+use super::committee_view::CommitteeView;
+use super::routes::{Route, rank_routes};
 use crate::message::{NodeBits, Status};
-use crate::time::{
-    LINK_TIMEOUT, MILLISECOND, Micros, Now, RoundTripEstimator, select_median_clock,
-    select_smallest,
-};
-
+use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, RoundTripEstimator, select_smallest};
 use crate::tuning::Tuning;
 
-/// The longest expected time for hops 3 to 7 at which a preferred coordinator is used although
-/// another is faster. With the OPRF and the slowest member, it still leaves time for a hedge.
-const PREFERENCE_LIMIT: Micros = 105 * MILLISECOND;
+/// How long routes ignore the queueing times that OPRF replies report.
+const ROUTE_LIFETIME: Micros = 100 * MILLISECOND;
 
 /// The address of an aggregator node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,294 +79,279 @@ pub struct LinkHealth {
     pub key_state: KeyState,
 }
 
-/// One connected aggregator node.
+/// The part of a link that only a status needs.
 #[derive(Default)]
-pub(super) struct Link {
+struct LinkHistory {
     /// The last status, and the local time of its arrival.
     status: Option<(Status, Micros)>,
     round_trip: RoundTripEstimator,
     /// The node's monotonic clock in recent statuses, less the local one at their arrival.
     clock_differences: VecDeque<i64>,
+}
+
+/// One connected aggregator node.
+pub(super) struct Link {
+    pub node: AggregatorNode,
     pub key_state: KeyState,
     /// Whether a request is overdue and nothing has arrived since.
     pub is_lagging: bool,
+    /// Whether the node has failed, in its own view or in that of enough of its peers.
+    is_suspected: bool,
     /// The node's last [`Status::queue_time`].
     pub queue_time: Micros,
+    /// 0 until it has been measured.
+    pub round_trip: Micros,
+    /// When the last status expires; 0 until the round trip has been measured.
+    live_until: Micros,
+    /// The node's monotonic clock less the local one.
+    clock_offset: i64,
+    history: Box<LinkHistory>,
 }
 
 impl Link {
     const CLOCK_SAMPLE_COUNT: usize = 8;
 
-    pub fn get_round_trip(&self) -> Option<Micros> {
-        self.round_trip.get()
+    fn new(node: AggregatorNode) -> Self {
+        Self {
+            node,
+            key_state: KeyState::Unverified,
+            is_lagging: false,
+            is_suspected: false,
+            queue_time: 0,
+            round_trip: 0,
+            live_until: 0,
+            clock_offset: 0,
+            history: Box::default(),
+        }
     }
 
-    /// Returns the status and the round-trip time, if the node has been heard recently.
-    fn get_live(&self, now: Micros) -> Option<(&Status, Micros)> {
-        let (status, heard_at) = self.status.as_ref()?;
-        (now < heard_at + LINK_TIMEOUT).then_some((status, self.round_trip.get()?))
+    pub fn get_measured_round_trip(&self) -> Option<Micros> {
+        self.history.round_trip.get()
     }
 
-    pub fn handle_status(&mut self, status: Status, now: Micros) {
+    fn is_live(&self, now: Micros) -> bool {
+        now < self.live_until
+    }
+
+    pub fn is_suspect(&self, now: Micros) -> bool {
+        self.is_suspected || !self.is_live(now)
+    }
+
+    /// Returns the last status and the time of its arrival, unless it has expired.
+    pub fn get_status(&self, now: Micros) -> Option<(&Status, Micros)> {
+        let (status, heard_at) = self.history.status.as_ref()?;
+        (now < heard_at + LINK_TIMEOUT).then_some((status, *heard_at))
+    }
+
+    /// Returns the last status, unless it has expired or the round trip is unknown.
+    pub fn get_live_status(&self, now: Micros) -> Option<&Status> {
+        Some(self.get_status(now).filter(|_| self.is_live(now))?.0)
+    }
+
+    fn handle_status(&mut self, status: Status, now: Micros) {
+        let history = &mut *self.history;
         if let Some(round_trip) = status.echo.and_then(|echo| now.checked_sub(echo)) {
-            self.round_trip.add_sample(round_trip);
+            history.round_trip.add_sample(round_trip);
         }
-        if self.clock_differences.len() == Self::CLOCK_SAMPLE_COUNT {
-            self.clock_differences.pop_front();
+        if let Some(round_trip) = history.round_trip.get() {
+            (self.round_trip, self.live_until) = (round_trip, now + LINK_TIMEOUT);
         }
-        self.clock_differences
-            .push_back(status.now.monotonic.wrapping_sub(now) as i64);
+        let differences = &mut history.clock_differences;
+        if differences.len() == Self::CLOCK_SAMPLE_COUNT {
+            differences.pop_front();
+        }
+        differences.push_back(status.now.monotonic.wrapping_sub(now) as i64);
+        // The largest difference comes from the least delayed status.
+        let difference = differences.iter().copied().max().unwrap_or_default();
+        self.clock_offset = difference.saturating_add_unsigned(self.round_trip / 2);
         self.queue_time = status.queue_time.into();
-        self.status = Some((status, now));
+        history.status = Some((status, now));
     }
 
     /// Converts a local time to the node's monotonic clock, so that a deadline covers the time that
-    /// a request spends in queues. The largest difference comes from the least delayed status.
+    /// a request spends in queues.
     pub fn convert_time(&self, local_time: Micros) -> Micros {
-        let difference = self
-            .clock_differences
-            .iter()
-            .max()
-            .copied()
-            .unwrap_or_default();
-        (local_time + self.round_trip.get().unwrap_or_default() / 2)
-            .saturating_add_signed(difference)
+        local_time.saturating_add_signed(self.clock_offset)
     }
 
     pub fn get_health(&self, now: Micros) -> LinkHealth {
-        let live = self.get_live(now);
+        let status = self.get_live_status(now);
         LinkHealth {
-            round_trip: live.map(|(_, round_trip)| round_trip),
-            is_voting: live.is_some_and(|(status, _)| status.is_voting),
+            round_trip: status.map(|_| self.round_trip),
+            is_voting: status.is_some_and(|status| status.is_voting),
             key_state: self.key_state,
         }
     }
 }
 
-/// A coordinator, with the times that a query through it is expected to take.
-#[derive(Clone, Copy)]
-pub(super) struct Route {
-    pub coordinator: AggregatorNode,
-    pub is_suspect: bool,
-    /// Hops 3 to 5.
-    pub scoring_time: Micros,
-    /// Hops 6 and 7.
-    pub opening_time: Micros,
-    /// The acceptors whose shares arrive first.
-    pub share_senders: NodeBits,
-}
-
 /// Every connected aggregator node.
 #[derive(Default)]
 pub(super) struct Links {
-    pub links: BTreeMap<AggregatorNode, Link>,
+    /// Sorted by node.
+    links: Vec<Link>,
+    /// For each committee, its coordinators in order of preference.
+    routes: Vec<Vec<Route>>,
+    routes_expire_at: Micros,
+    view: CommitteeView,
     pub tuning: Tuning,
-    /// The number of members in the manifest version of the last query.
+    /// The size of a quorum.
+    pub threshold: usize,
+    /// The number of members in the newest manifest version.
     pub member_count: usize,
 }
 
 impl Links {
-    fn list_live(
-        &self,
-        now: Micros,
-    ) -> impl Iterator<Item = (AggregatorNode, &Status, Micros)> + Clone {
-        self.links.iter().filter_map(move |(&node, link)| {
-            let (status, round_trip) = link.get_live(now)?;
-            Some((node, status, round_trip))
-        })
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.links.iter()
     }
 
-    /// Returns whether `node` has failed, in its own view or in that of enough of its peers. One
-    /// peer alone may only have lost its own link to it.
-    pub fn is_suspect(&self, node: AggregatorNode, threshold: usize, now: Micros) -> bool {
-        let suspects = |status: &Status, aggregator: u8| status.suspected & (1 << aggregator) != 0;
-        let Some((status, _)) = self.links.get(&node).and_then(|link| link.get_live(now)) else {
-            return true;
-        };
-        let committee = AggregatorNode {
-            aggregator: 0,
-            ..node
-        }..=AggregatorNode {
-            aggregator: u8::MAX,
-            ..node
-        };
-        let peers = self
-            .links
-            .range(committee)
-            .filter_map(|(_, link)| link.get_live(now));
-        let report_count = peers
-            .filter(|(peer, _)| suspects(peer, node.aggregator))
-            .count();
-        suspects(status, node.aggregator) || report_count >= (threshold - 1).clamp(1, 2)
+    pub fn get(&self, node: AggregatorNode) -> Option<&Link> {
+        self.links.iter().find(|link| link.node == node)
+    }
+
+    pub fn get_mut(&mut self, node: AggregatorNode) -> Option<&mut Link> {
+        self.links.iter_mut().find(|link| link.node == node)
+    }
+
+    /// Replaces any link to `node` with a new one.
+    pub fn insert(&mut self, node: AggregatorNode, now: Micros) {
+        self.remove(node, now);
+        let index = self.links.partition_point(|link| link.node < node);
+        self.links.insert(index, Link::new(node));
+    }
+
+    pub fn remove(&mut self, node: AggregatorNode, now: Micros) {
+        self.links.retain(|link| link.node != node);
+        self.refresh(now);
+    }
+
+    pub fn handle_status(&mut self, sender: AggregatorNode, status: Status, now: Micros) {
+        if let Some(link) = self.get_mut(sender) {
+            link.handle_status(status, now);
+            self.refresh(now);
+        }
+    }
+
+    /// Recomputes suspicions, routes and the committee view.
+    fn refresh(&mut self, now: Micros) {
+        self.view = CommitteeView::new(&self.links, self.threshold, now);
+        // One peer alone may only have lost its own link to the node.
+        let min_report_count = self.threshold.saturating_sub(1).clamp(1, 2);
+        for index in 0..self.links.len() {
+            let node = self.links[index].node;
+            let reporters = self.links.iter().filter(|link| {
+                let status = link.get_live_status(now);
+                link.node.committee == node.committee
+                    && status.is_some_and(|status| status.suspected & (1 << node.aggregator) != 0)
+            });
+            self.links[index].is_suspected = reporters.clone().any(|link| link.node == node)
+                || reporters.count() >= min_report_count;
+        }
+        self.routes_expire_at = 0;
+        self.refresh_routes(now);
+    }
+
+    /// Ranks the routes again if they are older than [`ROUTE_LIFETIME`].
+    pub fn refresh_routes(&mut self, now: Micros) {
+        if now < self.routes_expire_at {
+            return;
+        }
+        self.routes_expire_at = now + ROUTE_LIFETIME;
+        self.routes.iter_mut().for_each(Vec::clear);
+        let is_same_committee =
+            |left: &Link, right: &Link| left.node.committee == right.node.committee;
+        for links in self.links.chunk_by(is_same_committee) {
+            let committee = usize::from(links[0].node.committee);
+            if self.routes.len() <= committee {
+                self.routes.resize_with(committee + 1, Vec::new);
+            }
+            self.routes[committee] =
+                rank_routes(links, &self.tuning, self.threshold, self.member_count, now);
+        }
+    }
+
+    /// Returns whether `node` is disconnected, silent or reported as failed.
+    pub fn is_suspect(&self, node: AggregatorNode, now: Micros) -> bool {
+        self.get(node).is_none_or(|link| link.is_suspect(now))
     }
 
     /// Returns the best verified OPRF server of an organization outside `asked`. `spread` picks
     /// among an organization's nodes.
-    pub fn select_oprf_server(
-        &self,
-        asked: NodeBits,
-        spread: u64,
-        threshold: usize,
-        now: Micros,
-    ) -> Option<AggregatorNode> {
-        let committee_count = self.links.last_key_value()?.0.committee + 1;
+    pub fn select_oprf_server(&self, asked: NodeBits, spread: u64, now: Micros) -> Option<&Link> {
+        let committee_count = self.links.last()?.node.committee + 1;
         let first_committee = (spread % u64::from(committee_count)) as u8;
-        let servers = self.list_live(now).filter(|(node, ..)| {
-            asked & (1 << node.aggregator) == 0 && self.links[node].key_state == KeyState::Verified
+        let servers = self.links.iter().filter(|link| {
+            asked & (1 << link.node.aggregator) == 0
+                && link.key_state == KeyState::Verified
+                && link.is_live(now)
         });
-        let best = servers.min_by_key(|&(node, _, round_trip)| {
-            let link = &self.links[&node];
-            let is_doubtful = link.is_lagging || self.is_suspect(node, threshold, now);
+        servers.min_by_key(|link| {
             (
-                is_doubtful,
-                node.committee != first_committee,
-                round_trip + link.queue_time,
+                link.is_lagging || link.is_suspected,
+                link.node.committee != first_committee,
+                link.round_trip + link.queue_time,
             )
-        });
-        best.map(|(node, ..)| node)
+        })
     }
 
-    /// Returns the best coordinator of `committee` outside `excluded`.
-    pub fn select_route(
+    /// Lists the coordinators of `committee` outside `excluded` that hold `manifest_version`, best first.
+    pub fn list_routes(
         &self,
         committee: u8,
         excluded: NodeBits,
         manifest_version: u32,
-        threshold: usize,
         now: Micros,
-    ) -> Option<Route> {
-        let nodes: SmallVec<[_; 8]> = self
-            .list_live(now)
-            .filter(|(node, ..)| node.committee == committee)
-            .map(|(node, status, round_trip)| {
-                (
-                    node,
-                    status,
-                    round_trip,
-                    self.is_suspect(node, threshold, now),
-                )
-            })
-            .collect();
-        let routes = nodes
-            .iter()
-            .filter_map(|&(coordinator, status, round_trip, is_suspect)| {
-                if excluded & (1 << coordinator.aggregator) != 0
-                    || !status.is_coordinating
-                    || status.manifest_version < manifest_version
-                {
-                    return None;
-                }
-                let voters = nodes.iter().filter(|(_, status, ..)| status.is_voting);
-                let mut acceptors: SmallVec<[_; 8]> = voters
-                    .filter_map(
-                        |&(acceptor, acceptor_status, gateway_round_trip, is_suspect)| {
-                            let peer_round_trip = (*status
-                                .peer_round_trips
-                                .get(usize::from(acceptor.aggregator))?)?;
-                            let time = (Micros::from(peer_round_trip) + gateway_round_trip) / 2
-                                + self.links[&acceptor].queue_time;
-                            // A slow disk changes only the order. In the opening time, one stall of every
-                            // disk would move the cut-off and cost responders for seconds.
-                            let rank = (is_suspect, time + Micros::from(acceptor_status.sync_time));
-                            Some((rank, time, acceptor.aggregator))
-                        },
-                    )
-                    .collect();
-                acceptors.sort_unstable();
-                let senders = acceptors
-                    .iter()
-                    .take(threshold + usize::from(self.tuning.spare_share_senders));
-                Some(Route {
-                    coordinator,
-                    is_suspect,
-                    scoring_time: round_trip / 2 + Micros::from(status.scoring_time),
-                    opening_time: acceptors
-                        .get(..threshold)?
-                        .iter()
-                        .map(|acceptor| acceptor.1)
-                        .max()?
-                        + self.links[&coordinator].queue_time,
-                    share_senders: senders.map(|acceptor| 1 << acceptor.2).sum(),
-                })
-            });
-        // Every gateway prefers the same coordinators: the first healthy ones.
-        let healthy = nodes
-            .iter()
-            .filter(|(_, status, _, is_suspect)| status.is_coordinating && !is_suspect);
-        let last_preferred = healthy
-            .take(
-                self.tuning
-                    .get_preferred_coordinator_count(self.member_count),
-            )
-            .last();
-        routes.min_by_key(|route| {
-            let time = route.scoring_time + route.opening_time;
-            // A hedge takes the fastest route.
-            let is_preferred = excluded == 0
-                && time <= PREFERENCE_LIMIT
-                && last_preferred.is_some_and(|last| route.coordinator <= last.0);
-            (route.is_suspect, !is_preferred, time)
+    ) -> impl Iterator<Item = (&Route, &Link)> + Clone {
+        let routes = self.routes.get(usize::from(committee)).into_iter();
+        routes.flatten().filter_map(move |route| {
+            let link = self.get(route.coordinator)?;
+            let is_usable = excluded & (1 << route.coordinator.aggregator) == 0
+                && route.manifest_version >= manifest_version
+                && link.is_live(now);
+            is_usable.then_some((route, link))
         })
     }
 
-    /// Applies `read` to each live link, its status and that status's age, and returns each organization's largest value.
-    fn read_organizations(
-        &self,
-        now: Micros,
-        read: impl Fn(&Link, &Status, Micros) -> u64,
-    ) -> impl Iterator<Item = u64> + Clone {
-        let mut values = [None; NodeBits::BITS as usize];
-        for (node, link) in &self.links {
-            if let Some((status, heard_at)) = &link.status
-                && now < heard_at + LINK_TIMEOUT
-            {
-                let value = &mut values[usize::from(node.aggregator)];
-                *value = (*value).max(Some(read(link, status, now.saturating_sub(*heard_at))));
-            }
-        }
-        values.into_iter().flatten()
-    }
-
     /// Returns the queueing time that a quorum of organizations stays within.
-    pub fn get_queue_time(&self, threshold: usize, now: Micros) -> Micros {
-        let queue_times = self.read_organizations(now, |link, _, _| link.queue_time);
-        select_smallest(queue_times, threshold).unwrap_or_default()
+    pub fn get_queue_time(&self, now: Micros) -> Micros {
+        let live_links = self.links.iter().filter(|link| link.is_live(now));
+        let queue_times = list_organization_maxima(live_links.map(|link| (link, link.queue_time)));
+        select_smallest(queue_times.into_iter(), self.threshold).unwrap_or_default()
     }
 
-    /// Returns the median of the aggregators' wall clocks, or the local clock without a quorum.
-    pub fn get_committee_unix_ms(&self, threshold: usize, now: Now) -> u64 {
-        let readings = self.read_organizations(now.monotonic, |_, status, age| {
-            status.now.unix_ms.saturating_add(age / MILLISECOND)
-        });
-        select_median_clock(readings, threshold).unwrap_or(now.unix_ms)
+    /// Returns what a majority of organizations says at `now`.
+    pub fn get_view(&self, now: Micros) -> CommitteeView {
+        if now < self.view.expires_at {
+            self.view
+        } else {
+            CommitteeView::new(&self.links, self.threshold, now)
+        }
     }
+}
 
-    /// Returns the bounds that a majority of organizations vouches for on the longest outage of a
-    /// neighbour: 0 if there is none, and `None` if no majority is heard.
-    pub fn get_neighbour_outage(&self, threshold: usize, now: Micros) -> Option<[Micros; 2]> {
-        let select_bound = |is_upper: bool| {
-            let outages = self.read_organizations(now, |_, status, age| {
-                if is_upper && status.has_unseen_neighbour {
-                    return Micros::MAX;
-                }
-                status
-                    .neighbour_outage
-                    .map_or(0, |outage| outage.saturating_add(age))
-            });
-            let rank = (outages.clone().count() + 1).checked_sub(threshold)?;
-            select_smallest(outages, rank)
-        };
-        Some([select_bound(false)?, select_bound(true)?])
+/// Returns the largest of each organization's `values`.
+pub(super) fn list_organization_maxima<'a>(
+    values: impl Iterator<Item = (&'a Link, u64)>,
+) -> SmallVec<[u64; 8]> {
+    let mut maxima = [None; nilhaven_crypto::MAX_AGGREGATORS as usize];
+    for (link, value) in values {
+        let maximum = &mut maxima[usize::from(link.node.aggregator)];
+        *maximum = (*maximum).max(Some(value));
     }
+    maxima.into_iter().flatten().collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::Now;
 
     #[test]
     fn acceptors_with_slow_disks_are_the_last_to_be_asked_for_shares() {
-        let mut links = Links::default();
+        let mut links = Links {
+            threshold: 3,
+            ..Links::default()
+        };
         links.tuning.spare_share_senders = 1;
         for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
@@ -390,13 +375,10 @@ mod tests {
                 committee: 0,
                 aggregator,
             };
-            links
-                .links
-                .entry(node)
-                .or_default()
-                .handle_status(status, 10_000);
+            links.insert(node, 0);
+            links.handle_status(node, status, 10_000);
         }
-        let route = links.select_route(0, 0, 1, 3, 10_000).unwrap();
+        let route = links.list_routes(0, 0, 1, 10_000).next().unwrap().0;
         assert_eq!(route.share_senders & 0b11101, 0b11100);
         assert_eq!(route.opening_time, 10_000);
     }

@@ -1,11 +1,13 @@
 //! The state machines of a member node: the [`Gateway`] asks, and the responder answers.
 
 mod admission;
+mod committee_view;
 mod evaluation;
 mod gateway;
 mod key_check;
 mod links;
 mod responder;
+mod routes;
 mod submission;
 
 pub use admission::Admission;

@@ -55,34 +55,28 @@ pub(super) struct Submission {
 impl Submission {
     /// Sends the query to a coordinator if it has none, or if its coordinator has become suspect and
     /// another can still finish in time. Returns false if no coordinator has the query.
-    pub fn update_coordinator(
-        &mut self,
-        links: &Links,
-        threshold: usize,
-        now: Micros,
-        outbox: &mut Outbox,
-    ) -> bool {
-        self.coordinator
-            .take_if(|node| !links.links.contains_key(node));
+    pub fn update_coordinator(&mut self, links: &Links, now: Micros, outbox: &mut Outbox) -> bool {
+        self.coordinator.take_if(|node| links.get(*node).is_none());
         if let Some(coordinator) = self.coordinator
-            && !links.is_suspect(coordinator, threshold, now)
+            && !links.is_suspect(coordinator, now)
         {
-            self.replace_share_senders(coordinator, links, threshold, now, outbox);
+            self.replace_share_senders(coordinator, links, now, outbox);
             return true;
         }
         let manifest_version = self.message.manifest_version;
-        let route =
-            links.select_route(self.committee, self.tried, manifest_version, threshold, now);
-        let route = route.filter(|route| {
+        let route = links
+            .list_routes(self.committee, self.tried, manifest_version, now)
+            .next();
+        let route = route.filter(|(route, _)| {
             // A hedge overrides the first coordinator, which may only be slow. k members answer in
             // about three quarters of the time that nearly all need.
             let finish_at = now + route.scoring_time * 3 / 4 + route.opening_time;
             self.coordinator.is_none() || (!route.is_suspect && finish_at < self.timeout_at)
         });
-        let Some(route) = route else {
+        let Some((route, link)) = route else {
             return self.coordinator.is_some();
         };
-        let link = &links.links[&route.coordinator];
+
         let cut_off = (self.received_at + OPENING_TARGET).saturating_sub(route.opening_time);
         self.message = Submit {
             share_senders: route.share_senders,
@@ -105,7 +99,7 @@ impl Submission {
         &mut self,
         coordinator: AggregatorNode,
         links: &Links,
-        threshold: usize,
+
         now: Micros,
         outbox: &mut Outbox,
     ) {
@@ -114,11 +108,12 @@ impl Submission {
                 aggregator,
                 ..coordinator
             };
-            self.shares.iter().any(|vote| vote.0 == aggregator)
-                || !links.is_suspect(acceptor, threshold, now)
+            self.shares.iter().any(|vote| vote.0 == aggregator) || !links.is_suspect(acceptor, now)
         };
         let senders = self.message.share_senders;
-        if senders != NodeBits::MAX && list_nodes(senders).filter(is_reliable).count() < threshold {
+        if senders != NodeBits::MAX
+            && list_nodes(senders).filter(is_reliable).count() < links.threshold
+        {
             self.message.share_senders = NodeBits::MAX;
             self.message.preempts = false;
             outbox.send(
