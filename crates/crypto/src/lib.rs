@@ -19,6 +19,7 @@ use std::fmt;
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use encoding::SecretBytes;
 pub use oprf::get_backend_name;
@@ -44,7 +45,23 @@ impl fmt::Debug for Token {
 /// A public pseudorandom value that is unique to one position of one query of one member.
 ///
 /// It is the IV of the sealed token and the PRF input of the masks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    Unaligned,
+)]
+#[repr(transparent)]
 pub struct Label(pub [u8; 16]);
 
 /// The key under which a member fingerprints its requests. All nodes of the member share it.

@@ -5,6 +5,7 @@
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::block_cipher::{AesKey, xor_blocks};
 use crate::{Label, Token};
@@ -15,7 +16,23 @@ use crate::{Label, Token};
 pub struct SealingKey(AesKey);
 
 /// A token encrypted under a [`SealingKey`] and a [`Label`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    Unaligned,
+)]
+#[repr(transparent)]
 pub struct SealedToken(pub [u8; 16]);
 
 impl SealingKey {

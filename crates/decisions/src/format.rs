@@ -15,6 +15,7 @@ use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
 use nilhaven_protocol::decision_store::Marks;
+use nilhaven_protocol::message::encode_with_prefix;
 use nilhaven_protocol::value::Proposal;
 use serde::{Deserialize, Serialize};
 
@@ -86,9 +87,7 @@ pub fn decode_header(segment: &[u8]) -> Option<(u32, Marks)> {
 
 /// Encodes `record` as a frame that is valid at log offset `offset`.
 pub fn encode_frame(record: &Record<'_>, offset: u64) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(1024);
-    frame.resize(FRAME_HEADER_BYTES, 0);
-    postcard::to_extend(record, &mut frame).expect("every record is serializable");
+    let mut frame = encode_with_prefix(record, FRAME_HEADER_BYTES);
     let (header, body) = frame.split_at_mut(FRAME_HEADER_BYTES);
     let length = u32::try_from(body.len()).expect("a proposal fits in a 16 MiB network frame");
     let fields = [

@@ -5,18 +5,21 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Mul, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use zerocopy::little_endian::U32;
+use zerocopy::{Immutable, IntoBytes};
 
 /// An integer modulo [`FieldElement::MODULUS`], serialized as 4 little-endian bytes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct FieldElement(u32);
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub struct FieldElement(U32);
 
 impl FieldElement {
     /// The prime 2^31 - 1.
     pub const MODULUS: u32 = (1 << 31) - 1;
     /// The additive identity.
-    pub const ZERO: Self = Self(0);
+    pub const ZERO: Self = Self(U32::new(0));
     /// The multiplicative identity.
-    pub const ONE: Self = Self(1);
+    pub const ONE: Self = Self(U32::new(1));
 
     /// Reduces `value` modulo the prime.
     #[inline]
@@ -27,13 +30,13 @@ impl FieldElement {
     /// Returns the representative in `0..MODULUS`.
     #[inline]
     pub const fn value(self) -> u32 {
-        self.0
+        self.0.get()
     }
 
     /// Encodes the element as 4 little-endian bytes.
     #[inline]
     pub const fn to_bytes(self) -> [u8; 4] {
-        self.0.to_le_bytes()
+        self.0.to_bytes()
     }
 
     /// Decodes 4 little-endian bytes, or returns `None` if they are not below the modulus.
@@ -41,7 +44,7 @@ impl FieldElement {
     pub const fn from_bytes(bytes: [u8; 4]) -> Option<Self> {
         let value = u32::from_le_bytes(bytes);
         if value < Self::MODULUS {
-            Some(Self(value))
+            Some(Self(U32::new(value)))
         } else {
             None
         }
@@ -55,10 +58,13 @@ impl FieldElement {
         Self::reduce_once(((folded & modulus) + (folded >> 31)) as u32)
     }
 
-    /// Reduces an integer below 2^125, using 2^62 = 1.
-    #[inline]
-    pub(super) const fn from_u128(value: u128) -> Self {
-        Self::from_u64((value as u64 & ((1 << 62) - 1)) + (value >> 62) as u64)
+    /// Returns an integer below 2^34 that is congruent to `self * factor`. It uses 2^32 = 2 and
+    /// only 32-bit multiplications, so loops over it are vectorized.
+    #[inline(always)]
+    pub(super) fn multiply_unreduced(self, factor: u64) -> u64 {
+        let (low, high) = (factor & u64::from(u32::MAX), factor >> 32);
+        let product = low * u64::from(self.value()) + high * u64::from((self + self).value());
+        (product & u64::from(Self::MODULUS)) + (product >> 31)
     }
 
     /// Returns the inverse by Fermat's little theorem, and 0 for 0.
@@ -78,13 +84,13 @@ impl FieldElement {
 
     #[inline]
     const fn multiply(self, other: Self) -> Self {
-        Self::from_u64(self.0 as u64 * other.0 as u64)
+        Self::from_u64(self.value() as u64 * other.value() as u64)
     }
 
     /// Reduces `value`, which is below twice the modulus.
     #[inline]
     const fn reduce_once(value: u32) -> Self {
-        Self((value + ((value + 1) >> 31)) & Self::MODULUS)
+        Self(U32::new((value + ((value + 1) >> 31)) & Self::MODULUS))
     }
 }
 
@@ -92,7 +98,7 @@ impl Add for FieldElement {
     type Output = Self;
     #[inline]
     fn add(self, other: Self) -> Self {
-        Self::reduce_once(self.0 + other.0)
+        Self::reduce_once(self.value() + other.value())
     }
 }
 
@@ -100,7 +106,7 @@ impl Sub for FieldElement {
     type Output = Self;
     #[inline]
     fn sub(self, other: Self) -> Self {
-        Self::reduce_once(self.0 + (Self::MODULUS - other.0))
+        Self::reduce_once(self.value() + (Self::MODULUS - other.value()))
     }
 }
 
@@ -156,5 +162,23 @@ impl<'de> Deserialize<'de> for FieldElement {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::from_bytes(Deserialize::deserialize(deserializer)?)
             .ok_or_else(|| de::Error::custom("field element is not below 2^31 - 1"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreduced_product_is_congruent_and_bounded_at_the_extremes() {
+        let modulus = u128::from(FieldElement::MODULUS);
+        for value in [0, 1, (1 << 30) - 1, 1 << 30, FieldElement::MODULUS - 1] {
+            for factor in [0, 1, u64::from(u32::MAX), 1 << 32, u64::MAX] {
+                let product = FieldElement::new(value).multiply_unreduced(factor);
+                let expected = u128::from(value) * u128::from(factor) % modulus;
+                assert_eq!(u128::from(product) % modulus, expected);
+                assert!(product < 1 << 34);
+            }
+        }
     }
 }

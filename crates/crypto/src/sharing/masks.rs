@@ -9,7 +9,7 @@ use crate::block_cipher::AesKey;
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
 
 /// Labels whose unreduced sums are held on the stack at once.
-const CHUNK_LENGTH: usize = 64;
+const CHUNK_LENGTH: usize = 256;
 
 /// A random value that a member chooses for each response, so that no mask is used twice.
 #[derive(
@@ -278,14 +278,14 @@ fn add_weighted_outputs<'a>(
         .chunks(CHUNK_LENGTH)
         .zip(sums.chunks_mut(CHUNK_LENGTH))
     {
-        // At most 126 products of 64 by 31 bits are added, so one reduction at the end suffices.
-        let mut wide_sums = [[0u128; 2]; CHUNK_LENGTH];
+        // At most 126 terms below 2^34 are added, so one reduction at the end suffices.
+        let mut wide_sums = [[0u64; 2]; CHUNK_LENGTH];
         for (seed, weight) in terms.clone() {
             let wide_sums = &mut wide_sums;
-            seed.compute_macs(context, labels, move |index, output| {
-                for (wide_sum, bytes) in wide_sums[index].iter_mut().zip(output.as_chunks().0) {
-                    *wide_sum +=
-                        u128::from(u64::from_le_bytes(*bytes)) * u128::from(weight.value());
+            seed.compute_macs(context, labels, move |start, outputs| {
+                let wide_sums = wide_sums[start..].as_flattened_mut().iter_mut();
+                for (wide_sum, bytes) in wide_sums.zip(outputs.as_flattened().as_chunks().0) {
+                    *wide_sum += weight.multiply_unreduced(u64::from_le_bytes(*bytes));
                 }
             });
         }
@@ -294,7 +294,7 @@ fn add_weighted_outputs<'a>(
             .iter_mut()
             .zip(wide_sums.as_flattened())
         {
-            *sum += FieldElement::from_u128(*wide_sum);
+            *sum += FieldElement::from_u64(*wide_sum);
         }
     }
 }

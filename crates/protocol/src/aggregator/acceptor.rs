@@ -11,7 +11,7 @@ use super::position::Position;
 use super::recovery::Recovery;
 use super::recovery_source::answer_request;
 use super::registers::Registers;
-use super::shares::compute_shares;
+use super::shares::CheckedAccept;
 use super::sync_timer::SyncTimer;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
@@ -171,35 +171,35 @@ impl<S: DecisionStore> Acceptor<S> {
         let Some(version) = self.versions.get(accept.proposal.basis.manifest_version) else {
             return Ok(());
         };
-        let shares = compute_shares(version, self.position.aggregator, accept);
+        let checked = CheckedAccept::new(version, accept);
         let newest = self.versions.get_newest();
         let entries = &accept.proposal.entries;
         let mut votes: Vec<bool> = entries
             .iter()
-            .zip(&shares)
-            .map(|(entry, shares)| {
-                shares.is_some() && self.position.owns_key(&entry.key, &newest.manifest)
+            .enumerate()
+            .map(|(index, entry)| {
+                checked.is_valid(index) && self.position.owns_key(&entry.key, &newest.manifest)
             })
             .collect();
         self.registers.accept(&accept.proposal, &mut votes)?;
 
-        let mut shares_by_gateway: BTreeMap<NodeId, Vec<QueryShares>> = BTreeMap::new();
-        for (index, shares) in shares.iter().enumerate() {
-            let is_sender = accept.share_senders[index] & (1 << self.position.aggregator) != 0;
-            let Some(shares) = shares.as_ref().filter(|_| votes[index] && is_sender) else {
-                continue;
-            };
-            for node in list_nodes(accept.gateways[index]) {
-                let member = entries[index].key.member;
-                let gateway = NodeId::Member { member, node };
-                shares_by_gateway
-                    .entry(gateway)
-                    .or_default()
-                    .push(shares.clone());
-            }
+        let aggregator = self.position.aggregator;
+        let is_sender = |index: usize| accept.share_senders[index] & (1 << aggregator) != 0;
+        let indices: Vec<usize> = (0..entries.len())
+            .filter(|&index| votes[index] && is_sender(index))
+            .collect();
+        let all_shares = checked.compute_shares(aggregator, &indices);
+        let mut deliveries: Vec<(NodeId, &QueryShares)> = Vec::with_capacity(indices.len());
+        for (&index, shares) in indices.iter().zip(&all_shares) {
+            let member = entries[index].key.member;
+            let nodes = list_nodes(accept.gateways[index]);
+            deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, shares)));
         }
-        for (gateway, shares) in shares_by_gateway {
-            let message = AggregatorMessage::Shares(shares);
+        deliveries.sort_by_key(|(gateway, _)| *gateway);
+        for group in deliveries.chunk_by(|left, right| left.0 == right.0) {
+            let gateway = group[0].0;
+            let shares = group.iter().map(|(_, shares)| (*shares).clone());
+            let message = AggregatorMessage::Shares(shares.collect());
             self.send_when_synced(self.registers.last_sequence, gateway, message, outbox);
         }
         Ok(())

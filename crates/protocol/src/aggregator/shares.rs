@@ -3,76 +3,96 @@
 use nilhaven_crypto::sharing::{FieldElement, Lanes, derive_zero_share};
 use nilhaven_manifest::AggregatorSecrets;
 
-use crate::cohort_rule::WholeCohorts;
+use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::consortium::Version;
 use crate::message::{Accept, QueryShares};
-use crate::query::PerIdentifier;
+use crate::query::MAX_IDENTIFIERS;
+use crate::value::{Entry, Scoring};
 
-/// Returns the shares for each entry of `accept`, or `None` for an entry that must get no vote: its
-/// member is not in `version`, or its responder set is smaller than k.
-pub(super) fn compute_shares(
-    version: &Version<AggregatorSecrets>,
-    aggregator: u8,
-    accept: &Accept,
-) -> Vec<Option<QueryShares>> {
-    let consortium = &version.consortium;
-    let proposal = &accept.proposal;
-    let manifest_version = proposal.basis.manifest_version;
-    let mut results: Vec<Option<QueryShares>> = proposal
-        .entries
-        .iter()
-        .map(|entry| {
-            Some(QueryShares {
+/// An accept with the responder set of each entry.
+pub(super) struct CheckedAccept<'a> {
+    version: &'a Version<AggregatorSecrets>,
+    accept: &'a Accept,
+    /// `None` in a refusal.
+    scoring: Option<(&'a Scoring, WholeCohorts<'a>)>,
+    /// For each entry, its set if it has a valid one.
+    sets: Vec<Option<ResponderSet>>,
+}
+
+impl<'a> CheckedAccept<'a> {
+    pub fn new(version: &'a Version<AggregatorSecrets>, accept: &'a Accept) -> Self {
+        let consortium = &version.consortium;
+        let scoring = accept.proposal.basis.scoring.as_ref();
+        let scoring =
+            scoring.map(|scoring| (scoring, WholeCohorts::new(consortium, &scoring.answered)));
+        let has_seeds = |member_index| member_index < version.secrets.seeds.len();
+        let valid_scoring = scoring
+            .as_ref()
+            .filter(|(scoring, _)| scoring.answered.iter().all(has_seeds));
+        let select_set = |entry: &Entry| {
+            let (_, cohorts) = valid_scoring?;
+            cohorts.select_set(consortium.get_member_index(entry.key.member)?)
+        };
+        Self {
+            version,
+            accept,
+            sets: accept.proposal.entries.iter().map(select_set).collect(),
+            scoring,
+        }
+    }
+
+    /// Returns whether entry `index` may get a vote: it is a refusal, or its member and its
+    /// responders are in the manifest version and its responder set has at least k members.
+    pub fn is_valid(&self, index: usize) -> bool {
+        self.scoring.is_none() || self.sets[index].is_some()
+    }
+
+    /// Returns the shares of the entries at `indices`, which must be valid, in the same order.
+    pub fn compute_shares(&self, aggregator: u8, indices: &[usize]) -> Vec<QueryShares> {
+        let proposal = &self.accept.proposal;
+        let manifest_version = proposal.basis.manifest_version;
+        let create_result = |&index: &usize| {
+            let entry = &proposal.entries[index];
+            QueryShares {
                 query_id: entry.key.query_id,
                 ballot: proposal.ballot,
                 fingerprint: entry.fingerprint,
                 manifest_version,
-                responder_count: None,
-                shares: PerIdentifier::new(),
-            })
-        })
-        .collect();
-    let Some(scoring) = &proposal.basis.scoring else {
-        return results;
-    };
-    let seeds = &version.secrets.seeds;
-    if scoring.answered.iter().any(|member| member >= seeds.len()) {
-        return vec![None; results.len()];
-    }
-
-    let cohorts = WholeCohorts::new(consortium, &scoring.answered);
-    let (mut labels, mut sets) = (Vec::new(), Vec::new());
-    for (entry, result) in proposal.entries.iter().zip(&mut results) {
-        let querier_index = consortium.get_member_index(entry.key.member);
-        let (Some(set), Some(shares)) = (
-            querier_index.and_then(|querier_index| cohorts.select_set(querier_index)),
-            result.as_mut(),
-        ) else {
-            *result = None;
-            continue;
+                responder_count: self.sets[index].map(|set| set.responder_count as u16),
+                shares: entry.masked_sums.clone(),
+            }
         };
-        shares.responder_count = Some(set.responder_count as u16);
-        shares.shares = entry.masked_sums.clone();
-        let key = entry.key;
-        labels.extend(key.derive_labels(&entry.fingerprint, manifest_version, shares.shares.len()));
-        sets.resize(labels.len(), set);
-    }
+        let mut results: Vec<QueryShares> = indices.iter().map(create_result).collect();
+        let Some((scoring, cohorts)) = self.scoring.as_ref().filter(|_| !indices.is_empty()) else {
+            return results;
+        };
 
-    let mut mask_sums = vec![FieldElement::default(); labels.len()];
-    let mut masks = vec![Lanes::default(); labels.len()];
-    for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
-        seeds[member_index].derive_mask_shares(&scoring.digest, nonce, &labels, &mut masks);
-        cohorts.add_member(member_index, masks.iter().copied(), &sets, &mut mask_sums);
-    }
+        let mut labels = Vec::with_capacity(indices.len() * MAX_IDENTIFIERS);
+        let mut sets = Vec::with_capacity(labels.capacity());
+        for &index in indices {
+            let Entry {
+                key,
+                fingerprint,
+                masked_sums,
+            } = &proposal.entries[index];
+            labels.extend(key.derive_labels(fingerprint, manifest_version, masked_sums.len()));
+            sets.resize(labels.len(), self.sets[index].expect("the entry is valid"));
+        }
 
-    let threshold = consortium.manifest.threshold();
-    let shares = results
-        .iter_mut()
-        .flatten()
-        .flat_map(|result| &mut result.shares);
-    for ((share, mask_sum), label) in shares.zip(mask_sums).zip(&labels) {
-        let zero_share = derive_zero_share(&accept.zero_seed, label, aggregator, threshold);
-        *share = *share - mask_sum + zero_share;
+        let seeds = &self.version.secrets.seeds;
+        let mut mask_sums = vec![FieldElement::default(); labels.len()];
+        let mut masks = vec![Lanes::default(); labels.len()];
+        for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
+            seeds[member_index].derive_mask_shares(&scoring.digest, nonce, &labels, &mut masks);
+            cohorts.add_member(member_index, masks.iter().copied(), &sets, &mut mask_sums);
+        }
+
+        let (accept, threshold) = (self.accept, self.version.consortium.manifest.threshold());
+        let shares = results.iter_mut().flat_map(|result| &mut result.shares);
+        for ((share, mask_sum), label) in shares.zip(mask_sums).zip(&labels) {
+            let zero_share = derive_zero_share(&accept.zero_seed, label, aggregator, threshold);
+            *share = *share - mask_sum + zero_share;
+        }
+        results
     }
-    results
 }

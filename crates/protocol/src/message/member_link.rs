@@ -6,7 +6,7 @@ use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{FieldElement, Lanes, Nonce};
 use serde::{Deserialize, Serialize};
 
-use super::{MessageError, require};
+use super::{MessageError, packed, require};
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
 use crate::value::Ballot;
@@ -52,6 +52,7 @@ pub enum AggregatorMessage {
         /// See [`Evaluate::request_id`].
         request_id: u64,
         /// The partial evaluations, in request order.
+        #[serde(with = "packed::result")]
         result: Result<Vec<Element>, Rejection>,
         /// See [`Status::queue_time`].
         queue_time: u32,
@@ -148,6 +149,7 @@ pub struct Evaluate {
     /// When the gateway stops waiting, on the receiver's monotonic clock.
     pub expires_at: Micros,
     /// The blinded identifiers.
+    #[serde(with = "packed")]
     pub elements: Vec<Element>,
 }
 
@@ -182,8 +184,10 @@ pub struct Batch {
     /// The committee's clock when the batch was made.
     pub unix_ms: u64,
     /// Strictly ascending, which shuffles the tokens and gives no two of them the same mask.
+    #[serde(with = "packed")]
     pub labels: Vec<Label>,
     /// The sealed token for each label.
+    #[serde(with = "packed")]
     pub sealed_tokens: Vec<SealedToken>,
 }
 
@@ -194,8 +198,8 @@ impl Batch {
         let mut input = Vec::with_capacity(8 + 32 * self.labels.len());
         input.extend(self.unix_ms.to_le_bytes());
         for (label, sealed_token) in self.labels.iter().zip(&self.sealed_tokens) {
-            input.extend(label.0);
-            input.extend(sealed_token.0);
+            input.extend_from_slice(&label.0);
+            input.extend_from_slice(&sealed_token.0);
         }
         blake3::keyed_hash(manifest_hash, &input).into()
     }
@@ -209,6 +213,7 @@ pub struct Scores {
     /// Fresh for each response.
     pub nonce: Nonce,
     /// Both lanes for every token of the batch, in batch order.
+    #[serde(with = "packed::lanes")]
     pub masked_values: Vec<Lanes>,
 }
 

@@ -1,6 +1,7 @@
 //! The wire format between organizations: one postcard-encoded [`Message`] in each frame.
 
 mod member_link;
+mod packed;
 mod peer_link;
 
 use bytes::Bytes;
@@ -70,9 +71,8 @@ pub enum MessageError {
 impl Message {
     /// Encodes the message as one frame.
     pub fn encode(&self) -> Bytes {
-        postcard::to_vec(self)
-            .expect("every message type is serializable")
-            .into()
+        // `Bytes` takes over a vector without spare capacity with no further allocation.
+        encode_with_prefix(self, 0).into()
     }
 
     /// Decodes `frame`, and checks its limits and that `sender` may send it to `receiver`.
@@ -123,6 +123,15 @@ impl Message {
     }
 }
 
+/// Returns `prefix_length` zero bytes followed by the encoding of `value`, in one allocation of the
+/// exact size.
+pub fn encode_with_prefix(value: &impl Serialize, prefix_length: usize) -> Vec<u8> {
+    let length = postcard::serialized_size(value).expect("value is serializable");
+    let mut bytes = vec![0; prefix_length + length];
+    postcard::to_slice(value, &mut bytes[prefix_length..]).expect("the size was just computed");
+    bytes
+}
+
 fn require(condition: bool, cause: &'static str) -> Result<(), MessageError> {
     condition.then_some(()).ok_or(MessageError::Invalid(cause))
 }
@@ -157,7 +166,7 @@ pub struct Outbox {
 impl Outbox {
     /// Queues `message` for `destination`.
     pub fn send(&mut self, destination: NodeId, message: impl Into<Message>) {
-        self.send_to_all([destination], message);
+        self.frames.push((destination, message.into().encode()));
     }
 
     /// Queues `message` for each of `destinations`, encoding it once.
