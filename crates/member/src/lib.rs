@@ -5,6 +5,7 @@ mod backend;
 mod exchange;
 mod fresh_start;
 mod node;
+mod oprf_client;
 mod query;
 mod reports;
 mod responder;

@@ -134,11 +134,11 @@ impl Node {
                 self.exchange.update_gateway(|gateway, now, outbox| {
                     gateway.handle_connect(aggregator, now, outbox)
                 });
-                self.tokenizer.handle_connect(aggregator);
+                self.tokenizer.client.handle_connect(aggregator);
             }
             Event::Disconnected(_) => {
                 tracing::info!(%peer, "disconnected");
-                self.tokenizer.handle_disconnect(aggregator);
+                self.tokenizer.client.handle_disconnect(aggregator);
                 self.exchange.update_gateway(|gateway, now, outbox| {
                     gateway.handle_disconnect(aggregator, now, outbox)
                 });
@@ -172,7 +172,7 @@ impl Node {
                 result: Ok(ref elements),
                 ..
             } => {
-                self.tokenizer.check_canary(sender, request_id, elements);
+                self.tokenizer.client.check_canary(sender, request_id, elements);
             }
             _ => {}
         }
@@ -185,7 +185,7 @@ impl Node {
         let is_ready = self.store.is_ready() && !self.is_draining.load(Ordering::Relaxed);
         self.exchange
             .update_gateway(|gateway, now, outbox| gateway.handle_tick(is_ready, now, outbox));
-        self.tokenizer.send_canaries();
+        self.tokenizer.client.send_canaries();
     }
 
     async fn run_ticks(self: Arc<Self>) {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// The most OPRF elements that a runtime thread processes itself: about a millisecond of work.
-pub const INLINE_ELEMENT_LIMIT: usize = 16;
+pub const INLINE_ELEMENT_LIMIT: usize = 32;
 
 const MAX_THREAD_COUNT: usize = 8;
 const NICENESS: i32 = 10;
