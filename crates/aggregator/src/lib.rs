@@ -17,12 +17,7 @@ use crate::node::Node;
 /// Runs an aggregator node until SIGTERM or SIGINT.
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(
-        config.worker_threads,
-        tuning.aggregator_wake_interval_us,
-        &tuning,
-    )?
-    .block_on(async {
+    build_runtime(tuning.threads, tuning.aggregator_wake_interval_us, &tuning)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let node = Node::start(&config, tuning)?;

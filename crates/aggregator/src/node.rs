@@ -8,7 +8,9 @@ use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
 use nilhaven_node::{Manifests, Network, claim_data_directory};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
 use nilhaven_protocol::member::AggregatorNode;
-use nilhaven_protocol::message::{CoordinatorMessage, MemberMessage, Message, Outbox};
+use nilhaven_protocol::message::{
+    CoordinatorMessage, MemberMessage, Message, Outbox, OutgoingFrame, Urgency,
+};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_transport::Event;
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ pub struct Node {
     pub coordinator: Mutex<Coordinator>,
     pub acceptor: AcceptorThread,
     pub oprf_server: OprfServer,
+    pub tuning: Tuning,
     /// Notified when the coordinator needs its next tick sooner than it last said.
     tick_rescheduled: Notify,
 }
@@ -57,7 +60,7 @@ impl Node {
         let (acceptor, acceptor_inputs) = AcceptorThread::new();
         let coordinator = Coordinator::new(
             position,
-            tuning,
+            tuning.clone(),
             versions.clone(),
             rand::random(),
             read_monotonic(),
@@ -68,6 +71,7 @@ impl Node {
             manifests,
             coordinator: Mutex::new(coordinator),
             acceptor,
+            tuning,
             oprf_server: OprfServer::new(
                 identity.key_share,
                 aggregator,
@@ -178,13 +182,25 @@ impl Node {
 
     /// Sends the frames of `outbox`, and handles those addressed to this node.
     pub fn dispatch_frames(self: &Arc<Self>, outbox: Outbox) {
-        for (destination, frame) in outbox.frames {
-            if destination == self.network.local {
-                self.handle_frame(destination, &frame);
+        for frame in outbox.frames {
+            if frame.destination == self.network.local {
+                self.handle_frame(frame.destination, &frame.bytes);
             } else {
-                self.network.get_endpoint().send(destination, frame);
+                self.send_frame(frame);
             }
         }
+    }
+
+    /// Sends `frame` to another node, or drops it if the link is down or full.
+    pub fn send_frame(&self, frame: OutgoingFrame) {
+        let interval_ms = match frame.urgency {
+            Urgency::Immediate => 0,
+            Urgency::Paced => self.tuning.hold,
+            Urgency::Spare => self.tuning.spare_hold,
+        };
+        self.network
+            .get_endpoint()
+            .send_paced(frame.destination, frame.bytes, interval_ms);
     }
 
     async fn run_ticks(self: Arc<Self>) {

@@ -6,7 +6,9 @@ use nilhaven_crypto::oprf::{Element, KeyShare, PublicKeys};
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_node::clock::read_monotonic;
 use nilhaven_node::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
-use nilhaven_protocol::message::{AggregatorMessage, Evaluate, Rejection};
+use nilhaven_protocol::message::{
+    AggregatorMessage, Evaluate, Message, OutgoingFrame, Rejection, Urgency,
+};
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
@@ -61,14 +63,16 @@ impl Node {
             )
         };
         let send_reply = move |node: &Self, result| {
-            node.network.send_message(
-                gateway,
-                AggregatorMessage::Evaluated {
-                    request_id,
-                    result,
-                    queue_time,
-                },
-            );
+            let reply = AggregatorMessage::Evaluated {
+                request_id,
+                result,
+                queue_time,
+            };
+            node.send_frame(OutgoingFrame {
+                destination: gateway,
+                bytes: Message::from(reply).encode(),
+                urgency: Urgency::Paced,
+            });
         };
         if !is_granted {
             return send_reply(self, Err(Rejection::QuotaExceeded));

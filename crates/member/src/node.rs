@@ -172,7 +172,9 @@ impl Node {
                 result: Ok(ref elements),
                 ..
             } => {
-                self.tokenizer.client.check_canary(sender, request_id, elements);
+                self.tokenizer
+                    .client
+                    .check_canary(sender, request_id, elements);
             }
             _ => {}
         }

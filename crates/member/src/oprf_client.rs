@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::{Client, Element, PublicKeys, Verification};
 use nilhaven_identifier::NormalizedIdentifier;
@@ -10,7 +9,7 @@ use nilhaven_manifest::NodeId;
 use nilhaven_node::clock::read_monotonic;
 use nilhaven_node::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 use nilhaven_protocol::member::{AggregatorNode, Completion, KeyChecks, KeyState};
-use nilhaven_protocol::message::{Allowance,  Outbox, Rejection};
+use nilhaven_protocol::message::{Allowance, Outbox, Rejection};
 use nilhaven_protocol::time::Micros;
 
 use parking_lot::Mutex;
@@ -20,19 +19,27 @@ use crate::token_cache::TokenCache;
 
 /// How one OPRF request is made.
 #[derive(Clone, Copy)]
-pub struct RequestOptions { pub verification: Verification, pub allowance: Allowance, pub timeout_at: Micros, }
+pub struct RequestOptions {
+    pub verification: Verification,
+    pub allowance: Allowance,
+    pub timeout_at: Micros,
+}
 
 /// The OPRF client of a member node.
 pub struct OprfClient {
     exchange: Arc<Exchange>,
     client: Arc<Client>,
     /// Cleared when a server turns out to be wrong.
- unverified_tokens: Arc<TokenCache>,
+    unverified_tokens: Arc<TokenCache>,
     key_checks: Mutex<KeyChecks>,
 }
 
 impl OprfClient {
-    pub fn new(exchange: Arc<Exchange>, public_keys: &PublicKeys, unverified_tokens: Arc<TokenCache>) -> Self {
+    pub fn new(
+        exchange: Arc<Exchange>,
+        public_keys: &PublicKeys,
+        unverified_tokens: Arc<TokenCache>,
+    ) -> Self {
         Self {
             exchange,
             client: Arc::new(Client::new(public_keys)),

@@ -162,7 +162,10 @@ mod tests {
         for (pending, expected) in pending.iter().zip([7, 8, 7]) {
             assert_eq!(pending.wait_for_token().await, Ok(Token([expected; 16])));
         }
-        assert!(matches!(look_up_device(&cache, 1, 0), Lookup::Hit(Token([8, ..]))));
+        assert!(matches!(
+            look_up_device(&cache, 1, 0),
+            Lookup::Hit(Token([8, ..]))
+        ));
     }
 
     #[test]
@@ -186,7 +189,10 @@ mod tests {
         cache.complete_request(request, Err(Rejection::QuotaExceeded));
         assert_eq!((first.is_joined, second.is_joined), (false, true));
         for pending in [first, second] {
-            assert_eq!(pending.wait_for_token().await, Err(Rejection::QuotaExceeded));
+            assert_eq!(
+                pending.wait_for_token().await,
+                Err(Rejection::QuotaExceeded)
+            );
         }
         assert!(expect_miss(look_up_device(&cache, 0, 0)).is_first_of_request());
     }

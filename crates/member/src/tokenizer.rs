@@ -39,7 +39,11 @@ impl Tokenizer {
     pub fn new(exchange: Arc<Exchange>, public_keys: &PublicKeys, tuning: &Tuning) -> Self {
         let query_cache = Arc::new(TokenCache::new(tuning.token_cache_capacity as usize));
         Self {
-            client: Arc::new(OprfClient::new(exchange, public_keys, Arc::clone(&query_cache))),
+            client: Arc::new(OprfClient::new(
+                exchange,
+                public_keys,
+                Arc::clone(&query_cache),
+            )),
             queries: TokenSource {
                 cache: query_cache,
                 select_verification: || KeyChecks::sample_verification(&mut rand::rng()),
@@ -57,7 +61,8 @@ impl Tokenizer {
         identifiers: &[NormalizedIdentifier],
         timeout_at: Micros,
     ) -> Result<PerIdentifier<Token>, Rejection> {
-        self.get_tokens(&self.queries, identifiers, timeout_at).await
+        self.get_tokens(&self.queries, identifiers, timeout_at)
+            .await
     }
 
     /// Returns the tokens of reported identifiers. A wrong token would hide a report for ever, so every
@@ -104,7 +109,9 @@ impl Tokenizer {
                     Lookup::Hit(token) => tokens.push(*token),
                     Lookup::Miss(pending) => match pending.wait_for_token().await {
                         // Another caller's request may have had less time than this caller has.
-                        Err(_) if pending.is_joined => *lookup = look_up(&identifiers[tokens.len()]),
+                        Err(_) if pending.is_joined => {
+                            *lookup = look_up(&identifiers[tokens.len()])
+                        }
                         result => tokens.push(result?),
                     },
                 }
@@ -128,7 +135,9 @@ impl Tokenizer {
                 allowance: Allowance::Live,
                 timeout_at: request.timeout_at,
             };
-            let result = client.evaluate(request.identifiers[..].into(), options).await;
+            let result = client
+                .evaluate(request.identifiers[..].into(), options)
+                .await;
             cache.complete_request(request, result);
         });
     }

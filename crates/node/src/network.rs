@@ -137,8 +137,8 @@ impl Network {
 
     /// Sends the frames of `outbox`, dropping those whose link is down or full.
     pub fn send_frames(&self, outbox: Outbox) {
-        for (destination, frame) in outbox.frames {
-            self.get_endpoint().send(destination, frame);
+        for frame in outbox.frames {
+            self.get_endpoint().send(frame.destination, frame.bytes);
         }
     }
 

@@ -40,6 +40,12 @@ pub struct Tuning {
     pub preferred_coordinator_count: Option<u8>,
     /// Whether batch and wake intervals grow while threads wait for a core.
     pub adaptive_intervals: bool,
+    /// X
+    pub hold: u64,
+    /// X
+    pub spare_hold: u64,
+    /// X
+    pub threads: usize,
 }
 
 impl Default for Tuning {
@@ -57,6 +63,9 @@ impl Default for Tuning {
             spare_share_senders: MAX_AGGREGATORS,
             preferred_coordinator_count: None,
             adaptive_intervals: true,
+            hold: 0,
+            spare_hold: 0,
+            threads: 8,
         }
     }
 }

@@ -16,8 +16,9 @@ use tokio::net::TcpStream;
 use crate::capture::Direction;
 use crate::endpoint::{ByteCounters, Event, Shared};
 use crate::error::ConnectionError;
+use crate::frame_queue::FrameQueue;
 use crate::framing::decode_frame;
-use crate::link::{FrameQueue, Link, MAX_QUEUED_BYTES};
+use crate::link::{Link, MAX_QUEUED_BYTES};
 
 /// The size of one socket read, and the plaintext size at which a write stops gathering frames.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -57,7 +58,7 @@ impl<'a> Connection<'a> {
             socket,
             tls,
             plaintext: BytesMut::new(),
-            delayed_inbound: FrameQueue::default(),
+            delayed_inbound: FrameQueue::new(link.get_waker().clone()),
             has_read_eof: false,
         }
     }
@@ -90,7 +91,7 @@ impl<'a> Connection<'a> {
     }
 
     fn read_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
-        self.deliver_delayed_frames(context);
+        self.deliver_delayed_frames();
         while !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES {
             let Some(byte_count) = self.read_socket(context)? else {
                 break;
@@ -99,7 +100,6 @@ impl<'a> Connection<'a> {
             self.link.record_activity();
             self.counters.received.fetch_add(byte_count as u64, Relaxed);
             self.decode_frames()?;
-            self.deliver_delayed_frames(context);
             if byte_count == CHUNK_BYTES {
                 // Yield, so that a bulk transfer does not delay the other connections.
                 context.waker().wake_by_ref();
@@ -151,31 +151,22 @@ impl<'a> Connection<'a> {
                 self.plaintext = BytesMut::from(&self.plaintext[..]);
             }
             if due_tick == 0 && self.delayed_inbound.is_empty() {
-                self.deliver_frame(frame);
+                deliver_frame(self.shared, self.link, frame);
             } else {
-                self.delayed_inbound.push_frame(due_tick, frame);
+                self.delayed_inbound
+                    .push_frame(frame, due_tick, 0, &self.shared.wake_timer);
             }
         }
         Ok(())
     }
 
-    fn deliver_delayed_frames(&mut self, context: &Context<'_>) {
-        let timer = self.shared.delay_timer.as_ref();
-        while let Some(frame) = self.delayed_inbound.pop_due_frame(timer, context.waker()) {
-            self.deliver_frame(frame);
-        }
-    }
-
-    fn deliver_frame(&self, frame: Bytes) {
-        // The handler may have disconnected the peer while handling the previous frame.
-        if !self.link.is_open() {
-            return;
-        }
-        let (shared, peer) = (self.shared, self.link.peer);
-        if let Some(faults) = &shared.faults {
-            faults.capture_frame(Direction::Received, peer, shared.protocol, &frame);
-        }
-        shared.handler.handle_event(Event::Frame(peer, frame));
+    fn deliver_delayed_frames(&mut self) {
+        let (shared, link) = (self.shared, self.link);
+        self.delayed_inbound
+            .release_frames(&shared.wake_timer, |frame| {
+                deliver_frame(shared, link, frame);
+                true
+            });
     }
 
     fn write_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
@@ -183,7 +174,7 @@ impl<'a> Connection<'a> {
             return Ok(());
         }
         let plaintext_bytes = WRITE_BUFFER.with_borrow_mut(|buffer| {
-            let timer = self.shared.delay_timer.as_ref();
+            let timer = &self.shared.wake_timer;
             self.link.encode_due_frames(timer, CHUNK_BYTES, buffer);
             let result = self.tls.writer().write_all(buffer).map(|()| buffer.len());
             buffer.clear();
@@ -211,6 +202,17 @@ impl<'a> Connection<'a> {
         }
         Ok(true)
     }
+}
+
+fn deliver_frame(shared: &Shared, link: &Link, frame: Bytes) {
+    // The handler may have disconnected the peer while handling the previous frame.
+    if !link.is_open() {
+        return;
+    }
+    if let Some(faults) = &shared.faults {
+        faults.capture_frame(Direction::Received, link.peer, shared.protocol, &frame);
+    }
+    shared.handler.handle_event(Event::Frame(link.peer, frame));
 }
 
 /// Adapts an asynchronous socket to `io::Write`, mapping `Pending` to `WouldBlock`.

@@ -16,13 +16,13 @@ use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::capture::Direction;
-use crate::delay_timer::{DelayTimer, Tick};
 use crate::error::{ConnectionError, StartError, TrustError};
 use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
 use crate::link::{Link, SendError};
 use crate::trust::{Organization, Trust, read_node_id};
+use crate::wake_timer::{Tick, WakeTimer};
 
 /// A connection that receives nothing for this long is closed, at most a third of it later.
 /// Users of an endpoint must send something in each direction at least once a second.
@@ -110,7 +110,7 @@ pub(crate) struct Shared {
     pub(crate) next_sequence: AtomicU64,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
-    pub(crate) delay_timer: Option<DelayTimer>,
+    pub(crate) wake_timer: WakeTimer,
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
@@ -143,7 +143,7 @@ impl Endpoint {
             bind_listener(address).map_err(|cause| StartError::Listen { address, cause })
         });
         let listener = listener.transpose()?;
-        let delay_timer = config.faults.as_ref().map(|_| DelayTimer::new());
+
         let shared = Arc::new(Shared {
             local,
             local_address: listener
@@ -159,7 +159,7 @@ impl Endpoint {
             next_sequence: AtomicU64::new(0),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
-            delay_timer: delay_timer.transpose().map_err(StartError::Timer)?,
+            wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
             background_tasks: Mutex::default(),
@@ -170,6 +170,8 @@ impl Endpoint {
             let mut tasks = shared.background_tasks.lock();
             tasks.spawn(shared.clone().close_idle_links());
             tasks.spawn(shared.clone().apply_faults());
+            let timer_owner = shared.clone();
+            tasks.spawn(async move { timer_owner.wake_timer.dispatch_wakes().await });
             if let Some(listener) = listener {
                 tasks.spawn(accept_connections(shared.clone(), listener));
             }
@@ -183,6 +185,12 @@ impl Endpoint {
     /// Returns false, and drops the frame, if the peer is not connected, the queue holds
     /// [`crate::MAX_QUEUED_BYTES`], or the frame exceeds [`MAX_FRAME_BYTES`].
     pub fn send(&self, peer: NodeId, frame: Bytes) -> bool {
+        self.send_paced(peer, frame, 0)
+    }
+
+    /// Like [`Self::send`], but `frame` causes no write until `interval_ms` after the link's previous one.
+    /// An idle link writes it at once, and it leaves with any write that another frame causes.
+    pub fn send_paced(&self, peer: NodeId, frame: Bytes, interval_ms: u64) -> bool {
         let shared = &*self.0;
         if frame.len() > MAX_FRAME_BYTES {
             tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
@@ -193,12 +201,13 @@ impl Endpoint {
             return false;
         };
         let mut due_tick = 0;
-        if let (Some(faults), Some(timer)) = (&shared.faults, &shared.delay_timer) {
+        let timer = &shared.wake_timer;
+        if let Some(faults) = &shared.faults {
             faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
             due_tick = timer
                 .compute_due_tick(link.outbound_delay.sample_delay() + faults.get_extra_delay());
         }
-        let result = link.queue_frame(frame, due_tick, shared.delay_timer.as_ref());
+        let result = link.queue_frame(frame, due_tick, interval_ms, timer);
         if let Err(SendError::QueueFull) = result {
             metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
         }
@@ -289,12 +298,10 @@ impl Shared {
     }
 
     pub(crate) fn compute_inbound_due_tick(&self, link: &Link) -> Tick {
-        match (&self.faults, &self.delay_timer) {
-            (Some(faults), Some(timer)) => {
-                timer.compute_due_tick(link.inbound_delay.sample_delay() + faults.get_extra_delay())
-            }
-            _ => 0,
-        }
+        self.faults.as_ref().map_or(0, |faults| {
+            let delay = link.inbound_delay.sample_delay() + faults.get_extra_delay();
+            self.wake_timer.compute_due_tick(delay)
+        })
     }
 
     pub(crate) fn close_link_if(&self, peer: NodeId, should_close: impl Fn(&Link) -> bool) {
@@ -329,20 +336,18 @@ impl Shared {
         }
     }
 
-    /// Runs the delay timer, and resumes the connections when a partition changes.
+    /// Resumes the connections when a partition changes.
     async fn apply_faults(self: Arc<Self>) {
-        let (Some(faults), Some(timer)) = (&self.faults, &self.delay_timer) else {
+        let Some(faults) = &self.faults else {
             return;
         };
-        let resume_links = async {
-            let mut changes = faults.subscribe_to_partitions();
-            loop {
-                self.links.read().values().for_each(|link| link.wake_task());
-                if changes.changed().await.is_err() {
-                    break;
-                }
+
+        let mut changes = faults.subscribe_to_partitions();
+        loop {
+            self.links.read().values().for_each(|link| link.wake_task());
+            if changes.changed().await.is_err() {
+                break;
             }
-        };
-        tokio::join!(timer.dispatch_wakes(), resume_links);
+        }
     }
 }

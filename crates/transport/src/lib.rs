@@ -7,15 +7,16 @@
 pub mod capture;
 pub mod certificates;
 mod connection;
-mod delay_timer;
 mod endpoint;
 mod error;
 mod establish;
 mod faults;
+mod frame_queue;
 pub mod framing;
 mod link;
 mod tls;
 mod trust;
+mod wake_timer;
 
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};

@@ -17,8 +17,8 @@ use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorNode;
 use crate::message::{
-    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Message, Outbox, QueryShares,
-    RecoveryRequest, list_nodes,
+    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Outbox, QueryShares,
+    RecoveryRequest, Urgency, list_nodes,
 };
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -118,7 +118,8 @@ impl<S: DecisionStore> Acceptor<S> {
                 let is_owned = |key: &_| position.owns_key(key, manifest);
                 let promise = self.registers.prepare(&prepare, is_owned, now)?;
                 let promise = CoordinatorMessage::Promise(promise);
-                self.send_when_synced(self.registers.epoch_sequence, sender_node, promise, outbox);
+                self.select_outbox(self.registers.epoch_sequence, outbox)
+                    .send(sender_node, promise);
             }
             AcceptorMessage::Accept(accept) => self.handle_accept(&accept, outbox)?,
             AcceptorMessage::RecoveryRequest {
@@ -143,7 +144,8 @@ impl<S: DecisionStore> Acceptor<S> {
                     RecoveryRequest::SyncEpoch(_) => self.registers.epoch_sequence,
                     _ => 0,
                 };
-                self.send_when_synced(sequence, sender_node, reply, outbox);
+                self.select_outbox(sequence, outbox)
+                    .send(sender_node, reply);
             }
             AcceptorMessage::RecoveryReply {
                 request_id,
@@ -184,39 +186,37 @@ impl<S: DecisionStore> Acceptor<S> {
         self.registers.accept(&accept.proposal, &mut votes)?;
 
         let aggregator = self.position.aggregator;
-        let is_sender = |index: usize| accept.share_senders[index] & (1 << aggregator) != 0;
+        
         let indices: Vec<usize> = (0..entries.len())
-            .filter(|&index| votes[index] && is_sender(index))
+            .filter(|&index| votes[index])
             .collect();
         let all_shares = checked.compute_shares(aggregator, &indices);
-        let mut deliveries: Vec<(NodeId, &QueryShares)> = Vec::with_capacity(indices.len());
+        let mut deliveries: Vec<(NodeId, Urgency, &QueryShares)> = Vec::with_capacity(indices.len());
         for (&index, shares) in indices.iter().zip(&all_shares) {
             let member = entries[index].key.member;
             let nodes = list_nodes(accept.gateways[index]);
-            deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, shares)));
+            let urgency = match accept.share_senders[index] & (1 << aggregator) { 0 => Urgency::Spare, _ => Urgency::Paced }; deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, urgency, shares)));
         }
-        deliveries.sort_by_key(|(gateway, _)| *gateway);
+        deliveries.sort_by_key(|&(gateway, urgency, _)| (gateway, urgency)); let outbox = self.select_outbox(self.registers.last_sequence, outbox);
         for group in deliveries.chunk_by(|left, right| left.0 == right.0) {
-            let gateway = group[0].0;
-            let shares = group.iter().map(|(_, shares)| (*shares).clone());
+            let (gateway, urgency, _) = group[0];
+            let shares = group.iter().map(|(.., shares)| (*shares).clone());
             let message = AggregatorMessage::Shares(shares.collect());
-            self.send_when_synced(self.registers.last_sequence, gateway, message, outbox);
+            outbox.send_with_urgency(gateway, message, urgency);
         }
         Ok(())
     }
 
-    fn send_when_synced(
-        &mut self,
+    /// Returns where a reply goes that may leave once the write `sequence` is synced.
+    fn select_outbox<'a>(
+        &'a mut self,
         sequence: Sequence,
-        destination: NodeId,
-        message: impl Into<Message>,
-        outbox: &mut Outbox,
-    ) {
+        outbox: &'a mut Outbox,
+    ) -> &'a mut Outbox {
         if sequence <= self.synced_sequence {
-            outbox.send(destination, message);
+            outbox
         } else {
-            let replies = self.unsynced_replies.entry(sequence).or_default();
-            replies.send(destination, message);
+            self.unsynced_replies.entry(sequence).or_default()
         }
     }
 

@@ -210,10 +210,7 @@ impl Collection {
                         member: member.id,
                         node,
                     };
-                    context
-                        .outbox
-                        .frames
-                        .push((destination, self.frame.clone()));
+                    context.outbox.send_encoded(destination, self.frame.clone());
                 }
             }
             let expected_at = if context.tuning.fixed_cut_off {

@@ -137,7 +137,7 @@ mod tests {
         let mut run_check = |checks: &mut KeyChecks, is_suspended_in_flight, now| {
             let mut outbox = Outbox::default();
             checks.send_canaries(&client, rng, now, &mut outbox);
-            let (_, frame) = outbox.frames.pop()?;
+            let frame = outbox.frames.pop()?.bytes;
             let Ok(Message::Member(MemberMessage::Evaluate(request))) =
                 postcard::from_bytes_exact(&frame)
             else {

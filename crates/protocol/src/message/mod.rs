@@ -1,6 +1,7 @@
 //! The wire format between organizations: one postcard-encoded [`Message`] in each frame.
 
 mod member_link;
+mod outbox;
 mod packed;
 mod peer_link;
 
@@ -9,6 +10,7 @@ use nilhaven_manifest::{MAX_MEMBER_NODES, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub use member_link::*;
+pub use outbox::*;
 pub use peer_link::*;
 
 /// The ALPN name of this wire format. Nodes with different names do not connect.
@@ -153,30 +155,3 @@ wrap_messages!(
     Acceptor(AcceptorMessage),
     Manifest(ManifestMessage)
 );
-
-/// The frames that a state machine wants sent. A frame may be addressed to the local node.
-///
-/// Links may lose, delay, reorder and duplicate frames without affecting safety.
-#[derive(Debug, Default)]
-pub struct Outbox {
-    /// Each frame with its destination, in sending order.
-    pub frames: Vec<(NodeId, Bytes)>,
-}
-
-impl Outbox {
-    /// Queues `message` for `destination`.
-    pub fn send(&mut self, destination: NodeId, message: impl Into<Message>) {
-        self.frames.push((destination, message.into().encode()));
-    }
-
-    /// Queues `message` for each of `destinations`, encoding it once.
-    pub fn send_to_all(
-        &mut self,
-        destinations: impl IntoIterator<Item = NodeId>,
-        message: impl Into<Message>,
-    ) {
-        let frame = message.into().encode();
-        let frames = destinations.into_iter().map(|node| (node, frame.clone()));
-        self.frames.extend(frames);
-    }
-}

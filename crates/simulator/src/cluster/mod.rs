@@ -286,7 +286,8 @@ impl Cluster {
 
     /// Decodes, checks and sends the frames of `sender`, and checks the outcomes at its gateway.
     fn send_frames(&mut self, sender: NodeId, outbox: Outbox) {
-        for (receiver, mut bytes) in outbox.frames {
+        for frame in outbox.frames {
+            let (receiver, mut bytes) = (frame.destination, frame.bytes);
             self.checker.statistics.frame_count += 1;
             if self.network.rng.random_bool(self.corruption_probability) {
                 bytes = corrupt_frame(&bytes, &mut self.network.rng).into();

@@ -1,4 +1,4 @@
-//! One timer per endpoint that wakes connections when their delayed frames are due.
+//! One timer per endpoint that wakes connections when their queued frames are due.
 //!
 //! Due times are rounded to the *nearest* tick and fired by a `timerfd`, so the mean error is zero.
 //! Tokio's own timer rounds up twice (journal/transport.md).
@@ -22,14 +22,14 @@ pub(crate) type Tick = u64;
 
 const HALF_TICK: Duration = Duration::from_micros(500);
 
-pub(crate) struct DelayTimer {
+pub(crate) struct WakeTimer {
     origin: Instant,
     timer: AsyncFd<OwnedFd>,
     /// The timer is always armed for the first key.
     wakers: Mutex<BTreeMap<Tick, Vec<Waker>>>,
 }
 
-impl DelayTimer {
+impl WakeTimer {
     pub(crate) fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
@@ -54,12 +54,16 @@ impl DelayTimer {
         (self.origin.elapsed() + delay + HALF_TICK).as_millis() as Tick
     }
 
-    pub(crate) fn schedule_wake(&self, tick: Tick, waker: Waker) {
+    /// Wakes `waker` at `tick`, or at once if that has passed.
+    pub(crate) fn schedule_wake(&self, tick: Tick, waker: &Waker) {
+        if tick <= self.get_current_tick() {
+            return waker.wake_by_ref();
+        }
         let mut wakers = self.wakers.lock();
         if wakers.first_key_value().is_none_or(|(&key, _)| tick < key) {
             self.arm_timer(tick);
         }
-        wakers.entry(tick).or_default().push(waker);
+        wakers.entry(tick).or_default().push(waker.clone());
     }
 
     fn arm_timer(&self, tick: Tick) {
