@@ -5,6 +5,7 @@ mod audit;
 mod backend;
 mod node;
 mod oprf_server;
+mod write_pacing;
 
 use std::sync::Arc;
 
@@ -17,7 +18,12 @@ use crate::node::Node;
 /// Runs an aggregator node until SIGTERM or SIGINT.
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(tuning.threads, tuning.aggregator_wake_interval_us, &tuning)?.block_on(async {
+    build_runtime(
+        config.worker_threads,
+        tuning.aggregator_wake_interval_us,
+        &tuning,
+    )?
+    .block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let node = Node::start(&config, tuning)?;

@@ -9,7 +9,7 @@ use nilhaven_node::{Manifests, Network, claim_data_directory};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{
-    CoordinatorMessage, MemberMessage, Message, Outbox, OutgoingFrame, Urgency,
+    CoordinatorMessage, MemberMessage, Message, Outbox, OutgoingFrame,
 };
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_transport::Event;
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::acceptor_thread::AcceptorThread;
 use crate::oprf_server::OprfServer;
+use crate::write_pacing::WritePacing;
 
 /// A running aggregator node.
 pub struct Node {
@@ -27,7 +28,7 @@ pub struct Node {
     pub coordinator: Mutex<Coordinator>,
     pub acceptor: AcceptorThread,
     pub oprf_server: OprfServer,
-    pub tuning: Tuning,
+    write_pacing: WritePacing,
     /// Notified when the coordinator needs its next tick sooner than it last said.
     tick_rescheduled: Notify,
 }
@@ -71,7 +72,7 @@ impl Node {
             manifests,
             coordinator: Mutex::new(coordinator),
             acceptor,
-            tuning,
+            write_pacing: WritePacing::new(tuning.max_write_interval_ms),
             oprf_server: OprfServer::new(
                 identity.key_share,
                 aggregator,
@@ -193,11 +194,7 @@ impl Node {
 
     /// Sends `frame` to another node, or drops it if the link is down or full.
     pub fn send_frame(&self, frame: OutgoingFrame) {
-        let interval_ms = match frame.urgency {
-            Urgency::Immediate => 0,
-            Urgency::Paced => self.tuning.hold,
-            Urgency::Spare => self.tuning.spare_hold,
-        };
+        let interval_ms = self.write_pacing.count_frame(frame.urgency);
         self.network
             .get_endpoint()
             .send_paced(frame.destination, frame.bytes, interval_ms);
@@ -208,6 +205,7 @@ impl Node {
             self.update_coordinator(|coordinator, outbox| {
                 coordinator.handle_tick(read_clocks(), outbox)
             });
+            self.write_pacing.update_interval(read_monotonic());
             let next_tick = convert_to_instant(self.coordinator.lock().get_next_tick());
             // Either end of the wait leads to a tick.
             let _ = tokio::time::timeout_at(next_tick, self.tick_rescheduled.notified()).await;

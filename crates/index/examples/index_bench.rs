@@ -95,7 +95,12 @@ fn measure_lookups(index: &Index, entry_count: u64) {
     let mut samples = [0.0, 0.5, 1.0].map(|match_fraction| (match_fraction, Vec::new()));
     for _ in 0..20_000 {
         for (match_fraction, samples) in &mut samples {
-            samples.push(measure_batch::<BATCH_SIZE>(index, entry_count, *match_fraction, &mut rng));
+            samples.push(measure_batch::<BATCH_SIZE>(
+                index,
+                entry_count,
+                *match_fraction,
+                &mut rng,
+            ));
         }
     }
     for (match_fraction, samples) in &mut samples {
@@ -144,7 +149,12 @@ fn measure_growth(index: &Index, entry_count: u64, added_count: u64) -> Result {
         scope.spawn(|| {
             let mut rng = Xoshiro256PlusPlus::seed_from_u64(2);
             while !is_done.load(Ordering::Relaxed) {
-                read_samples.push(measure_batch::<BATCH_SIZE>(index, entry_count, 0.5, &mut rng));
+                read_samples.push(measure_batch::<BATCH_SIZE>(
+                    index,
+                    entry_count,
+                    0.5,
+                    &mut rng,
+                ));
                 thread::sleep(Duration::from_micros(50));
             }
         });

@@ -30,9 +30,8 @@ pub struct Tuning {
     pub aggregator_wake_interval_us: u16,
     /// The wait for a thread above which gateways refuse part of their queries as `overloaded`.
     pub queue_target_ms: u16,
-    /// How many acceptors beyond a quorum send their shares to the gateway; all by default. Each one
-    /// less saves a frame per query, but a failure then loses more queries. Lower it only where CPU time
-    /// or packets are scarce (journal/failure-detection.md).
+    /// How many acceptors beyond a quorum send their shares promptly. A busy acceptor lets the others'
+    /// shares wait for up to five write intervals (journal/wake-ups.md).
     pub spare_share_senders: u8,
     /// How many aggregators of a committee coordinate while they are healthy and near enough. With 2,
     /// batches are fewer, but queries are slower and a failure loses more. By default all coordinate,
@@ -40,12 +39,9 @@ pub struct Tuning {
     pub preferred_coordinator_count: Option<u8>,
     /// Whether batch and wake intervals grow while threads wait for a core.
     pub adaptive_intervals: bool,
-    /// X
-    pub hold: u64,
-    /// X
-    pub spare_hold: u64,
-    /// X
-    pub threads: usize,
+    /// The most that a busy aggregator node waits between two writes to one member node, so that
+    /// replies share packets. The wait grows with the node's load.
+    pub max_write_interval_ms: u8,
 }
 
 impl Default for Tuning {
@@ -60,12 +56,10 @@ impl Default for Tuning {
             aggregator_wake_interval_us: 1_000,
 
             queue_target_ms: 12,
-            spare_share_senders: MAX_AGGREGATORS,
+            spare_share_senders: 0,
             preferred_coordinator_count: None,
             adaptive_intervals: true,
-            hold: 0,
-            spare_hold: 0,
-            threads: 8,
+            max_write_interval_ms: 4,
         }
     }
 }

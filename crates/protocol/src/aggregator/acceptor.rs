@@ -186,18 +186,22 @@ impl<S: DecisionStore> Acceptor<S> {
         self.registers.accept(&accept.proposal, &mut votes)?;
 
         let aggregator = self.position.aggregator;
-        
-        let indices: Vec<usize> = (0..entries.len())
-            .filter(|&index| votes[index])
-            .collect();
+
+        let indices: Vec<usize> = (0..entries.len()).filter(|&index| votes[index]).collect();
         let all_shares = checked.compute_shares(aggregator, &indices);
-        let mut deliveries: Vec<(NodeId, Urgency, &QueryShares)> = Vec::with_capacity(indices.len());
+        let mut deliveries: Vec<(NodeId, Urgency, &QueryShares)> =
+            Vec::with_capacity(indices.len());
         for (&index, shares) in indices.iter().zip(&all_shares) {
             let member = entries[index].key.member;
             let nodes = list_nodes(accept.gateways[index]);
-            let urgency = match accept.share_senders[index] & (1 << aggregator) { 0 => Urgency::Spare, _ => Urgency::Paced }; deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, urgency, shares)));
+            let urgency = match accept.share_senders[index] & (1 << aggregator) {
+                0 => Urgency::Spare,
+                _ => Urgency::Paced,
+            };
+            deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, urgency, shares)));
         }
-        deliveries.sort_by_key(|&(gateway, urgency, _)| (gateway, urgency)); let outbox = self.select_outbox(self.registers.last_sequence, outbox);
+        deliveries.sort_by_key(|&(gateway, urgency, _)| (gateway, urgency));
+        let outbox = self.select_outbox(self.registers.last_sequence, outbox);
         for group in deliveries.chunk_by(|left, right| left.0 == right.0) {
             let (gateway, urgency, _) = group[0];
             let shares = group.iter().map(|(.., shares)| (*shares).clone());

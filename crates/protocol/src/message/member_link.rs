@@ -170,7 +170,7 @@ pub struct Submit {
     pub expires_at: Micros,
     /// Whether the gateway suspects its earlier coordinator, whose ballot this one then overrides.
     pub preempts: bool,
-    /// The acceptors that are to send their shares.
+    /// The acceptors that are to send their shares promptly.
     pub share_senders: NodeBits,
 }
 

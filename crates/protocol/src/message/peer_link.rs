@@ -103,7 +103,7 @@ pub struct Accept {
     pub proposal: Proposal,
     /// For each entry, the nodes of its member that wait for shares.
     pub gateways: Vec<NodeBits>,
-    /// For each entry, the acceptors that send them shares. The others only vote.
+    /// For each entry, the acceptors that send them shares promptly. The others' may wait.
     pub share_senders: Vec<NodeBits>,
     /// Seeds the sharing of zero that keeps this ballot's shares from combining with another's.
     /// It never reaches a gateway or a disk.
