@@ -38,9 +38,6 @@ struct Arguments {
     /// Measures commit latency and CPU time instead, by writing in real time.
     #[arg(long)]
     paced: bool,
-    /// See `DiskOptions::min_sync_interval`.
-    #[arg(long)]
-    min_sync_interval_us: Option<u64>,
 }
 
 impl Arguments {
@@ -229,11 +226,16 @@ fn measure_capacity(
     print_percentiles("get of a stored key, cold page cache", stored_samples);
     print_percentiles("get of an unknown key", unknown_samples);
 
-    let mut samples = Vec::new();
+    let (mut snapshot_samples, mut read_samples) = (Vec::new(), Vec::new());
+    evict_page_cache(directory)?;
     for digest in digests.iter().step_by(50) {
-        measure_call(&mut samples, || store.read_bucket(digest.bucket))?;
+        let snapshot = measure_call(&mut snapshot_samples, || {
+            store.snapshot_bucket(digest.bucket)
+        });
+        measure_call(&mut read_samples, snapshot.read_values)?;
     }
-    print_percentiles("read_bucket, cold page cache", samples);
+    print_percentiles("snapshot of a bucket", snapshot_samples);
+    print_percentiles("read of that snapshot, cold page cache", read_samples);
 
     let mut samples = Vec::new();
     measure_call(&mut samples, || {
@@ -249,10 +251,7 @@ fn measure_capacity(
 fn main() -> io::Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
-    let mut options = DiskOptions::default();
-    if let Some(interval_us) = arguments.min_sync_interval_us {
-        options.min_sync_interval = Duration::from_micros(interval_us);
-    }
+    let options = DiskOptions::default();
     let measure = if arguments.paced {
         measure_commits
     } else {

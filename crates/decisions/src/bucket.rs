@@ -1,8 +1,13 @@
 //! The in-memory index of one second of query IDs: 8 bytes per accepted entry, 12 per record.
+//!
+//! New slots go into a hash table, where a lookup touches one or two cache lines. *Sealing* moves
+//! them into a sorted array, which needs about half the memory.
 
 use std::hash::BuildHasher;
 
+use hashbrown::HashTable;
 use nilhaven_protocol::query::QueryKey;
+use smallvec::SmallVec;
 
 use crate::DecisionError;
 use crate::format::Location;
@@ -11,8 +16,10 @@ use crate::format::Location;
 /// bucket, one lookup of an unknown key in 23 million reads a record needlessly.
 const RECORD_BITS: u32 = 26;
 const RECORD_MASK: u64 = (1 << RECORD_BITS) - 1;
-/// Bounds the bytes that one insertion moves to 64 KiB. There is no rehashing.
-const MAX_RUN_SLOTS: usize = 8192;
+/// Bounds the slots that one rehash or one sort handles. A table of 2^16 entries holds this many.
+const MAX_RUN_SLOTS: usize = (1 << 16) / 8 * 7;
+/// A smaller table stays unsealed, so that a retry of an old query does not sort its bucket.
+const MIN_SEALED_SLOTS: usize = 256;
 
 /// Hashes keys under a random seed, so that a client cannot choose colliding query IDs.
 #[derive(Default)]
@@ -32,45 +39,91 @@ impl KeyHasher {
     }
 }
 
+impl KeyHash {
+    fn matches_slot(self, slot: u64) -> bool {
+        slot & !RECORD_MASK == self.0
+    }
+}
+
+/// The table uses the highest and the lowest bits of a hash, and a slot's lowest are its record.
+fn get_table_hash(slot: &u64) -> u64 {
+    (slot & !RECORD_MASK) ^ (slot >> RECORD_BITS)
+}
+
 #[derive(Default)]
 pub(crate) struct Bucket {
     /// The XOR of the hashes of all current votes.
     pub digest: u64,
     /// The records that have an entry in this bucket, oldest first.
     pub records: Vec<Location>,
-    /// Sorted arrays of slots, oldest first. A key has one slot for each record that contains it.
+    /// Sorted arrays of slots, oldest first. A key has a slot for its newest record, and may have
+    /// slots for older ones.
     runs: Vec<Vec<u64>>,
+    /// The slots that are newer than all runs.
+    unsealed: HashTable<u64>,
 }
 
 impl Bucket {
     /// Returns the records that may contain a key, newest first.
-    pub fn find_candidates(&self, hash: KeyHash) -> impl Iterator<Item = Location> {
-        let slots = self.runs.iter().rev().flat_map(move |run| {
-            let end = run.partition_point(|slot| *slot <= hash.0 | RECORD_MASK);
-            run[..end]
-                .iter()
-                .rev()
-                .take_while(move |slot| **slot >= hash.0)
-        });
-        slots.map(|slot| self.get_location(*slot))
+    pub fn find_candidates(&self, hash: KeyHash) -> SmallVec<[Location; 2]> {
+        let mut slots = SmallVec::<[u64; 2]>::new();
+        let unsealed = self.unsealed.iter_hash(get_table_hash(&hash.0));
+        slots.extend(unsealed.copied().filter(|&slot| hash.matches_slot(slot)));
+        for run in &self.runs {
+            let tail = run[run.partition_point(|slot| *slot < hash.0)..].iter();
+            slots.extend(tail.copied().take_while(|&slot| hash.matches_slot(slot)));
+        }
+        slots.sort_unstable();
+        let slots = slots.iter().rev();
+        slots.map(|slot| self.get_location(*slot)).collect()
     }
 
     /// Records that the newest record, at `location`, contains a key of bucket `number`.
+    /// `superseded` is the record that held the key's value until now.
     pub fn insert_key(
         &mut self,
         number: u64,
         hash: KeyHash,
         location: Location,
+        superseded: Option<Location>,
     ) -> Result<(), DecisionError> {
         let slot = hash.0 | add_record(&mut self.records, number, location)?;
-        match self.runs.last_mut() {
-            Some(run) if run.len() < MAX_RUN_SLOTS => {
-                reserve_one(run, MAX_RUN_SLOTS);
-                run.insert(run.partition_point(|other| *other < slot), slot);
-            }
-            _ => self.runs.push(vec![slot]),
+        let is_superseded = |other: &u64| {
+            hash.matches_slot(*other)
+                && superseded == Some(self.records[(other & RECORD_MASK) as usize])
+        };
+        // Replacing the slot keeps the probe sequence of an often retried key short.
+        self.unsealed
+            .entry(get_table_hash(&slot), is_superseded, get_table_hash)
+            .insert(slot);
+        if self.unsealed.len() >= MAX_RUN_SLOTS {
+            self.seal_slots();
         }
         Ok(())
+    }
+
+    /// Returns whether sealing would save a noticeable amount of memory.
+    pub fn is_worth_sealing(&self) -> bool {
+        self.unsealed.len() >= MIN_SEALED_SLOTS
+    }
+
+    /// Moves the unsealed slots into the last run, or into a new one if that is full.
+    pub fn seal_slots(&mut self) {
+        let mut slots: Vec<u64> = std::mem::take(&mut self.unsealed).into_iter().collect();
+        slots.sort_unstable();
+        match self.runs.last_mut() {
+            Some(run) if run.len() + slots.len() <= MAX_RUN_SLOTS => {
+                run.reserve_exact(slots.len());
+                run.append(&mut slots);
+                // The stable sort merges two sorted sequences in linear time.
+                run.sort();
+            }
+            _ => self.runs.push(slots),
+        }
+    }
+
+    pub fn count_slots(&self) -> usize {
+        self.unsealed.len() + self.runs.iter().map(Vec::len).sum::<usize>()
     }
 
     /// Returns each hash that has several slots in one run, with its records, oldest first.
@@ -89,6 +142,7 @@ impl Bucket {
     pub fn count_bytes(&self) -> usize {
         let slot_count: usize = self.runs.iter().map(Vec::capacity).sum();
         size_of::<Self>()
+            + self.unsealed.allocation_size()
             + slot_count * size_of::<u64>()
             + self.records.capacity() * size_of::<Location>()
     }
@@ -140,6 +194,7 @@ impl BucketBuilder {
             digest,
             records,
             runs: vec![slots],
+            unsealed: HashTable::new(),
         })
     }
 }
@@ -154,15 +209,15 @@ fn add_record(
         if records.len() as u64 >= RECORD_MASK {
             return Err(DecisionError::BucketFull { bucket });
         }
-        reserve_one(records, usize::MAX);
+        reserve_one(records);
         records.push(location);
     }
     Ok(records.len() as u64 - 1)
 }
 
 /// Grows by an eighth instead of doubling: spare capacity stays allocated until the bucket expires.
-fn reserve_one<T>(values: &mut Vec<T>, max_length: usize) {
+fn reserve_one<T>(values: &mut Vec<T>) {
     if values.len() == values.capacity() {
-        values.reserve_exact((values.len() / 8 + 8).min(max_length - values.len()));
+        values.reserve_exact(values.len() / 8 + 8);
     }
 }

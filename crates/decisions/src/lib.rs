@@ -4,6 +4,7 @@
 //! the calling thread touches the disk only to read a key that is stored.
 
 mod bucket;
+mod cache;
 mod error;
 pub mod format;
 mod load;
@@ -12,24 +13,31 @@ mod range_reader;
 mod writer;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use nilhaven_protocol::decision_store::{BucketDigest, DecisionStore, Marks, Sequence, hash_vote};
+use nilhaven_protocol::decision_store::{
+    BucketDigest, BucketSnapshot, DecisionStore, Marks, Sequence, hash_vote,
+};
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Proposal};
 use parking_lot::{Condvar, Mutex};
 
 use crate::bucket::{Bucket, KeyHasher};
+use crate::cache::ProposalCache;
 pub use crate::error::DecisionError;
 use crate::format::{Location, Record, encode_frame};
-use crate::log::{Log, QueuedRecord, RecordReader, Summary, get_first_live_bucket};
+use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
 pub use crate::range_reader::DecisionReader;
+use crate::range_reader::read_bucket;
 use crate::writer::Writer;
+
+/// How many buckets keep a large hash table. New queries fall into the last second or two.
+const MAX_UNSEALED_BUCKETS: usize = 8;
 
 /// Settings of a [`DiskStore`].
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +46,6 @@ pub struct DiskOptions {
     pub segment_bytes: u64,
     /// A write fails if this much is waiting for the disk.
     pub max_queued_bytes: usize,
-    /// Least time between the starts of two commits. It trades latency under load for CPU time.
-    pub min_sync_interval: Duration,
 }
 
 impl Default for DiskOptions {
@@ -47,7 +53,6 @@ impl Default for DiskOptions {
         Self {
             segment_bytes: 16 << 20,
             max_queued_bytes: 256 << 20,
-            min_sync_interval: Duration::from_millis(2),
         }
     }
 }
@@ -63,11 +68,26 @@ pub struct Usage {
     pub queued_bytes: usize,
 }
 
+/// While this exists the sync thread starts no commit; see [`DiskStore::hold_commits`].
+#[must_use]
+pub struct CommitHold(Arc<Log>);
+
+impl Drop for CommitHold {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.hold_count -= 1;
+        self.0.notify_writer(state);
+    }
+}
+
 /// A [`DecisionStore`] in one directory. Dropping it blocks until queued writes are synced.
 pub struct DiskStore {
     log: Arc<Log>,
     hasher: KeyHasher,
     buckets: BTreeMap<u64, Bucket>,
+    /// The buckets that are worth sealing, in the order in which they became so.
+    unsealed_buckets: VecDeque<u64>,
+    cache: RefCell<ProposalCache>,
     marks: Marks,
     next_offset: u64,
     last_sequence: Sequence,
@@ -105,6 +125,8 @@ impl DiskStore {
             log,
             hasher,
             buckets: loaded.buckets,
+            unsealed_buckets: VecDeque::new(),
+            cache: RefCell::default(),
             marks,
             next_offset: loaded.next_offset,
             last_sequence: 0,
@@ -116,6 +138,13 @@ impl DiskStore {
     /// Returns a handle through which other threads read proposals.
     pub fn create_reader(&self) -> DecisionReader {
         DecisionReader(Arc::clone(&self.log))
+    }
+
+    /// Delays the next commit until the result is dropped, so that the writes made meanwhile share
+    /// one sync. Otherwise a commit starts as soon as a write is queued and the disk is free.
+    pub fn hold_commits(&self) -> CommitHold {
+        self.log.state.lock().hold_count += 1;
+        CommitHold(Arc::clone(&self.log))
     }
 
     /// Measures the store, in time proportional to the number of buckets.
@@ -152,56 +181,77 @@ impl DiskStore {
         }
         state.queued_bytes += queued.frame.len();
         state.queue.push_back(queued);
-        drop(state);
-        self.log.work_available.notify_one();
+        self.log.notify_writer(state);
         self.next_offset += u64::from(location.length);
         self.last_sequence += 1;
         Ok(location)
     }
-}
 
-impl DecisionStore for DiskStore {
-    fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>> {
+    /// Returns the value of `key`, and the record that holds it.
+    fn find_value(&self, key: &QueryKey) -> Result<Option<(Location, Accepted)>, DecisionError> {
         let Some(bucket) = self.buckets.get(&key.get_bucket()) else {
             return Ok(None);
         };
-        let mut reader = RecordReader::new(&self.log);
+        let mut cache = self.cache.borrow_mut();
         // A key's ballots ascend through the log, so its newest record has the highest.
         for location in bucket.find_candidates(self.hasher.hash_key(key)) {
-            let Proposal {
-                ballot,
-                basis,
-                entries,
-            } = reader.read_proposal(location)?;
-            if let Some(entry) = entries.into_iter().find(|entry| entry.key == *key) {
-                return Ok(Some(Accepted {
-                    ballot,
-                    basis,
-                    entry,
-                }));
+            let proposal = cache.read_proposal(&self.log, location)?;
+            if let Some(entry) = proposal.entries.iter().find(|entry| entry.key == *key) {
+                let accepted = Accepted {
+                    ballot: proposal.ballot,
+                    basis: Arc::clone(&proposal.basis),
+                    entry: entry.clone(),
+                };
+                return Ok(Some((location, accepted)));
             }
         }
         Ok(None)
     }
 
+    fn seal_old_buckets(&mut self) {
+        let excess_count = self
+            .unsealed_buckets
+            .len()
+            .saturating_sub(MAX_UNSEALED_BUCKETS);
+        for number in self.unsealed_buckets.drain(..excess_count) {
+            if let Some(bucket) = self.buckets.get_mut(&number) {
+                bucket.seal_slots();
+            }
+        }
+    }
+}
+
+impl DecisionStore for DiskStore {
+    fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>> {
+        Ok(self.find_value(key)?.map(|(_, accepted)| accepted))
+    }
+
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
         let keys = proposal.entries.iter().map(|entry| &entry.key);
         // All reads precede the first insertion, so that none of them can find `proposal` itself.
-        let hash_stored_vote = |key| {
-            Ok(self
-                .get(key)?
-                .map_or(0, |stored| hash_vote(key, stored.ballot)))
-        };
-        let superseded_hashes = keys
-            .clone()
-            .map(hash_stored_vote)
-            .collect::<io::Result<Vec<_>>>()?;
-        let location = self.queue_record(&Record::Proposal(Cow::Borrowed(proposal)))?;
-        for (key, superseded_hash) in keys.zip(superseded_hashes) {
-            let bucket = self.buckets.entry(key.get_bucket()).or_default();
-            bucket.insert_key(key.get_bucket(), self.hasher.hash_key(key), location)?;
-            bucket.digest ^= superseded_hash ^ hash_vote(key, proposal.ballot);
+        let mut superseded_votes = Vec::with_capacity(keys.len());
+        for key in keys.clone() {
+            let value = self.find_value(key)?;
+            superseded_votes
+                .push(value.map(|(location, value)| (location, hash_vote(key, value.ballot))));
         }
+        let location = self.queue_record(&Record::Proposal(Cow::Borrowed(proposal)))?;
+        for (key, superseded_vote) in keys.zip(superseded_votes) {
+            let (superseded_location, superseded_hash) = superseded_vote.unzip();
+            let number = key.get_bucket();
+            let bucket = self.buckets.entry(number).or_default();
+            bucket.insert_key(
+                number,
+                self.hasher.hash_key(key),
+                location,
+                superseded_location,
+            )?;
+            bucket.digest ^= superseded_hash.unwrap_or(0) ^ hash_vote(key, proposal.ballot);
+            if bucket.is_worth_sealing() && !self.unsealed_buckets.contains(&number) {
+                self.unsealed_buckets.push_back(number);
+            }
+        }
+        self.seal_old_buckets();
         Ok(self.last_sequence)
     }
 
@@ -228,25 +278,14 @@ impl DecisionStore for DiskStore {
             .collect()
     }
 
-    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>> {
-        let locations = self
-            .buckets
-            .get(&bucket)
-            .map_or([].as_slice(), |index| &index.records);
-        let mut reader = RecordReader::new(&self.log);
-        // Reading in log order lets the kernel read ahead.
-        let mut proposals = locations
-            .iter()
-            .map(|location| reader.read_proposal(*location))
-            .collect::<Result<Vec<_>, _>>()?;
-        let mut seen_keys = foldhash::HashSet::default();
-        for proposal in proposals.iter_mut().rev() {
-            proposal
-                .entries
-                .retain(|entry| entry.key.get_bucket() == bucket && seen_keys.insert(entry.key));
+    fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot {
+        let index = self.buckets.get(&bucket);
+        let locations = index.map(|index| index.records.clone()).unwrap_or_default();
+        let log = Arc::clone(&self.log);
+        BucketSnapshot {
+            max_value_count: index.map_or(0, Bucket::count_slots),
+            read_values: Box::new(move || Ok(read_bucket(&log, bucket, &locations)?)),
         }
-        proposals.retain(|proposal| !proposal.entries.is_empty());
-        Ok(proposals)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use nilhaven_protocol::decision_store::{Marks, Sequence};
 use nilhaven_protocol::value::Proposal;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::DecisionError;
 use crate::bucket::Bucket;
@@ -90,16 +90,36 @@ pub(crate) struct LogState {
     pub queued_bytes: usize,
     /// Expired buckets, which the sync thread frees.
     pub expired_buckets: Vec<BTreeMap<u64, Bucket>>,
+    /// The segments of earlier buckets may have been deleted.
+    pub first_retained_bucket: u64,
+    /// The number of live [`crate::CommitHold`]s.
+    pub hold_count: usize,
     pub has_failed: bool,
     pub is_closing: bool,
+}
+
+impl LogState {
+    pub fn is_commit_due(&self) -> bool {
+        !self.queue.is_empty() && (self.hold_count == 0 || self.is_closing)
+    }
 }
 
 pub(crate) struct Log {
     pub directory: PathBuf,
     /// Never held during I/O.
     pub state: Mutex<LogState>,
-    /// Signalled when a record is queued or the store closes.
+    /// Signalled when a commit is due or the store closes.
     pub work_available: Condvar,
+}
+
+impl Log {
+    /// Releases `state`, and wakes the sync thread if a commit is due.
+    pub fn notify_writer(&self, state: MutexGuard<'_, LogState>) {
+        if state.is_commit_due() {
+            drop(state);
+            self.work_available.notify_one();
+        }
+    }
 }
 
 /// Reads records by location, and keeps the last segment file open.

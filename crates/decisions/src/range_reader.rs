@@ -1,4 +1,4 @@
-//! Streaming of synced proposals by query timestamp, from any thread.
+//! Reads of proposals by query timestamp, from any thread.
 
 use std::fs;
 use std::io;
@@ -8,8 +8,8 @@ use std::sync::Arc;
 use nilhaven_protocol::value::Proposal;
 
 use crate::DecisionError;
-use crate::format::{FrameParser, HEADER_BYTES, Record, get_segment_path};
-use crate::log::{Log, Segment};
+use crate::format::{FrameParser, HEADER_BYTES, Location, Record, get_segment_path};
+use crate::log::{Log, RecordReader, Segment};
 
 /// A read-only handle on a [`crate::DiskStore`]. It never delays the store.
 #[derive(Clone)]
@@ -43,6 +43,32 @@ impl DecisionReader {
                 proposals.into_iter().map(Ok).chain(error)
             })
     }
+}
+
+/// Returns the newest value of each key of `bucket` in the records at `locations`, which ascend.
+pub(crate) fn read_bucket(
+    log: &Log,
+    bucket: u64,
+    locations: &[Location],
+) -> Result<Vec<Proposal>, DecisionError> {
+    let mut reader = RecordReader::new(log);
+    // Reading in log order lets the kernel read ahead.
+    let result: Result<Vec<Proposal>, _> = locations
+        .iter()
+        .map(|location| reader.read_proposal(*location))
+        .collect();
+    if bucket < log.state.lock().first_retained_bucket {
+        return Ok(Vec::new());
+    }
+    let mut proposals = result?;
+    let mut seen_keys = foldhash::HashSet::default();
+    for proposal in proposals.iter_mut().rev() {
+        proposal
+            .entries
+            .retain(|entry| entry.key.get_bucket() == bucket && seen_keys.insert(entry.key));
+    }
+    proposals.retain(|proposal| !proposal.entries.is_empty());
+    Ok(proposals)
 }
 
 fn read_segment(

@@ -48,6 +48,7 @@ impl Writer {
 
     /// Commits queued records until the store closes or a write fails.
     pub fn run(mut self, mut on_sync: impl FnMut(io::Result<Sequence>)) {
+        let sync_seconds = metrics::histogram!("nilhaven_decision_sync_seconds");
         while let Some(records) = self.wait_for_records() {
             let started_at = Instant::now();
             if let Err(error) = self.commit_records(&records) {
@@ -55,20 +56,15 @@ impl Writer {
                 return on_sync(Err(error.into()));
             }
             on_sync(Ok(records[records.len() - 1].sequence));
-            metrics::histogram!("nilhaven_decision_sync_seconds").record(started_at.elapsed());
+            sync_seconds.record(started_at.elapsed());
             self.delete_expired_data();
-            std::thread::sleep(
-                self.options
-                    .min_sync_interval
-                    .saturating_sub(started_at.elapsed()),
-            );
         }
     }
 
     /// Returns at least one record, or `None` once the store is closed and the queue is empty.
     fn wait_for_records(&self) -> Option<Vec<Arc<QueuedRecord>>> {
         let mut state = self.log.state.lock();
-        while state.queue.is_empty() {
+        while !state.is_commit_due() {
             if state.is_closing {
                 return None;
             }
@@ -83,13 +79,13 @@ impl Writer {
             Some(segment) if offset - segment.base_offset < self.options.segment_bytes => segment,
             _ => self.create_segment(offset)?,
         };
-        let mut bytes = Vec::new();
+        let byte_count = records.iter().map(|record| record.frame.len()).sum();
+        let mut bytes = Vec::with_capacity(byte_count);
         let mut summary = Summary::default();
         for record in records {
             bytes.extend_from_slice(&record.frame);
             summary.merge(&record.summary);
         }
-        let byte_count = bytes.len();
         let position = HEADER_BYTES as u64 + offset - segment.base_offset;
         let end = position + byte_count as u64;
         if end > segment.file_length {
@@ -150,8 +146,9 @@ impl Writer {
     }
 
     fn take_expired_segment(&self) -> Option<u64> {
-        let live_from_ms = get_first_live_bucket(self.synced.marks) * 1000;
         let mut state = self.log.state.lock();
+        state.first_retained_bucket = get_first_live_bucket(self.synced.marks);
+        let live_from_ms = state.first_retained_bucket * 1000;
         // The newest segment is the only one certain to hold the current marks.
         let closed_count = state.segments.len().saturating_sub(1);
         let (&base_offset, _) = state

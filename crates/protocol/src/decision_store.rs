@@ -46,6 +46,15 @@ pub fn hash_vote(key: &QueryKey, ballot: Ballot) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// One bucket as it was at one moment. Taking it reads no disk, and any thread may read it later.
+pub struct BucketSnapshot {
+    /// At least the number of registers in the bucket.
+    pub max_value_count: usize,
+    /// Returns every register once, with its highest ballot, in any grouping and order. It may
+    /// return none if the bucket has expired since the snapshot was taken.
+    pub read_values: Box<dyn FnOnce() -> io::Result<Vec<Proposal>> + Send>,
+}
+
 /// Durable storage of accepted values.
 ///
 /// After any error the acceptor is discarded. Its owner reopens the store and starts a recovery.
@@ -68,8 +77,8 @@ pub trait DecisionStore {
     /// watermark may be omitted.
     fn get_bucket_digests(&self) -> Vec<BucketDigest>;
 
-    /// Returns every register of `bucket` once, with its highest ballot, in any grouping and order.
-    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>>;
+    /// Returns a snapshot of `bucket`.
+    fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot;
 }
 
 /// A [`DecisionStore`] without a disk, for tests and simulation.
@@ -131,14 +140,18 @@ impl DecisionStore for MemoryStore {
         self.buckets.iter().map(compute_digest).collect()
     }
 
-    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>> {
+    fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot {
         let registers = self.buckets.get(&bucket).into_iter().flatten();
-        Ok(registers
+        let proposals: Vec<Proposal> = registers
             .map(|(_, accepted)| Proposal {
                 ballot: accepted.ballot,
                 basis: accepted.basis.clone(),
                 entries: vec![accepted.entry.clone()],
             })
-            .collect())
+            .collect();
+        BucketSnapshot {
+            max_value_count: proposals.len(),
+            read_values: Box::new(|| Ok(proposals)),
+        }
     }
 }

@@ -166,8 +166,10 @@ impl Process {
                     committee,
                     aggregator,
                 };
-                self.acceptor
-                    .handle_message(sender, message, time, outbox)?;
+                let acceptor = &mut self.acceptor;
+                if let Some(page) = acceptor.handle_message(sender, message, time, outbox)? {
+                    page.read_and_send(outbox)?;
+                }
             }
             (
                 Message::Coordinator(message),

@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, DecisionStore, Marks, MemoryStore, Sequence,
+    BucketDigest, BucketSnapshot, DecisionStore, Marks, MemoryStore, Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Proposal};
@@ -147,7 +147,7 @@ impl DecisionStore for SimulatedStore {
         self.memory.get_bucket_digests()
     }
 
-    fn read_bucket(&self, bucket: u64) -> io::Result<Vec<Proposal>> {
-        self.memory.read_bucket(bucket)
+    fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot {
+        self.memory.snapshot_bucket(bucket)
     }
 }

@@ -69,7 +69,9 @@ fn damage_after_opening_is_an_error() {
         ErrorKind::InvalidData
     );
     assert_eq!(
-        disk.store.read_bucket(1).unwrap_err().kind(),
+        (disk.store.snapshot_bucket(1).read_values)()
+            .unwrap_err()
+            .kind(),
         ErrorKind::InvalidData
     );
     let mut proposals = disk.store.create_reader().read_range(0..2000);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
 use nilhaven_protocol::query::QueryKey;
 use proptest::prelude::*;
@@ -103,4 +104,48 @@ fn range_reader_returns_each_ballot_of_the_entries_in_range() {
             create_proposal(3, [keys[1], keys[2]])
         ]
     );
+}
+
+#[test]
+fn sealed_buckets_with_retries_match_the_reference() {
+    let directory = tempfile::tempdir().unwrap();
+    // The first second exceeds one run, and the others exceed the limit of unsealed buckets.
+    let get_timestamp_ms = |number: u64| number.saturating_sub(60_000) / 300 * 1000;
+    let keys: Vec<_> = (0..66_000)
+        .map(|number| create_key(get_timestamp_ms(number), number))
+        .collect();
+    let retried_keys = [&keys[..300], &keys[59_000..]].concat();
+    let mut disk = TestStore::open(directory.path(), 100_000);
+    let mut reference = MemoryStore::default();
+    let groups = keys
+        .chunks(20)
+        .chain(retried_keys.chunks(7))
+        .chain(retried_keys.chunks(11));
+    for (round, keys) in (1..).zip(groups) {
+        let proposal = create_proposal(round, keys.iter().copied());
+        disk.store.append(&proposal).unwrap();
+        reference.append(&proposal).unwrap();
+    }
+    assert_stores_equal(&disk.store, &reference, &keys);
+}
+
+#[test]
+fn writes_under_a_hold_are_readable_and_share_one_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let (sender, commits) = std::sync::mpsc::channel();
+    let on_sync = move |result: std::io::Result<_>| sender.send(result.unwrap()).unwrap();
+    let mut store = DiskStore::open(directory.path(), DiskOptions::default(), on_sync).unwrap();
+    let hold = store.hold_commits();
+    for round in 1..=100 {
+        let key = create_key(0, round);
+        store.append(&create_proposal(round, [key])).unwrap();
+        assert_eq!(store.get(&key).unwrap().unwrap().ballot.round, round);
+    }
+    drop(hold);
+    assert_eq!(commits.recv(), Ok(100));
+
+    let _hold = store.hold_commits();
+    store.write_marks(Marks::default()).unwrap();
+    drop(store);
+    assert_eq!(commits.recv(), Ok(101), "closing must override a hold");
 }

@@ -72,3 +72,25 @@ fn new_directory_is_private() {
     TestStore::open(&path, 1000);
     assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
 }
+
+#[test]
+fn snapshot_ignores_later_writes_and_is_empty_after_its_segments_expire() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = TestStore::open(directory.path(), 1);
+    let key = create_key(1000, 0);
+    disk.append_synced(&create_proposal(1, [key]));
+    let [read_early, read_late] =
+        [1, 1].map(|bucket| disk.store.snapshot_bucket(bucket).read_values);
+    disk.append_synced(&create_proposal(2, [key]));
+    assert_eq!(read_early().unwrap(), [create_proposal(1, [key])]);
+
+    let first_segment = list_segments(directory.path()).remove(0);
+    let marks = Marks {
+        epoch: 1,
+        watermark_ms: 2000,
+    };
+    disk.store.write_marks(marks).unwrap();
+    drop(disk);
+    assert!(!first_segment.exists());
+    assert_eq!(read_late().unwrap(), []);
+}

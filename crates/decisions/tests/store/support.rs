@@ -24,7 +24,6 @@ impl TestStore {
     pub fn open(directory: &Path, segment_bytes: u64) -> Self {
         let options = DiskOptions {
             segment_bytes,
-            min_sync_interval: Duration::ZERO,
             ..DiskOptions::default()
         };
         let (sender, sync_results) = mpsc::channel();
@@ -122,8 +121,8 @@ pub fn assert_stores_equal(actual: &DiskStore, expected: &impl DecisionStore, ke
         .map(|digest| digest.bucket)
     {
         assert_eq!(
-            collect_registers(actual.read_bucket(bucket).unwrap()),
-            collect_registers(expected.read_bucket(bucket).unwrap())
+            collect_registers((actual.snapshot_bucket(bucket).read_values)().unwrap()),
+            collect_registers((expected.snapshot_bucket(bucket).read_values)().unwrap())
         );
     }
 }

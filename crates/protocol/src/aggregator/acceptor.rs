@@ -9,7 +9,7 @@ use rand::{Rng as _, SeedableRng as _};
 
 use super::position::Position;
 use super::recovery::Recovery;
-use super::recovery_source::answer_request;
+use super::recovery_source::{Answer, PendingPage, answer_request};
 use super::registers::Registers;
 use super::shares::CheckedAccept;
 use super::sync_timer::SyncTimer;
@@ -101,14 +101,15 @@ impl<S: DecisionStore> Acceptor<S> {
         self.versions = versions;
     }
 
-    /// Handles a message that has passed [`Message::decode`].
+    /// Handles a message that has passed [`Message::decode`]. A request for values gives a page
+    /// that the caller must read and send.
     pub fn handle_message(
         &mut self,
         sender: AggregatorNode,
         message: AcceptorMessage,
         now: Micros,
         outbox: &mut Outbox,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<PendingPage>> {
         let (position, sender_node) = (self.position, sender.into());
         let manifest = &self.versions.get_newest().manifest;
         match message {
@@ -126,19 +127,29 @@ impl<S: DecisionStore> Acceptor<S> {
                 request_id,
                 request,
             } => {
+                let is_voting = self.recovery.is_complete(self.synced_sequence);
+                let registers = &mut self.registers;
+                let reply = match answer_request(registers, &request, is_voting, manifest.version)?
+                {
+                    Answer::Reply(reply) => reply,
+                    Answer::Page(snapshot) => {
+                        let versions = self.versions.clone();
+                        return Ok(Some(PendingPage {
+                            snapshot,
+                            is_requested: Box::new(move |key| {
+                                sender.committee == position.committee
+                                    || !position.owns_key(key, &versions.get_newest().manifest)
+                            }),
+                            requester: sender_node,
+                            request_id,
+                            incarnation: self.incarnation,
+                        }));
+                    }
+                };
                 let reply = AcceptorMessage::RecoveryReply {
                     request_id,
                     incarnation: self.incarnation,
-                    reply: answer_request(
-                        &mut self.registers,
-                        &request,
-                        self.recovery.is_complete(self.synced_sequence),
-                        manifest.version,
-                        |key| {
-                            sender.committee == position.committee
-                                || !position.owns_key(key, manifest)
-                        },
-                    )?,
+                    reply,
                 };
                 let sequence = match request {
                     RecoveryRequest::SyncEpoch(_) => self.registers.epoch_sequence,
@@ -166,7 +177,7 @@ impl<S: DecisionStore> Acceptor<S> {
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn handle_accept(&mut self, accept: &Accept, outbox: &mut Outbox) -> io::Result<()> {

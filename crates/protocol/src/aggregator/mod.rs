@@ -23,3 +23,4 @@ pub use coordinator::{Coordinator, MemberHealth};
 pub use position::Position;
 pub use proposer::Proposer;
 pub use quotas::{Quotas, Resource, Usage};
+pub use recovery_source::PendingPage;
