@@ -128,7 +128,8 @@ impl AuditLog {
     }
 
     fn add_usage(&mut self, node: &Node, manifest: &Manifest) {
-        let all_usage = node.coordinator.lock().quotas.take_usage();
+        let mut all_usage = node.coordinator.lock().quotas.take_usage();
+        all_usage.extend(node.oprf_server.take_usage());
         for (member_id, resource, usage) in all_usage {
             let member = manifest
                 .get_member(member_id)

@@ -1,6 +1,7 @@
 //! Routes an aggregator node's frames and timers to its state machines.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use nilhaven_config::AggregatorConfig;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
@@ -28,6 +29,8 @@ pub struct Node {
     pub coordinator: Mutex<Coordinator>,
     pub acceptor: AcceptorThread,
     pub oprf_server: OprfServer,
+    /// [`Coordinator::get_queue_time`] at the last tick.
+    pub queue_time: AtomicU32,
     write_pacing: WritePacing,
     /// Notified when the coordinator needs its next tick sooner than it last said.
     tick_rescheduled: Notify,
@@ -73,11 +76,8 @@ impl Node {
             coordinator: Mutex::new(coordinator),
             acceptor,
             write_pacing: WritePacing::new(tuning.max_write_interval_ms),
-            oprf_server: OprfServer::new(
-                identity.key_share,
-                aggregator,
-                &manifest.oprf.public_keys,
-            ),
+            oprf_server: OprfServer::new(identity.key_share, aggregator, versions.clone()),
+            queue_time: AtomicU32::new(0),
             tick_rescheduled: Notify::new(),
         });
 
@@ -91,6 +91,7 @@ impl Node {
             follower
                 .network
                 .apply_manifest(&versions.get_newest().manifest);
+            follower.oprf_server.set_versions(versions.clone());
             follower.coordinator.lock().set_versions(versions);
         });
         AcceptorThread::spawn(
@@ -203,7 +204,8 @@ impl Node {
     async fn run_ticks(self: Arc<Self>) {
         loop {
             self.update_coordinator(|coordinator, outbox| {
-                coordinator.handle_tick(read_clocks(), outbox)
+                coordinator.handle_tick(read_clocks(), outbox);
+                self.queue_time.store(coordinator.get_queue_time(), Relaxed);
             });
             self.write_pacing.update_interval(read_monotonic());
             let next_tick = convert_to_instant(self.coordinator.lock().get_next_tick());

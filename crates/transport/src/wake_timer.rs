@@ -87,15 +87,20 @@ impl WakeTimer {
         // Readiness is edge-triggered and arming resets the expiry count, so no read is needed.
         while let Ok(mut readiness) = self.timer.readable().await {
             readiness.clear_ready();
-            let current_tick = self.get_current_tick();
-            let mut wakers = self.wakers.lock();
-            while let Some(entry) = wakers.first_entry() {
-                if *entry.key() > current_tick {
-                    self.arm_timer(*entry.key());
-                    break;
-                }
-                entry.remove().into_iter().for_each(Waker::wake);
-            }
+            // A wake may make a system call, so it happens outside the lock.
+            self.take_due_wakers()
+                .into_values()
+                .flatten()
+                .for_each(Waker::wake);
         }
+    }
+
+    fn take_due_wakers(&self) -> BTreeMap<Tick, Vec<Waker>> {
+        let mut wakers = self.wakers.lock();
+        let later = wakers.split_off(&(self.get_current_tick() + 1));
+        if let Some((&tick, _)) = later.first_key_value() {
+            self.arm_timer(tick);
+        }
+        std::mem::replace(&mut wakers, later)
     }
 }

@@ -52,7 +52,7 @@ pub struct Coordinator {
     responders: Responders,
     absences: Absences,
     proposer: Proposer,
-    /// The members' quotas, which the node's OPRF server charges too.
+    /// The members' query quotas.
     pub quotas: Quotas,
     /// The queries of the next batch, by manifest version.
     pending: BTreeMap<u32, Vec<PendingQuery>>,
@@ -158,7 +158,7 @@ impl Coordinator {
     }
 
     /// Charges `member` for `unit_count` units. Returns false if its quota is used up.
-    pub fn try_charge(
+    fn try_charge(
         &mut self,
         member: MemberId,
         resource: Resource,
