@@ -25,10 +25,10 @@ fn time_oprf() {
         .iter()
         .map(|identifier| &identifier[..])
         .collect();
-    let cases = [1, 2, 3, 8, 64]
+    let cases = [1, 2, 8, 32]
         .map(|count| (Verification::Unchecked, count))
         .into_iter()
-        .chain([2, 1000].map(|count| (Verification::Checked, count)));
+        .chain([2, 8, 1000].map(|count| (Verification::Checked, count)));
     for (verification, count) in cases {
         let inputs = &all_inputs[..count];
         let (blinds, elements) = client.blind(inputs, verification, rng);

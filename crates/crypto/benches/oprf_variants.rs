@@ -227,7 +227,7 @@ fn main() {
     let key = generate_scalar();
     let variants = list_variants();
     let pipelines = variants.map(|(_, variant)| Pipeline::new(variant, key));
-    let input_counts = [1, 2, 3, 32];
+    let input_counts = [1, 2, 8, 32];
     // Variants alternate within each sample, so that other load affects all of them equally.
     let medians = input_counts.map(|input_count| {
         let mut samples = variants.map(|_| Vec::new());
