@@ -2,7 +2,7 @@
 //! a checkpoint that opens again.
 #![no_main]
 
-use nilhaven_index::Index;
+use nilhaven_index::{Index, SnapshotReceiver};
 
 /// Corrects the catalog's checksum, since mutation alone rarely gets past it.
 fn repair_checksum(stream: &mut [u8]) -> Option<()> {
@@ -17,13 +17,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut stream = bytes.to_vec();
     repair_checksum(&mut stream);
     let directory = tempfile::tempdir().unwrap();
-    let index = Index::open(&directory).unwrap();
-    let mut receiver = index.create_snapshot_receiver();
+    let mut receiver = SnapshotReceiver::open(&directory).unwrap();
     let result = receiver
         .write_chunk(&stream)
-        .and_then(|()| index.install_snapshot(receiver));
-    let entry_count = index.len();
-    assert!(result.is_ok() || entry_count == 0);
-    drop(index);
-    assert_eq!(Index::open(&directory).unwrap().len(), entry_count);
+        .and_then(|()| receiver.finish());
+    let index = Index::open(&directory).unwrap();
+    assert!(result.is_ok() || index.is_empty());
 });

@@ -4,7 +4,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::IndexError;
@@ -18,8 +17,7 @@ const COMPACTION_DIVISOR: u64 = 16;
 const MIN_COMPACTION_ENTRIES: u64 = 100_000;
 
 /// Allocates the IDs of new entry files.
-#[derive(Clone)]
-pub(crate) struct FileAllocator(Arc<AtomicU64>);
+pub(crate) struct FileAllocator(AtomicU64);
 
 impl FileAllocator {
     pub fn allocate_file(&self) -> FileInfo {
@@ -79,7 +77,7 @@ impl Disk {
         Ok(Self {
             directory: directory.to_owned(),
             catalog,
-            allocator: FileAllocator(Arc::new(AtomicU64::new(last_id.unwrap_or(0) + 1))),
+            allocator: FileAllocator(AtomicU64::new(last_id.unwrap_or(0) + 1)),
             unwritten: Vec::new(),
             compaction: None,
         })
@@ -108,14 +106,6 @@ impl Disk {
         *log = append_entries(&self.directory, log, &self.unwritten)?;
         self.commit_catalog(catalog)?;
         self.unwritten = Vec::new();
-        Ok(())
-    }
-
-    /// Replaces the whole checkpoint by one whose files are already written.
-    pub fn replace_checkpoint(&mut self, catalog: Catalog) -> Result<(), IndexError> {
-        self.commit_catalog(catalog)?;
-        self.unwritten = Vec::new();
-        self.compaction = None;
         Ok(())
     }
 
@@ -153,7 +143,7 @@ impl Disk {
     }
 
     /// Writes `catalog`, then deletes the files that only its predecessor lists.
-    fn commit_catalog(&mut self, catalog: Catalog) -> Result<(), IndexError> {
+    pub fn commit_catalog(&mut self, catalog: Catalog) -> Result<(), IndexError> {
         catalog.write(&self.directory)?;
         let previous = std::mem::replace(&mut self.catalog, catalog);
         for file in previous.list_files() {

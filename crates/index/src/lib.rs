@@ -16,7 +16,7 @@ mod table;
 mod tables;
 mod worker;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
@@ -25,10 +25,11 @@ use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 pub use crate::catalog::FORMAT_VERSION;
-use crate::disk::{Disk, FileAllocator};
+use crate::disk::Disk;
 use crate::entry::{Entry, Key, SHARD_COUNT};
 pub use crate::error::IndexError;
 pub use crate::features::{CATEGORY_COUNT, Features, MAX_AMOUNT_DIGITS, MAX_REPORT_COUNT};
+use crate::resize::Resize;
 pub use crate::snapshot::{Snapshot, SnapshotReceiver};
 use crate::table::Table;
 use crate::tables::Tables;
@@ -37,6 +38,8 @@ use crate::worker::Worker;
 
 /// Threads that load or build shards.
 const MAX_BULK_THREADS: usize = 4;
+/// Less work than this, about half a second, does not get a thread of its own.
+const MIN_ENTRIES_PER_THREAD: usize = 4_000_000;
 
 /// A map from tokens to features, for one writer and any number of concurrent readers.
 ///
@@ -47,8 +50,6 @@ pub struct Index {
     /// Updates since the last checkpoint. The lock also serializes writers.
     changes: Mutex<Vec<Entry>>,
     durable_marker: Arc<Mutex<Option<Vec<u8>>>>,
-    directory: PathBuf,
-    allocator: FileAllocator,
     worker: Worker,
 }
 
@@ -59,14 +60,10 @@ impl Index {
     /// a missing, truncated or altered file gives [`IndexError::Corrupt`].
     pub fn open(directory: impl AsRef<Path>) -> Result<Self, IndexError> {
         let disk = Disk::open(directory.as_ref())?;
-        let tables = Tables::new();
-        load_tables(&disk.directory, &disk.catalog, &tables)?;
         Ok(Self {
-            tables,
+            tables: load_tables(&disk.directory, &disk.catalog)?,
             changes: Mutex::default(),
             durable_marker: Arc::new(Mutex::new(disk.catalog.marker.clone())),
-            directory: disk.directory.clone(),
-            allocator: disk.allocator.clone(),
             worker: Worker::start(disk)?,
         })
     }
@@ -85,7 +82,8 @@ impl Index {
             let key = Key::from_token(&token);
             shards[key.get_shard()].push(Entry::new(key, Some(features)));
         }
-        let shards = map_shards(shards, |_, mut entries| {
+        let entry_count = shards.iter().map(Vec::len).sum();
+        let shards = map_shards(shards, entry_count, |_, mut entries| {
             entries.sort_unstable_by_key(|entry| entry.key);
             entries.dedup_by(|duplicate, kept| {
                 let is_duplicate = duplicate.key == kept.key;
@@ -100,7 +98,7 @@ impl Index {
             });
             entry_file::append_entries(&disk.directory, &disk.allocator.allocate_file(), &entries)
         })?;
-        disk.replace_checkpoint(Catalog {
+        disk.commit_catalog(Catalog {
             marker: Some(marker),
             shards,
             logs: Vec::new(),
@@ -165,23 +163,6 @@ impl Index {
         self.worker.submit_job(|disk| Snapshot::open(disk))
     }
 
-    /// Creates a sink for another replica's snapshot.
-    pub fn create_snapshot_receiver(&self) -> SnapshotReceiver {
-        SnapshotReceiver::new(self.directory.clone(), self.allocator.clone())
-    }
-
-    /// Replaces the checkpoint, the marker and the tables by a received snapshot. Blocks for as
-    /// long as [`Index::open`], during which readers see a mixture of both states. After any error
-    /// but [`IndexError::InvalidSnapshot`], drop the index and open it again.
-    pub fn install_snapshot(&self, receiver: SnapshotReceiver) -> Result<(), IndexError> {
-        self.replace_state(receiver.finish()?)
-    }
-
-    /// Durably removes every entry and the marker, for example to free disk space for a snapshot.
-    pub fn clear(&self) -> Result<(), IndexError> {
-        self.replace_state(Catalog::default())
-    }
-
     /// Returns the number of tokens.
     pub fn len(&self) -> usize {
         self.tables.count_entries()
@@ -196,24 +177,15 @@ impl Index {
     pub fn memory_bytes(&self) -> usize {
         self.tables.count_bytes()
     }
-
-    fn replace_state(&self, catalog: Catalog) -> Result<(), IndexError> {
-        let mut changes = self.changes.lock();
-        // Loading comes first, because a compaction may delete the files once they are committed.
-        load_tables(&self.directory, &catalog, &self.tables)?;
-        *changes = Vec::new();
-        let marker = catalog.marker.clone();
-        self.worker
-            .submit_job(|disk| disk.replace_checkpoint(catalog))
-            .wait()?;
-        *self.durable_marker.lock() = marker;
-        Ok(())
-    }
 }
 
-fn load_tables(directory: &Path, catalog: &Catalog, tables: &Tables) -> Result<(), IndexError> {
+fn load_tables(directory: &Path, catalog: &Catalog) -> Result<Tables, IndexError> {
     let changes = entry_file::read_changes(directory, &catalog.logs)?;
-    map_shards(changes, |shard, changes| {
+    let entry_count = catalog
+        .list_files()
+        .map(|file| file.entry_count as usize)
+        .sum();
+    let tables = map_shards(changes, entry_count, |shard, changes| {
         let file = &catalog.shards[shard];
         let mut table = Table::with_capacity(file.entry_count as usize + changes.len());
         entry_file::read_entries(directory, file, |entries| {
@@ -221,36 +193,44 @@ fn load_tables(directory: &Path, catalog: &Catalog, tables: &Tables) -> Result<(
             Ok(())
         })?;
         table.insert_entries(&changes);
-        tables.replace_shard(shard, table);
-        Ok(())
+        Ok(Resize::finish_if_due(shard, table))
     })?;
-    Ok(())
+    Ok(Tables::new(tables))
 }
 
-/// Calls `process` with each shard's number and entries, on up to [`MAX_BULK_THREADS`] threads.
+/// Calls `process` with each shard's number and entries, on enough threads for `entry_count`.
+///
+/// One core stays free for queries. A low priority would not do: the kernel clears a huge page
+/// without preemption, which can take milliseconds in a virtual machine (journal/member-restarts.md).
 fn map_shards<T: Send>(
     mut shards: Vec<Vec<Entry>>,
+    entry_count: usize,
     process: impl Fn(usize, Vec<Entry>) -> Result<T, IndexError> + Sync,
 ) -> Result<Vec<T>, IndexError> {
-    let thread_count = thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(MAX_BULK_THREADS);
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (entry_count / MIN_ENTRIES_PER_THREAD)
+        .min(core_count - 1)
+        .clamp(1, MAX_BULK_THREADS);
+    let process_group = |group: &mut [(usize, &mut Vec<Entry>)]| {
+        let results = group
+            .iter_mut()
+            .map(|(shard, entries)| process(*shard, std::mem::take(entries)));
+        results.collect::<Vec<_>>()
+    };
     let mut shards: Vec<_> = shards.iter_mut().enumerate().collect();
+    let group_size = SHARD_COUNT.div_ceil(thread_count);
+    let (own_group, other_groups) = shards.split_at_mut(group_size);
     thread::scope(|scope| {
-        let threads: Vec<_> = shards
-            .chunks_mut(SHARD_COUNT.div_ceil(thread_count))
-            .map(|group| {
-                scope.spawn(|| {
-                    let results = group
-                        .iter_mut()
-                        .map(|(shard, entries)| process(*shard, std::mem::take(entries)));
-                    results.collect::<Vec<_>>()
-                })
-            })
+        let threads: Vec<_> = other_groups
+            .chunks_mut(group_size)
+            .map(|group| scope.spawn(|| process_group(group)))
             .collect();
-        threads
+        let other_results = threads
             .into_iter()
-            .flat_map(|thread| thread.join().expect("a shard thread panicked"))
+            .flat_map(|thread| thread.join().expect("a shard thread panicked"));
+        process_group(own_group)
+            .into_iter()
+            .chain(other_results)
             .collect()
     })
 }

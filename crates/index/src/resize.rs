@@ -29,6 +29,15 @@ impl Resize {
         })
     }
 
+    /// Returns `table`, which has no readers, or a resized copy if one is due.
+    pub fn finish_if_due(shard: usize, table: Table) -> Table {
+        let Some(mut resize) = Self::start_if_due(shard, &table) else {
+            return table;
+        };
+        while !resize.advance(&table) {}
+        resize.target
+    }
+
     /// Repeats a write to the original. A displaced entry counts as a write, because it may have
     /// moved to a bucket that is already copied.
     pub fn mirror_write(&mut self, entry: Entry) {

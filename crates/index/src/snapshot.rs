@@ -3,11 +3,11 @@
 //! Stream layout: catalog length (`u32` LE), catalog, then each listed file in catalog order.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::Path;
 
 use crate::IndexError;
 use crate::catalog::{Catalog, FileInfo};
-use crate::disk::{Disk, FileAllocator, delete_file};
+use crate::disk::{Disk, delete_file};
 use crate::entry_file::{FileReader, FileWriter};
 
 const LENGTH_BYTES: usize = 4;
@@ -66,11 +66,10 @@ impl Snapshot {
     }
 }
 
-/// A sink of snapshot chunks, for [`crate::Index::install_snapshot`]. It writes beside the current
-/// checkpoint, and deletes its files when dropped uninstalled. Drop it after an error.
+/// A sink of snapshot chunks. It writes beside the directory's current checkpoint, and deletes its
+/// files when dropped unfinished. Drop it after an error.
 pub struct SnapshotReceiver {
-    directory: PathBuf,
-    allocator: FileAllocator,
+    disk: Disk,
     header: Vec<u8>,
     /// The received catalog, with local file IDs.
     catalog: Option<Catalog>,
@@ -80,16 +79,16 @@ pub struct SnapshotReceiver {
 }
 
 impl SnapshotReceiver {
-    pub(crate) fn new(directory: PathBuf, allocator: FileAllocator) -> Self {
-        Self {
-            directory,
-            allocator,
+    /// Starts receiving into `directory`, which must not be open. It is created if it is missing.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self, IndexError> {
+        Ok(Self {
+            disk: Disk::open(directory.as_ref())?,
             header: Vec::new(),
             catalog: None,
             incomplete_files: VecDeque::new(),
             created_files: Vec::new(),
             writer: None,
-        }
+        })
     }
 
     /// Writes the next bytes of the stream to disk. Chunk boundaries are arbitrary.
@@ -110,7 +109,7 @@ impl SnapshotReceiver {
         };
         let mut catalog = Catalog::decode(encoded_catalog, create_error)?;
         for file in catalog.shards.iter_mut().chain(&mut catalog.logs) {
-            file.id = self.allocator.allocate_file().id;
+            file.id = self.disk.allocator.allocate_file().id;
         }
         self.incomplete_files = catalog.list_files().copied().collect();
         self.catalog = Some(catalog);
@@ -118,15 +117,15 @@ impl SnapshotReceiver {
         self.write_files(&header[LENGTH_BYTES + length..])
     }
 
-    /// Returns the catalog of a complete stream, and leaves its files on disk.
-    pub(crate) fn finish(mut self) -> Result<Catalog, IndexError> {
+    /// Durably replaces the directory's checkpoint by the received one, without loading it.
+    pub fn finish(mut self) -> Result<(), IndexError> {
         let catalog = self
             .catalog
             .take()
             .filter(|_| self.incomplete_files.is_empty())
             .ok_or(create_error("the stream is truncated"))?;
         self.created_files.clear();
-        Ok(catalog)
+        self.disk.commit_catalog(catalog)
     }
 
     fn write_files(&mut self, mut bytes: &[u8]) -> Result<(), IndexError> {
@@ -139,7 +138,7 @@ impl SnapshotReceiver {
                 Some(writer) => writer,
                 None => {
                     self.created_files.push(expected);
-                    FileWriter::open(&self.directory, &FileInfo::new(expected.id))?
+                    FileWriter::open(&self.disk.directory, &FileInfo::new(expected.id))?
                 }
             };
             let missing_bytes = expected.get_byte_count() - writer.get_byte_count();
@@ -162,7 +161,7 @@ impl Drop for SnapshotReceiver {
     fn drop(&mut self) {
         self.created_files
             .iter()
-            .for_each(|file| delete_file(&self.directory, file));
+            .for_each(|file| delete_file(&self.disk.directory, file));
     }
 }
 

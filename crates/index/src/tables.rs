@@ -24,23 +24,14 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
-    pub fn new() -> Self {
-        let shards = std::array::from_fn(|_| Arc::new(Table::with_capacity(0)));
+    /// `tables` has one element per shard.
+    pub fn new(tables: Vec<Table>) -> Self {
+        let mut tables = tables.into_iter().map(Arc::new);
+        let shards = std::array::from_fn(|_| tables.next().expect("every shard has a table"));
         Self {
             shards: ArcSwap::from_pointee(shards),
             resize: Mutex::default(),
         }
-    }
-
-    /// Replaces a shard's contents by a newly loaded table.
-    pub fn replace_shard(&self, shard: usize, mut table: Table) {
-        if let Some(mut resize) = Resize::start_if_due(shard, &table) {
-            while !resize.advance(&table) {}
-            table = resize.target;
-        }
-        let mut resize = self.resize.lock();
-        *resize = None;
-        self.publish_table(shard, table);
     }
 
     pub fn apply_entries(&self, entries: &[Entry]) {

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nilhaven_crypto::Token;
-use nilhaven_index::{Features, Index, IndexError};
+use nilhaven_index::{Features, Index, IndexError, SnapshotReceiver};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -83,12 +83,16 @@ fn read_snapshot(index: &Index) -> Vec<u8> {
     bytes
 }
 
-fn install_stream(index: &Index, stream: &[u8], chunk_bytes: usize) -> Result<(), IndexError> {
-    let mut receiver = index.create_snapshot_receiver();
+fn install_stream(
+    directory: impl AsRef<Path>,
+    stream: &[u8],
+    chunk_bytes: usize,
+) -> Result<(), IndexError> {
+    let mut receiver = SnapshotReceiver::open(directory)?;
     stream
         .chunks(chunk_bytes)
         .try_for_each(|chunk| receiver.write_chunk(chunk))?;
-    index.install_snapshot(receiver)
+    receiver.finish()
 }
 
 const FIXTURE: &[u8] = include_bytes!("fixtures/v1.snapshot");
@@ -149,11 +153,12 @@ proptest! {
         let index = Index::open(&directory).unwrap();
         insert_range(&index, 100..110);
         index.checkpoint(vec![1]).wait().unwrap();
+        drop(index);
         let files = list_files(directory.path());
-        let is_refused = matches!(install_stream(&index, &stream, 50), Err(IndexError::InvalidSnapshot { .. }));
+        let is_refused = matches!(install_stream(&directory, &stream, 50), Err(IndexError::InvalidSnapshot { .. }));
         prop_assert!(is_refused);
-        assert_contains_exactly(&index, 100..110);
         prop_assert_eq!(list_files(directory.path()), files);
+        assert_contains_exactly(&Index::open(&directory).unwrap(), 100..110);
     }
 
     #[test]
@@ -326,14 +331,15 @@ fn compaction_preserves_the_state_when_interrupted_and_frees_the_logs() {
     assert_contains_exactly(&index, 60_001..100_003);
 
     let stream = earlier_snapshot.read_chunk(usize::MAX).unwrap().unwrap();
-    install_stream(&index, &stream, 1 << 16).unwrap();
-    assert_contains_exactly(&index, 60_000..100_003);
+    drop(index);
+    install_stream(&directory, &stream, 1 << 16).unwrap();
+    assert_contains_exactly(&Index::open(&directory).unwrap(), 60_000..100_003);
 }
 
 #[test]
 fn damage_to_any_file_is_detected() {
     let directory = tempfile::tempdir().unwrap();
-    install_stream(&Index::open(&directory).unwrap(), FIXTURE, 100).unwrap();
+    install_stream(&directory, FIXTURE, 100).unwrap();
     for path in list_files(directory.path()) {
         let original = fs::read(&path).unwrap();
         let mut altered = original.clone();
@@ -371,9 +377,9 @@ fn snapshot_replaces_another_replica_durably() {
     source.checkpoint(vec![7]);
     insert_range(&source, 500..600);
 
+    Index::build(&target_directory, create_entries(900..1000), vec![1]).unwrap();
+    install_stream(&target_directory, &read_snapshot(&source), 3).unwrap();
     let target = Index::open(&target_directory).unwrap();
-    insert_range(&target, 900..1000);
-    install_stream(&target, &read_snapshot(&source), 3).unwrap();
     assert_contains_exactly(&target, 100..500);
     assert_eq!(target.get_durable_marker(), Some(vec![7]));
     insert_range(&target, 500..510);
@@ -382,9 +388,6 @@ fn snapshot_replaces_another_replica_durably() {
 
     let target = Index::open(&target_directory).unwrap();
     assert_contains_exactly(&target, 100..510);
-    target.clear().unwrap();
-    assert_eq!((target.len(), target.get_durable_marker()), (0, None));
-    assert_eq!(list_files(target_directory.path()).len(), 1);
 }
 
 #[test]
@@ -395,7 +398,9 @@ fn version_1_fixtures_are_readable() {
     }
     let index = Index::open(&directory).unwrap();
     assert_contains_exactly(&index, 0..2);
-    install_stream(&index, FIXTURE, 100).unwrap();
+    drop(index);
+    install_stream(&directory, FIXTURE, 100).unwrap();
+    let index = Index::open(&directory).unwrap();
     assert_contains_exactly(&index, 2..12);
     assert_eq!(index.get_durable_marker().unwrap(), b"fixture");
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fjall::{Readable, Slice};
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use nilhaven_index::Index;
+use nilhaven_index::SnapshotReceiver;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -136,8 +136,8 @@ pub(crate) fn receive_state(
     });
     State::build_records(incoming.path(), records.flatten())?;
 
-    let index = Index::open(incoming.path().join(INDEX_DIRECTORY)).map_err(convert_index_error)?;
-    let mut receiver = index.create_snapshot_receiver();
+    let mut receiver = SnapshotReceiver::open(incoming.path().join(INDEX_DIRECTORY))
+        .map_err(convert_index_error)?;
     loop {
         match chunks.next().flatten() {
             Some(Chunk::Index(bytes)) => {
@@ -151,8 +151,6 @@ pub(crate) fn receive_state(
             }
         }
     }
-    index
-        .install_snapshot(receiver)
-        .map_err(convert_index_error)?;
+    receiver.finish().map_err(convert_index_error)?;
     Ok(incoming)
 }
