@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use nilhaven_index::Features;
 use nilhaven_manifest::NodeId;
 use nilhaven_node::clock::{read_clocks, read_monotonic};
 use nilhaven_protocol::member::{BatchError, OpenedBatch};
 use nilhaven_protocol::message::{Batch, MemberMessage, Scores};
 use nilhaven_protocol::time::{Micros, SECOND};
-use nilhaven_scoring::{Scorer, ScoringError};
+use nilhaven_scoring::{BuiltInScorer, Level, Scorer, ScoringError, convert_to_unix_day};
 use nilhaven_store::{Stale, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -44,6 +45,28 @@ impl Decline {
     }
 }
 
+/// An opened batch with the index's entry for each of its tokens.
+struct MatchedBatch {
+    batch: OpenedBatch,
+    features: Vec<Option<Features>>,
+    store_time_s: u32,
+}
+
+impl MatchedBatch {
+    fn create_scores(&self, levels: impl IntoIterator<Item = Level>) -> Scores {
+        let scores = levels
+            .into_iter()
+            .zip(&self.features)
+            .map(|(level, features)| {
+                let age_s = features.map_or(u32::MAX, |features| {
+                    self.store_time_s.saturating_sub(features.saved_at_s())
+                });
+                (level.value(), age_s)
+            });
+        self.batch.create_scores(scores, &mut rand::rng())
+    }
+}
+
 /// The member's side of hops 4 and 5.
 pub struct Responder {
     exchange: Arc<Exchange>,
@@ -64,42 +87,21 @@ impl Responder {
         })
     }
 
-    /// Answers `batch` from a task.
+    /// Answers `batch`: at once with a built-in scorer, and from a task with a scoring service.
     pub fn handle_batch(self: &Arc<Self>, coordinator: NodeId, batch: Batch) {
-        let responder = Arc::clone(self);
-        let permit = Arc::clone(&self.capacity).try_acquire_owned().ok();
-        tokio::spawn(async move {
-            let batch_id = batch.batch_id;
-            let message = match responder.score_batch(batch, permit).await {
-                Ok(scores) => MemberMessage::Scores(scores),
-                Err(cause) => {
-                    responder.log_decline(coordinator, &cause);
-                    metrics::counter!("nilhaven_batches_declined_total", "cause" => cause.get_label()).increment(1);
-                    MemberMessage::Decline { batch_id }
-                }
-            };
-            responder
-                .exchange
-                .network
-                .send_message(coordinator, message);
-        });
-    }
-
-    fn log_decline(&self, coordinator: NodeId, cause: &Decline) {
-        let now = read_monotonic();
-        if now >= self.next_warning_at.load(Ordering::Relaxed) {
-            self.next_warning_at
-                .store(now + WARNING_INTERVAL, Ordering::Relaxed);
-            tracing::warn!(%coordinator, %cause, "declining a batch");
+        let batch_id = batch.batch_id;
+        let result = self
+            .match_batch(batch)
+            .and_then(|matched| match self.scorer.get_built_in() {
+                Some(scorer) => self.score_inline(coordinator, &matched, scorer),
+                None => self.score_in_task(coordinator, batch_id, matched),
+            });
+        if let Err(cause) = result {
+            self.decline_batch(coordinator, batch_id, &cause);
         }
     }
 
-    async fn score_batch(
-        &self,
-        batch: Batch,
-        permit: Option<OwnedSemaphorePermit>,
-    ) -> Result<Scores, Decline> {
-        let _permit = permit.ok_or(Decline::Backlog)?;
+    fn match_batch(&self, batch: Batch) -> Result<MatchedBatch, Decline> {
         let mut batch = self
             .exchange
             .read_gateway(|gateway| OpenedBatch::open(batch, gateway, read_clocks()))?;
@@ -107,16 +109,82 @@ impl Responder {
         let store_time_s = self.store.lookup_all(&batch.tokens, &mut features)?;
         let fresh_start_s = self.store.get_fresh_start_s()?;
         batch.fresh_window = batch.fresh_window.extend_to(fresh_start_s, store_time_s);
-        let levels = self
-            .scorer
-            .score_batch(&batch.tokens, &features, batch.unix_ms)
-            .await?;
-        let scores = levels.iter().zip(&features).map(|(level, features)| {
-            let age_s = features.map_or(u32::MAX, |features| {
-                store_time_s.saturating_sub(features.saved_at_s())
-            });
-            (level.value(), age_s)
+        Ok(MatchedBatch {
+            batch,
+            features,
+            store_time_s,
+        })
+    }
+
+    /// Computes the response while the batch is in the CPU cache. An injected delay holds only the result.
+    fn score_inline(
+        self: &Arc<Self>,
+        coordinator: NodeId,
+        matched: &MatchedBatch,
+        scorer: &BuiltInScorer,
+    ) -> Result<(), Decline> {
+        let today_unix_day = convert_to_unix_day(matched.batch.unix_ms);
+        let scores = matched.create_scores(scorer.iter_levels(&matched.features, today_unix_day));
+        let Some(delay) = self.scorer.start_delay() else {
+            self.send_scores(coordinator, scores);
+            return Ok(());
+        };
+        let (responder, permit) = (Arc::clone(self), self.acquire_permit()?);
+        tokio::spawn(async move {
+            delay.await;
+            responder.send_scores(coordinator, scores);
+            drop(permit);
         });
-        Ok(batch.create_scores(scores, &mut rand::rng()))
+        Ok(())
+    }
+
+    fn score_in_task(
+        self: &Arc<Self>,
+        coordinator: NodeId,
+        batch_id: u64,
+        matched: MatchedBatch,
+    ) -> Result<(), Decline> {
+        let (responder, permit) = (Arc::clone(self), self.acquire_permit()?);
+        tokio::spawn(async move {
+            let MatchedBatch {
+                batch, features, ..
+            } = &matched;
+            match responder
+                .scorer
+                .score_batch(&batch.tokens, features, batch.unix_ms)
+                .await
+            {
+                Ok(levels) => responder.send_scores(coordinator, matched.create_scores(levels)),
+                Err(error) => responder.decline_batch(coordinator, batch_id, &error.into()),
+            }
+            drop(permit);
+        });
+        Ok(())
+    }
+
+    fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, Decline> {
+        Arc::clone(&self.capacity)
+            .try_acquire_owned()
+            .map_err(|_| Decline::Backlog)
+    }
+
+    fn send_scores(&self, coordinator: NodeId, scores: Scores) {
+        self.exchange
+            .network
+            .send_message(coordinator, MemberMessage::Scores(scores));
+    }
+
+    fn decline_batch(&self, coordinator: NodeId, batch_id: u64, cause: &Decline) {
+        let now = read_monotonic();
+        if now >= self.next_warning_at.load(Ordering::Relaxed) {
+            self.next_warning_at
+                .store(now + WARNING_INTERVAL, Ordering::Relaxed);
+            tracing::warn!(%coordinator, %cause, "declining a batch");
+        }
+        metrics::counter!("nilhaven_batches_declined_total", "cause" => cause.get_label())
+            .increment(1);
+        self.exchange
+            .network
+            .send_message(coordinator, MemberMessage::Decline { batch_id });
     }
 }

@@ -90,8 +90,17 @@ impl BuiltInScorer {
 
     /// Scores every element, with level 0 for `None`. A miss does the same work as a match.
     pub fn score_all(&self, features: &[Option<Features>], today_unix_day: u32) -> Vec<Level> {
+        self.iter_levels(features, today_unix_day).collect()
+    }
+
+    /// Like [`Self::score_all`], without an allocation.
+    pub fn iter_levels(
+        &self,
+        features: &[Option<Features>],
+        today_unix_day: u32,
+    ) -> impl Iterator<Item = Level> {
         let placeholder = Features::from_report(0, 0, None, 0);
-        let score_one = |features: &Option<Features>| {
+        let score_one = move |features: &Option<Features>| {
             let is_match = features.is_some();
             let input = std::hint::select_unpredictable(is_match, *features, Some(placeholder));
             // `black_box` keeps the compiler from skipping the computation for a miss.
@@ -99,7 +108,7 @@ impl BuiltInScorer {
                 std::hint::black_box(self.score(&input.unwrap_or(placeholder), today_unix_day));
             Level(level.0 * u8::from(is_match))
         };
-        features.iter().map(score_one).collect()
+        features.iter().map(score_one)
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
+use tokio::time::Sleep;
 
 pub use crate::built_in::{BuiltInScorer, convert_to_unix_day};
 pub use crate::config::{CategoryWeights, ScorerConfig, ScorerConfigError, Thresholds};
@@ -63,6 +64,25 @@ impl Scorer {
         );
     }
 
+    /// Returns the scorer if it is built in. It needs no task; pair it with [`Self::start_delay`].
+    pub fn get_built_in(&self) -> Option<&BuiltInScorer> {
+        match &self.backend {
+            Backend::BuiltIn(scorer) => Some(scorer),
+            Backend::Service(_) => None,
+        }
+    }
+
+    /// Starts the injected delay of one batch, if there is any.
+    pub fn start_delay(&self) -> Option<Sleep> {
+        let delay = Duration::from_micros(self.extra_delay_us.load(Ordering::Relaxed))
+            + self
+                .delay_sampler
+                .as_ref()
+                .map_or(Duration::ZERO, DelaySampler::sample_delay);
+        (delay > TIMER_OVERSHOOT / 2)
+            .then(|| tokio::time::sleep(delay.saturating_sub(TIMER_OVERSHOOT)))
+    }
+
     /// Returns one level per token, after a time that does not depend on `features`. `features[i]`
     /// is the index's entry for `tokens[i]`, and `unix_ms` is the batch's timestamp.
     ///
@@ -79,13 +99,8 @@ impl Scorer {
             features.len(),
             "tokens and features must have equal lengths"
         );
-        let delay = Duration::from_micros(self.extra_delay_us.load(Ordering::Relaxed))
-            + self
-                .delay_sampler
-                .as_ref()
-                .map_or(Duration::ZERO, DelaySampler::sample_delay);
-        if delay > TIMER_OVERSHOOT / 2 {
-            tokio::time::sleep(delay.saturating_sub(TIMER_OVERSHOOT)).await;
+        if let Some(timer) = self.start_delay() {
+            timer.await;
         }
         match &self.backend {
             Backend::BuiltIn(scorer) => {

@@ -125,7 +125,7 @@ impl OpenedBatch {
     /// Masks the response under a fresh nonce. `scores` gives, for each token, its level and the age
     /// in seconds of its latest report (`u32::MAX` without one).
     pub fn create_scores(
-        self,
+        &self,
         scores: impl Iterator<Item = (u8, u32)>,
         rng: &mut impl CryptoRng,
     ) -> Scores {
