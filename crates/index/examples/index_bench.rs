@@ -114,7 +114,7 @@ fn measure_cold_lookups<const SIZE: usize>(index: &Index, entry_count: u64) {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(SIZE as u64);
     let other_data = vec![1_u8; EVICTION_BYTES];
     let mut samples = Vec::new();
-    for _ in 0..300 {
+    for _ in 0..1_000 {
         std::hint::black_box(other_data.iter().step_by(5 * 64).max());
         samples.push(measure_batch::<SIZE>(index, entry_count, 0.02, &mut rng));
     }

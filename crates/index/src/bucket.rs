@@ -2,6 +2,8 @@
 
 use std::hint::{select_unpredictable, spin_loop};
 use std::ops::Deref;
+use std::ptr::NonNull;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 
@@ -100,8 +102,18 @@ pub(crate) fn find_features([first, second]: [&Bucket; 2], key: Key) -> Option<F
 }
 
 /// Empty buckets in a mapping of their own. Unlike heap memory, it uses huge pages and returns to
-/// the operating system when dropped.
-pub(crate) struct BucketArray(MmapRaw);
+/// the operating system when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct BucketArray {
+    /// The contents of `_mapping`, which a lookup reaches without loading that allocation.
+    buckets: NonNull<[Bucket]>,
+    _mapping: Arc<MmapRaw>,
+}
+
+// SAFETY: `buckets` only ever gives shared access to `Bucket`, which is `Sync`.
+unsafe impl Send for BucketArray {}
+// SAFETY: as above.
+unsafe impl Sync for BucketArray {}
 
 impl BucketArray {
     /// Allocates at least `min_bucket_count` buckets, and at least one page.
@@ -115,7 +127,19 @@ impl BucketArray {
         // The advice fails on a kernel without transparent huge pages, which costs only speed.
         #[cfg(target_os = "linux")]
         let _ = mapping.advise(memmap2::Advice::HugePage);
-        Self(mapping.into())
+        let mapping = MmapRaw::from(mapping);
+        let start = NonNull::new(mapping.as_mut_ptr()).expect("a mapping is not at address 0");
+        Self {
+            buckets: NonNull::slice_from_raw_parts(start.cast(), byte_count / size_of::<Bucket>()),
+            _mapping: Arc::new(mapping),
+        }
+    }
+
+    /// Returns the two buckets that may hold `key`.
+    #[inline]
+    pub fn get_buckets(&self, key: Key) -> [&Bucket; 2] {
+        let [first, second] = key.select_buckets(self.len());
+        [&self[first], &self[second]]
     }
 }
 
@@ -125,11 +149,6 @@ impl Deref for BucketArray {
     fn deref(&self) -> &[Bucket] {
         // SAFETY: the mapping is private, page-aligned and lives as long as `self`. It starts as
         // zeros, which is a valid `Bucket`, and is accessed only through these atomic fields.
-        unsafe {
-            std::slice::from_raw_parts(
-                self.0.as_mut_ptr().cast(),
-                self.0.len() / size_of::<Bucket>(),
-            )
-        }
+        unsafe { self.buckets.as_ref() }
     }
 }

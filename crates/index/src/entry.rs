@@ -1,8 +1,11 @@
 //! Keys and entries, as stored in memory and on disk.
 
+use std::hint::select_unpredictable;
+
 use nilhaven_crypto::Token;
 
 use crate::Features;
+use crate::bucket::BUCKETS_PER_PAGE;
 
 const SHARD_BITS: u32 = 6;
 /// Number of independently resized tables, and of shard files.
@@ -34,11 +37,16 @@ impl Key {
         (u64::from(self.0[0]) << 32 | u64::from(self.0[1]), self.0[2])
     }
 
-    /// Returns the key's two candidate buckets in its shard. They come from disjoint bits.
+    /// Returns the key's two candidate buckets in its shard, whose size is a whole number of pages.
+    ///
+    /// Three keys in four have both in one page, which saves a page table walk. The fourth may move
+    /// to any other page, which evens out the pages' loads (journal/index.md).
     pub fn select_buckets(self, bucket_count: usize) -> [usize; 2] {
+        let scale = |hash: u32, range: usize| ((u64::from(hash) * range as u64) >> 32) as usize;
         let (high, low) = self.to_parts();
-        [(high >> (32 - SHARD_BITS)) as u32, low]
-            .map(|hash| ((u64::from(hash) * bucket_count as u64) >> 32) as usize)
+        let first = scale((high >> (32 - SHARD_BITS)) as u32, bucket_count);
+        let in_same_page = first ^ (1 + scale(low, BUCKETS_PER_PAGE - 1));
+        [first, select_unpredictable(high % 4 == 0, scale(low, bucket_count), in_same_page)]
     }
 
     pub fn get_shard(self) -> usize {

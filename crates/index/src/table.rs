@@ -60,13 +60,13 @@ impl Table {
     /// Starts loading the two buckets of `key`.
     #[inline]
     pub fn prefetch_buckets(&self, key: Key) {
-        self.get_buckets(key).into_iter().for_each(Bucket::prefetch);
+        self.buckets.get_buckets(key).into_iter().for_each(Bucket::prefetch);
     }
 
     /// Inserts, replaces or removes one entry. Calls `on_move` with each entry that it displaces.
     #[inline]
     pub fn apply_entry(&self, entry: Entry, on_move: impl FnMut(Entry)) -> Result<(), TableFull> {
-        let buckets = self.get_buckets(entry.key);
+        let buckets = self.buckets.get_buckets(entry.key);
         let is_removal = entry.get_features().is_none();
         if find_features(buckets, entry.key).is_none() {
             return if is_removal {
@@ -136,7 +136,7 @@ impl Table {
         }
     }
 
-    pub fn get_bucket_array(&self) -> &[Bucket] {
+    pub fn get_bucket_array(&self) -> &BucketArray {
         &self.buckets
     }
 
@@ -145,12 +145,6 @@ impl Table {
             buckets: BucketArray::new(min_bucket_count),
             entry_count: AtomicUsize::new(0),
         }
-    }
-
-    #[inline]
-    pub fn get_buckets(&self, key: Key) -> [&Bucket; 2] {
-        let [first, second] = key.select_buckets(self.buckets.len());
-        [&self.buckets[first], &self.buckets[second]]
     }
 
     #[inline]

@@ -8,17 +8,34 @@ use nilhaven_crypto::Token;
 use parking_lot::Mutex;
 
 use crate::Features;
-use crate::bucket::find_features;
+use crate::bucket::{BucketArray, find_features};
 use crate::entry::{Entry, Key, SHARD_COUNT};
 use crate::resize::Resize;
 use crate::table::{PREFETCH_DISTANCE, Table};
 
 /// Lookups whose buckets are loaded together.
-const LOOKUP_GROUP_SIZE: usize = 32;
+const LOOKUP_GROUP_SIZE: usize = 128;
+
+/// The current table of each shard.
+struct Shards {
+    /// The buckets of `tables`. Side by side, they cost a lookup with cold caches no further miss.
+    buckets: [BucketArray; SHARD_COUNT],
+    /// Dropped after `buckets`, so a table's last owner unmaps its memory.
+    tables: [Arc<Table>; SHARD_COUNT],
+}
+
+impl Shards {
+    fn new(tables: [Arc<Table>; SHARD_COUNT]) -> Self {
+        Self {
+            buckets: tables.each_ref().map(|table| table.get_bucket_array().clone()),
+            tables,
+        }
+    }
+}
 
 /// Any number of threads may read while one writes. Readers take no lock.
 pub(crate) struct Tables {
-    shards: ArcSwap<[Arc<Table>; SHARD_COUNT]>,
+    shards: ArcSwap<Shards>,
     /// At most one resize runs, which bounds its extra memory. The lock serializes writers.
     resize: Mutex<Option<Resize>>,
 }
@@ -29,7 +46,7 @@ impl Tables {
         let mut tables = tables.into_iter().map(Arc::new);
         let shards = std::array::from_fn(|_| tables.next().expect("every shard has a table"));
         Self {
-            shards: ArcSwap::from_pointee(shards),
+            shards: ArcSwap::from_pointee(Shards::new(shards)),
             resize: Mutex::default(),
         }
     }
@@ -39,9 +56,9 @@ impl Tables {
         let mut shards = self.shards.load();
         for (index, entry) in entries.iter().enumerate() {
             if let Some(later) = entries.get(index + PREFETCH_DISTANCE) {
-                shards[later.key.get_shard()].prefetch_buckets(later.key);
+                shards.tables[later.key.get_shard()].prefetch_buckets(later.key);
             }
-            if let Some((shard, table)) = apply_entry(&shards, &mut resize, *entry) {
+            if let Some((shard, table)) = apply_entry(&shards.tables, &mut resize, *entry) {
                 drop(shards);
                 self.publish_table(shard, table);
                 shards = self.shards.load();
@@ -59,7 +76,7 @@ impl Tables {
             let lookups = &mut lookups[..tokens.len()];
             for (lookup, token) in lookups.iter_mut().zip(tokens) {
                 let key = Key::from_token(token);
-                *lookup = Some((shards[key.get_shard()].get_buckets(key), key));
+                *lookup = Some((shards.buckets[key.get_shard()].get_buckets(key), key));
             }
             // A loop of nothing but prefetches keeps the most page table walks in flight.
             for (buckets, _) in lookups.iter().flatten() {
@@ -73,25 +90,23 @@ impl Tables {
 
     pub fn count_entries(&self) -> usize {
         self.shards
-            .load()
-            .iter()
+            .load().tables.iter()
             .map(|table| table.count_entries())
             .sum()
     }
 
     pub fn count_bytes(&self) -> usize {
         self.shards
-            .load()
-            .iter()
+            .load().tables.iter()
             .map(|table| table.count_bytes())
             .sum()
     }
 
     /// The caller holds the `resize` lock.
     fn publish_table(&self, shard: usize, table: Table) {
-        let mut shards = <[_; SHARD_COUNT]>::clone(&self.shards.load());
+        let mut shards = self.shards.load().tables.clone();
         let previous = std::mem::replace(&mut shards[shard], Arc::new(table));
-        self.shards.store(Arc::new(shards));
+        self.shards.store(Arc::new(Shards::new(shards)));
         // Outlive the lookups in progress, so that no reader pays for unmapping the old table.
         while Arc::strong_count(&previous) > 1 {
             thread::yield_now();
