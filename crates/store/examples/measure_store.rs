@@ -5,6 +5,8 @@
 //! | scenario | size | measures |
 //! |---|---|---|
 //! | `idle` | groups of 5 | CPU, threads and memory with no traffic |
+//! | `steady` | reports/s | CPU and wake-ups of 40 groups of 3 at a low rate |
+//! | `memory` | seconds | resident memory of 3 nodes over time, at 100 reports/s |
 //! | `writes` | reports/s | acknowledgement latency and CPU, on distinct tokens and on one token |
 //! | `burst` | commit interval, ms | CPU for 20,000 reports/s spread over 40 groups of 3 |
 //! | `import` | reports | import rate, and the latency of live reports and lookups meanwhile |
@@ -40,6 +42,8 @@ async fn main() {
     };
     match arguments.first().map(String::as_str) {
         Some("idle") => measure_idle(get_size(40)).await,
+        Some("steady") => measure_steady(get_size(120)).await,
+        Some("memory") => measure_memory(get_size(300)).await,
         Some("writes") => measure_writes(get_size(20_000)).await,
         Some("burst") => measure_burst(get_size(40)).await,
         Some("import") => measure_import(get_size(2_000_000)).await,
@@ -47,7 +51,7 @@ async fn main() {
         Some("recovery") => measure_recovery(get_size(50_000_000)).await,
         Some("build") => measure_build(get_size(20_000_000)),
         _ => eprintln!(
-            "usage: measure_store idle|writes|burst|import|failover|recovery|build [SIZE]"
+            "usage: measure_store idle|steady|memory|writes|burst|import|failover|recovery|build [SIZE]"
         ),
     }
 }
@@ -143,6 +147,48 @@ fn clone_stores(group: &Group) -> Vec<Store> {
         .list_running()
         .map(|(_, store)| store.clone())
         .collect()
+}
+
+/// Returns how often the process's current threads have gone to sleep.
+fn count_wake_ups() -> u64 {
+    let threads = std::fs::read_dir("/proc/self/task").unwrap();
+    let read_count = |thread: std::io::Result<std::fs::DirEntry>| {
+        let status = std::fs::read_to_string(thread.ok()?.path().join("status")).ok()?;
+        let mut lines = status.lines();
+        let count = lines.find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
+        count.trim().parse::<u64>().ok()
+    };
+    threads.filter_map(read_count).sum()
+}
+
+async fn measure_steady(rate: u64) {
+    const DURATION_S: u64 = 8;
+    let groups = join_all((0..40).map(|_| Group::start(3))).await;
+    let mut stores: Vec<_> = groups.iter().flat_map(clone_stores).collect();
+    stores.shuffle(&mut rand::rng());
+    send_reports(stores.clone(), 0..1_200, 600, None).await;
+    let (wake_up_count, cpu_time_s) = (count_wake_ups(), get_cpu_time_s());
+    let latencies = send_reports(stores, 1_200..1_200 + DURATION_S * rate, rate, None).await;
+    println!(
+        "{:.3} cores; {} wake-ups/s; {}",
+        (get_cpu_time_s() - cpu_time_s) / DURATION_S as f64,
+        count_wake_ups().saturating_sub(wake_up_count) / DURATION_S,
+        describe_latencies(latencies)
+    );
+}
+
+async fn measure_memory(duration_s: u64) {
+    const RATE: u64 = 100;
+    const REPORTS_PER_SAMPLE: u64 = 30 * RATE;
+    let mut group = Group::new(3);
+    // As at a low rate, each report is a commit of its own.
+    group.options.commit_interval_ms = 0;
+    group.start_all().await;
+    for start in (0..duration_s * RATE).step_by(REPORTS_PER_SAMPLE as usize) {
+        let end = start + REPORTS_PER_SAMPLE;
+        send_reports(clone_stores(&group), start..end, RATE, None).await;
+        println!("{end} reports: {}", describe_process());
+    }
 }
 
 async fn measure_writes(rate: u64) {
