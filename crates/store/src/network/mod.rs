@@ -1,6 +1,5 @@
 //! Communication between the store nodes of one member.
 
-mod commit_notices;
 pub(crate) mod links;
 pub(crate) mod messages;
 pub(crate) mod raft_client;

@@ -3,19 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, ready};
-use futures::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{RPCOption, stream_append_sequential};
+use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
-use super::commit_notices::CommitNoticeLimiter;
 use super::links::Links;
 use super::messages::{AppendResponse, RaftMessage, Request};
 use super::transfer::send_snapshot;
@@ -87,23 +83,6 @@ impl RaftNetworkV2<Types> for RaftClient {
             .call::<AppendResponse>(RaftMessage::Append(request), timeout)
             .await?
             .into())
-    }
-
-    fn stream_append<'s, S>(
-        &'s mut self,
-        requests: S,
-        option: RPCOption,
-    ) -> BoxFuture<
-        's,
-        Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
-    >
-    where
-        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
-    {
-        let mut limiter = CommitNoticeLimiter::new(Instant::now());
-        let requests =
-            requests.filter(move |request| ready(limiter.admit_request(request, Instant::now())));
-        stream_append_sequential(self, requests, option)
     }
 
     async fn vote(
