@@ -28,6 +28,9 @@ const DIRECTORY_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
 /// The chunks of a snapshot of that directory.
 const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v1.postcard");
+/// A data directory, packed in the same way, whose only entry has opened the fresh window.
+const FRESH_WINDOW_FIXTURE: &[u8] =
+    include_bytes!("../../../tests/fixtures/fresh-window-v1.postcard");
 
 fn create_fixture_entries() -> Vec<Entry> {
     let save = |report_id, token_numbers| Operation::Save(create_report(report_id, token_numbers));
@@ -52,7 +55,11 @@ fn create_fixture_entries() -> Vec<Entry> {
 }
 
 fn unpack_directory(path: &Path) {
-    for (name, contents) in decode::<BTreeMap<&str, Option<&[u8]>>>(DIRECTORY_FIXTURE).unwrap() {
+    unpack_fixture(DIRECTORY_FIXTURE, path);
+}
+
+fn unpack_fixture(fixture: &[u8], path: &Path) {
+    for (name, contents) in decode::<BTreeMap<&str, Option<&[u8]>>>(fixture).unwrap() {
         match contents {
             Some(contents) => fs::write(path.join(name), contents).unwrap(),
             None => fs::create_dir(path.join(name)).unwrap(),
@@ -108,6 +115,20 @@ async fn version_1_data_directory_opens() {
         encode(&create_fixture_entries())
     );
     assert_fixture_state(&mut storage).await;
+}
+
+#[tokio::test]
+async fn version_1_fresh_window_is_read() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(FRESH_WINDOW_FIXTURE, directory.path());
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let state = storage.machine.get_current().state;
+    assert_eq!(*state.fresh_start_s.lock(), Some(86_500));
+    let entries = storage.log.try_get_log_entries(..).await.unwrap();
+    let expected = create_entry(0, Some(1), vec![Operation::SetFreshStart(Some(86_500))]);
+    assert_eq!(encode(&entries), encode(&vec![expected]));
 }
 
 #[tokio::test]
