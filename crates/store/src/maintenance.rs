@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
@@ -16,15 +17,24 @@ const CLOCK_ENTRY_INTERVAL_MS: u64 = 60_000;
 /// While a learner catches up, the log may grow to this multiple of `retained_log_bytes`, so that
 /// the entries after its snapshot are still there when it has installed it.
 const CATCH_UP_RETENTION_FACTOR: u64 = 16;
+/// Memtables are sized for imports, and would take hours to fill at a normal report rate. Flushing
+/// them this often keeps a node's memory level (journal/member-memory.md).
+const FLUSH_INTERVAL: Duration = Duration::from_secs(120);
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Every step is retried on the next pass, so errors and timeouts are ignored.
 pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
+    // A random phase keeps the nodes that start together from flushing together.
+    let mut flush_at = Instant::now() + FLUSH_INTERVAL.mul_f64(rand::random());
     loop {
         replica.snapshots.drop_abandoned_transfer();
         publish_metrics(node);
         let pass = async {
             purge_log(node, replica).await;
+            if flush_at <= Instant::now() {
+                flush_at = Instant::now() + FLUSH_INTERVAL;
+                let _ = replica.storage.flush_memtables().await;
+            }
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
                 log_clocks(node, replica).await;

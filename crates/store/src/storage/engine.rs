@@ -12,6 +12,8 @@ use crate::codec::create_corruption_error;
 /// The smallest limit that `fjall` accepts. It bounds what a restart replays.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
+/// A smaller memtable is not worth a table file.
+const MIN_FLUSH_BYTES: u64 = 256 << 10;
 const MAX_CACHED_FILES: usize = 256;
 
 /// Verifies and opens a database that [`create_database`] made.
@@ -60,6 +62,16 @@ pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Key
     database
         .keyspace(name, create_options)
         .map_err(convert_error)
+}
+
+/// Starts writing the memtables of `keyspaces` to table files, unless they are nearly empty.
+pub(super) fn flush_memtables(database: &Database, keyspaces: &[&Keyspace]) -> io::Result<()> {
+    if database.write_buffer_size() >= MIN_FLUSH_BYTES {
+        for keyspace in keyspaces {
+            keyspace.rotate_memtable().map_err(convert_error)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn sync_database(database: &Database) -> io::Result<()> {

@@ -58,7 +58,7 @@ impl LogCache {
 #[derive(Clone)]
 pub(crate) struct LogStore {
     cache: Arc<Mutex<LogCache>>,
-    database: LogDatabase,
+    pub(super) database: LogDatabase,
     writes: mpsc::Sender<(Vec<LogWrite>, Completion)>,
     vote_syncs: watch::Sender<Option<Duration>>,
     disk: DiskExecutor,

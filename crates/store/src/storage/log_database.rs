@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 
 use super::directory::DataDirectory;
 use super::engine::{
-    convert_error, create_database, create_keyspace, open_database, open_keyspace, sync_database,
+    convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
+    sync_database,
 };
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Entry, LogId, Vote};
@@ -123,6 +124,10 @@ impl LogDatabase {
             batch.commit().map_err(convert_error)?;
         }
         sync_database(&self.database)
+    }
+
+    pub(super) fn flush_memtables(&self) -> io::Result<()> {
+        flush_memtables(&self.database, &[&self.keyspace])
     }
 
     fn scan(&self, range: Range<u64>) -> fjall::Iter {

@@ -118,6 +118,14 @@ impl Storage {
         })
     }
 
+    /// Starts moving recent writes from memory to table files.
+    pub(crate) async fn flush_memtables(&self) -> io::Result<()> {
+        let (log, state) = (self.log.database.clone(), self.machine.get_current().state);
+        self.disk
+            .run(move || log.flush_memtables().and_then(|()| state.flush_memtables()))
+            .await
+    }
+
     /// Prepares for a new run of Raft: fences the previous run, makes everything durable, and makes
     /// the log continue from the applied state.
     ///

@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::engine::{
-    convert_error, create_database, create_keyspace, open_database, open_keyspace, sync_database,
+    convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
+    sync_database,
 };
 use super::schema::{
     FRESH_START_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
@@ -253,6 +254,10 @@ impl State {
             }
             snapshot.await.map_err(convert_index_error)
         }))
+    }
+
+    pub(super) fn flush_memtables(&self) -> io::Result<()> {
+        flush_memtables(&self.database, &[&self.records, &self.changes])
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {

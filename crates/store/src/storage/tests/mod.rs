@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::StorageError;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
@@ -18,8 +19,8 @@ use super::log::LogStore;
 use super::machine::StateMachine;
 use super::{DiskExecutor, Failure, Storage};
 use crate::config::StoreOptions;
-use crate::raft_types::{Entry, RaftId, Types, create_log_id};
-use crate::test_data::create_entry;
+use crate::raft_types::{Entry, Operation, RaftId, Types, create_log_id};
+use crate::test_data::{create_entry, create_report};
 
 async fn open_storage(path: &Path, options: &StoreOptions) -> io::Result<Storage> {
     Storage::open(
@@ -125,4 +126,39 @@ fn new_data_directory_is_private() {
     let path = parent.path().join("data");
     DataDirectory::open(&path).unwrap();
     assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
+}
+
+#[tokio::test]
+async fn flush_frees_the_memtables_and_keeps_the_reports() {
+    const REPORT_COUNT: usize = 5_000;
+    let (directory, options) = (TempDir::new().unwrap(), StoreOptions::default());
+    let mut storage = open_storage(directory.path(), &options).await.unwrap();
+    let saves = (0..REPORT_COUNT)
+        .map(|number| Operation::Save(create_report(&format!("case-{number}"), &[number as u8])));
+    apply_entries(
+        &mut storage.machine,
+        vec![create_entry(0, None, saves.collect())],
+    )
+    .await
+    .unwrap();
+    let state = storage.machine.get_current().state;
+    assert!(state.database.write_buffer_size() > 0);
+
+    storage.flush_memtables().await.unwrap();
+    let wait_for_flush = async {
+        while state.database.write_buffer_size() > 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_flush)
+        .await
+        .unwrap();
+    assert_eq!(
+        state
+            .read_reports(None, usize::MAX, usize::MAX)
+            .unwrap()
+            .len(),
+        REPORT_COUNT
+    );
+    assert_eq!(state.index.len(), 256);
 }
