@@ -21,7 +21,7 @@ use crate::raft_types::{Types, Vote};
 use crate::storage::directory::DataDirectory;
 use crate::storage::snapshot::{Snapshot, SnapshotData, receive_state};
 
-const BUFFERED_CHUNK_COUNT: usize = 8;
+const BUFFERED_CHUNK_COUNT: usize = 2;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers syncing and loading the largest index.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(900);
