@@ -26,6 +26,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 300;
 /// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
 const ELECTION_TIMEOUT_MIN_MS: u64 = 320;
 const ELECTION_TIMEOUT_MAX_MS: u64 = 600;
+/// The longest silence of a leader before a follower campaigns.
+pub(crate) const MAX_ELECTION_DELAY_MS: u64 = 2 * ELECTION_TIMEOUT_MAX_MS;
 
 /// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
 /// The random part separates the next candidates by more than one sync.

@@ -17,13 +17,17 @@ use super::messages::{AppendResponse, RaftMessage, Request};
 use super::transfer::send_snapshot;
 use crate::error::Unavailability;
 use crate::raft_types::{RaftId, Types, Vote};
+use crate::replica::MAX_ELECTION_DELAY_MS;
 use crate::storage::DiskExecutor;
 use crate::storage::snapshot::{Snapshot, SnapshotData};
 
-/// Heartbeats and votes are soon outdated, and the next one waits for this one.
+/// Pre-votes and handovers are soon outdated, and the next one waits for this one.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Allows for a slow disk.
+/// Allows for a slow disk. It applies to heartbeats too, and the next waits for the last: a leader
+/// that can send but not receive thus falls silent for long enough to be replaced.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(3);
+// A heartbeat and an append may each reset a follower's election timer once per timeout.
+const _: () = assert!(REPLICATION_TIMEOUT.as_millis() as u64 > 2 * MAX_ELECTION_DELAY_MS);
 
 /// Sends RPCs to `target`. As a factory, it copies itself for each new target.
 #[derive(Clone)]
@@ -74,13 +78,8 @@ impl RaftNetworkV2<Types> for RaftClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let timeout = if request.entries.is_empty() {
-            CONTROL_TIMEOUT
-        } else {
-            REPLICATION_TIMEOUT
-        };
         Ok(self
-            .call::<AppendResponse>(RaftMessage::Append(request), timeout)
+            .call::<AppendResponse>(RaftMessage::Append(request), REPLICATION_TIMEOUT)
             .await?
             .into())
     }

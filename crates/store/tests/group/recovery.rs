@@ -195,6 +195,48 @@ async fn isolated_leader_loses_its_lease() {
 }
 
 #[tokio::test]
+async fn leader_that_cannot_receive_is_replaced() {
+    let group = Group::start(5).await;
+    let leader = group.find_leader().await;
+    group.set_partition(leader, true, false);
+    let follower = group.get_store((leader + 1) % 5);
+    wait_until("another node leads", || {
+        follower
+            .get_status()
+            .leader
+            .is_some_and(|node| node != leader as u8)
+    })
+    .await;
+    let status = follower.get_status();
+    assert!(
+        status.connected_peers.contains(&(leader as u8)),
+        "only the link's idle timeout ended the leadership"
+    );
+    save_with_retries(follower, create_reports(0..1)).await;
+    group.set_partition(leader, false, false);
+    group.wait_for_report_count(0, 1).await;
+}
+
+/// Without a handover, a node stops as a leader, and the others follow it until their election timeout.
+#[tokio::test]
+async fn leader_hands_over_before_it_shuts_down() {
+    let mut group = Group::start(5).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    let leader = group.find_leader().await;
+    group.get_store(leader).shutdown();
+    group.kill_node(leader);
+    let leaders: Vec<_> = group
+        .list_running()
+        .map(|(_, store)| store.get_status().leader)
+        .collect();
+    assert!(
+        leaders.iter().any(|&known| known != Some(leader as u8)),
+        "{leaders:?}"
+    );
+    save_with_retries(group.get_store((leader + 1) % 5), create_reports(1..2)).await;
+}
+
+#[tokio::test]
 async fn empty_node_receives_a_snapshot_after_the_log_is_purged() {
     let mut group = Group::new(3);
     group.options.retained_log_bytes = 10_000;
