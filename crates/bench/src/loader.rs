@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use nilhaven_api::Category;
+use nilhaven_api::{Category, ValidReport};
 use nilhaven_cluster::{NodeInfo, PreparedCluster};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::CombinedKey;
@@ -241,6 +241,7 @@ fn collect_reports(chunks: &[Chunk], member: usize, reference_unix_day: u32) -> 
                 });
                 let report = &mut reports[report_index];
                 report
+                    .content
                     .identifiers
                     .push(chunk.identifiers[usize::from(index)].clone());
                 report.tokens.push(chunk.tokens[usize::from(index)]);
@@ -258,10 +259,9 @@ fn create_empty_report(
     profile: ReportProfile,
     reference_unix_day: u32,
 ) -> StoredReport {
-    StoredReport {
+    let content = ValidReport {
         report_id: format!("history-{index:08}"),
         identifiers: Vec::new(),
-        tokens: Vec::new(),
         category: Category::ALL[usize::from(profile.get_category_index())],
         confirmed_at_ms: profile.get_confirmed_unix_s(reference_unix_day) * 1000,
         amount_minor: profile.get_amount_minor(),
@@ -269,5 +269,9 @@ fn create_empty_report(
             .get_amount_minor()
             .map(|_| SYNTHETIC_CURRENCY.to_owned()),
         expires_at_ms: None,
+    };
+    StoredReport {
+        content,
+        tokens: Vec::new(),
     }
 }

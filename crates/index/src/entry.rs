@@ -46,7 +46,10 @@ impl Key {
         let (high, low) = self.to_parts();
         let first = scale((high >> (32 - SHARD_BITS)) as u32, bucket_count);
         let in_same_page = first ^ (1 + scale(low, BUCKETS_PER_PAGE - 1));
-        [first, select_unpredictable(high % 4 == 0, scale(low, bucket_count), in_same_page)]
+        [
+            first,
+            select_unpredictable(high % 4 == 0, scale(low, bucket_count), in_same_page),
+        ]
     }
 
     pub fn get_shard(self) -> usize {

@@ -60,7 +60,10 @@ impl Table {
     /// Starts loading the two buckets of `key`.
     #[inline]
     pub fn prefetch_buckets(&self, key: Key) {
-        self.buckets.get_buckets(key).into_iter().for_each(Bucket::prefetch);
+        self.buckets
+            .get_buckets(key)
+            .into_iter()
+            .for_each(Bucket::prefetch);
     }
 
     /// Inserts, replaces or removes one entry. Calls `on_move` with each entry that it displaces.

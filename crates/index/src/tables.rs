@@ -27,7 +27,9 @@ struct Shards {
 impl Shards {
     fn new(tables: [Arc<Table>; SHARD_COUNT]) -> Self {
         Self {
-            buckets: tables.each_ref().map(|table| table.get_bucket_array().clone()),
+            buckets: tables
+                .each_ref()
+                .map(|table| table.get_bucket_array().clone()),
             tables,
         }
     }
@@ -90,14 +92,18 @@ impl Tables {
 
     pub fn count_entries(&self) -> usize {
         self.shards
-            .load().tables.iter()
+            .load()
+            .tables
+            .iter()
             .map(|table| table.count_entries())
             .sum()
     }
 
     pub fn count_bytes(&self) -> usize {
         self.shards
-            .load().tables.iter()
+            .load()
+            .tables
+            .iter()
             .map(|table| table.count_bytes())
             .sum()
     }

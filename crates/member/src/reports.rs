@@ -36,13 +36,7 @@ impl Node {
         let mut tokens = tokens.into_iter();
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
-            report_id: report.report_id,
-            identifiers: report.identifiers,
-            category: report.category,
-            confirmed_at_ms: report.confirmed_at_ms,
-            amount_minor: report.amount_minor,
-            currency: report.currency,
-            expires_at_ms: report.expires_at_ms,
+            content: report,
         });
         let reports = reports.collect();
         let outcomes = match allowance {
@@ -59,15 +53,7 @@ pub fn convert_record(record: ReportRecord) -> SavedReport {
     SavedReport {
         tokens: tokens.map(|token| hex::encode(token.0)).collect(),
         report_id: record.report_id,
-        report: record.report.map(|report| ValidReport {
-            report_id: report.report_id,
-            identifiers: report.identifiers,
-            category: report.category,
-            confirmed_at_ms: report.confirmed_at_ms,
-            amount_minor: report.amount_minor,
-            currency: report.currency,
-            expires_at_ms: report.expires_at_ms,
-        }),
+        report: record.report.map(|report| report.content),
         state: record.state,
     }
 }

@@ -11,6 +11,7 @@
 //! | `burst` | commit interval, ms | CPU for 20,000 reports/s spread over 40 groups of 3 |
 //! | `import` | reports | import rate, and the latency of live reports and lookups meanwhile |
 //! | `failover` | repetitions | election time, the oldest lease on the other nodes, and a group restart |
+//! | `one-way` | repetitions | the same, when the leader can still send |
 //! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
 //! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
 
@@ -47,11 +48,12 @@ async fn main() {
         Some("writes") => measure_writes(get_size(20_000)).await,
         Some("burst") => measure_burst(get_size(40)).await,
         Some("import") => measure_import(get_size(2_000_000)).await,
-        Some("failover") => measure_failover(get_size(10)).await,
+        Some("failover") => measure_failover(get_size(10), true).await,
+        Some("one-way") => measure_failover(get_size(10), false).await,
         Some("recovery") => measure_recovery(get_size(50_000_000)).await,
         Some("build") => measure_build(get_size(20_000_000)),
         _ => eprintln!(
-            "usage: measure_store idle|steady|memory|writes|burst|import|failover|recovery|build [SIZE]"
+            "usage: measure_store idle|steady|memory|writes|burst|import|failover|one-way|recovery|build [SIZE]"
         ),
     }
 }
@@ -215,7 +217,7 @@ async fn measure_writes(rate: u64) {
         let started_at = Instant::now();
         group
             .get_store(0)
-            .retract_report(&create_scattered_report(number, &[0]).report_id)
+            .retract_report(&create_scattered_report(number, &[0]).content.report_id)
             .await
             .unwrap();
         latencies.push(started_at.elapsed());
@@ -282,7 +284,7 @@ async fn measure_import(report_count: u64) {
     );
 }
 
-async fn measure_failover(repetition_count: u64) {
+async fn measure_failover(repetition_count: u64, blocks_outbound: bool) {
     let mut group = Group::start(5).await;
     let (mut outages, mut lease_ages, mut rejoins, mut restarts) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -290,7 +292,7 @@ async fn measure_failover(repetition_count: u64) {
         sleep(Duration::from_millis(rand::random_range(1_000..1_500))).await;
         let leader = group.find_leader().await;
         // Silence is the slow case: no connection closes.
-        group.set_partition(leader, true, true);
+        group.set_partition(leader, true, blocks_outbound);
         let started_at = Instant::now();
         let write = async {
             save_with_retries(

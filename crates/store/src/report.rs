@@ -3,12 +3,11 @@
 use std::collections::HashSet;
 use std::fmt;
 
-use nilhaven_api::Category;
+use nilhaven_api::ValidReport;
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
-use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_index::Features;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::StoreError;
 
@@ -20,34 +19,73 @@ pub const MAX_REPORT_ID_BYTES: usize = 1024;
 const MAX_REPORT_BYTES: usize = 1 << 20;
 
 /// A normalized and tokenized fraud report.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct StoredReport {
-    /// The client's ID, unique within the member.
-    pub report_id: String,
-    /// The flagged identifiers, kept so that tokens can be recomputed.
-    pub identifiers: Vec<NormalizedIdentifier>,
+    /// What the client sent. The identifiers are kept so that tokens can be recomputed.
+    pub content: ValidReport,
     /// The token of each identifier, in the same order.
     pub tokens: Vec<Token>,
-    /// Kind of fraud.
-    pub category: Category,
-    /// When the fraud was confirmed, in Unix milliseconds.
-    pub confirmed_at_ms: i64,
-    /// Amount in minor units of `currency`.
-    pub amount_minor: Option<u64>,
-    /// ISO 4217 code.
-    pub currency: Option<String>,
-    /// When the report stops counting, in Unix milliseconds.
-    pub expires_at_ms: Option<i64>,
+}
+
+/// The layout on disk and between nodes, which has the tokens third and must not follow the API type.
+impl Serialize for StoredReport {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let ValidReport {
+            report_id,
+            identifiers,
+            category,
+            confirmed_at_ms,
+            amount_minor,
+            currency,
+            expires_at_ms,
+        } = &self.content;
+        (
+            report_id,
+            identifiers,
+            &self.tokens,
+            category,
+            confirmed_at_ms,
+            amount_minor,
+            currency,
+            expires_at_ms,
+        )
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredReport {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (
+            report_id,
+            identifiers,
+            tokens,
+            category,
+            confirmed_at_ms,
+            amount_minor,
+            currency,
+            expires_at_ms,
+        ) = Deserialize::deserialize(deserializer)?;
+        let content = ValidReport {
+            report_id,
+            identifiers,
+            category,
+            confirmed_at_ms,
+            amount_minor,
+            currency,
+            expires_at_ms,
+        };
+        Ok(Self { content, tokens })
+    }
 }
 
 impl StoredReport {
     /// Returns what this report contributes to the features of each of its tokens.
     pub fn to_features(&self, saved_at_s: u32) -> Features {
-        let confirmed_unix_s = self.confirmed_at_ms.div_euclid(1000);
+        let confirmed_unix_s = self.content.confirmed_at_ms.div_euclid(1000);
         Features::from_report(
-            self.category.to_index(),
+            self.content.category.to_index(),
             confirmed_unix_s,
-            self.amount_minor,
+            self.content.amount_minor,
             saved_at_s,
         )
     }
@@ -62,29 +100,33 @@ impl StoredReport {
 
     /// Compares what the client sent. Identifier order and tokens are not part of that.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
-        self.category == other.category
-            && self.confirmed_at_ms == other.confirmed_at_ms
-            && self.amount_minor == other.amount_minor
-            && self.currency == other.currency
-            && self.expires_at_ms == other.expires_at_ms
-            && (self.identifiers == other.identifiers
-                || self.identifiers.iter().collect::<HashSet<_>>()
+        let (this, other) = (&self.content, &other.content);
+        this.category == other.category
+            && this.confirmed_at_ms == other.confirmed_at_ms
+            && this.amount_minor == other.amount_minor
+            && this.currency == other.currency
+            && this.expires_at_ms == other.expires_at_ms
+            && (this.identifiers == other.identifiers
+                || this.identifiers.iter().collect::<HashSet<_>>()
                     == other.identifiers.iter().collect())
     }
 
     /// Returns an upper estimate of the encoded size.
     pub(crate) fn estimate_bytes(&self) -> usize {
         let identifier_bytes: usize = self
+            .content
             .identifiers
             .iter()
             .map(|identifier| identifier.as_bytes().len() + 20)
             .sum();
-        48 + self.report_id.len() + identifier_bytes + self.currency.as_ref().map_or(0, String::len)
+        48 + self.content.report_id.len()
+            + identifier_bytes
+            + self.content.currency.as_ref().map_or(0, String::len)
     }
 
     pub(crate) fn validate(&self, position: usize) -> Result<(), StoreError> {
-        validate_report_id(&self.report_id, position)?;
-        let identifier_count = self.identifiers.len();
+        validate_report_id(&self.content.report_id, position)?;
+        let identifier_count = self.content.identifiers.len();
         let cause = if !(1..=MAX_IDENTIFIERS_PER_REPORT).contains(&identifier_count) {
             format!(
                 "it has {identifier_count} identifiers; expected 1 to {MAX_IDENTIFIERS_PER_REPORT}"
@@ -121,7 +163,7 @@ impl fmt::Debug for StoredReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("StoredReport")
-            .field("identifier_count", &self.identifiers.len())
+            .field("identifier_count", &self.content.identifiers.len())
             .finish_non_exhaustive()
     }
 }

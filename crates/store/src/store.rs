@@ -192,8 +192,11 @@ impl Store {
             .iter()
             .enumerate()
             .try_for_each(|(position, report)| report.validate(position))?;
-        let repeats_report_id =
-            reports.len() > 1 && !reports.iter().map(|report| &report.report_id).all_unique();
+        let repeats_report_id = reports.len() > 1
+            && !reports
+                .iter()
+                .map(|report| &report.content.report_id)
+                .all_unique();
         let outcomes = queue
             .write(
                 &self.inner.node,

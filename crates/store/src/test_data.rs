@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilhaven_api::Category;
+use nilhaven_api::{Category, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{IdentifierType, normalize};
 use openraft::EntryPayload;
@@ -14,18 +14,21 @@ use crate::report::StoredReport;
 pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredReport {
     let create_identifier =
         |number| normalize(IdentifierType::Device, &format!("device-{number}"), None).unwrap();
-    StoredReport {
+    let content = ValidReport {
         report_id: report_id.to_owned(),
         identifiers: token_numbers.iter().map(create_identifier).collect(),
-        tokens: token_numbers
-            .iter()
-            .map(|&number| Token([number; 16]))
-            .collect(),
         category: Category::CardFraud,
         confirmed_at_ms: 1_799_000_000_000,
         amount_minor: Some(12_500),
         currency: Some("GBP".to_owned()),
         expires_at_ms: Some(4_000_000_000_000),
+    };
+    StoredReport {
+        content,
+        tokens: token_numbers
+            .iter()
+            .map(|&number| Token([number; 16]))
+            .collect(),
     }
 }
 

@@ -69,14 +69,17 @@ pub fn build_initial_state(
         .iter()
         .enumerate()
         .try_for_each(|(position, report)| report.validate(position))?;
-    reports.sort_unstable_by(|left, right| left.report_id.cmp(&right.report_id));
+    reports.sort_unstable_by(|left, right| left.content.report_id.cmp(&right.content.report_id));
     if let Some(position) = reports
         .windows(2)
-        .position(|pair| pair[0].report_id == pair[1].report_id)
+        .position(|pair| pair[0].content.report_id == pair[1].content.report_id)
     {
         return Err(StoreError::InvalidReport {
             position,
-            cause: format!("report_id {:?} is repeated", reports[position].report_id),
+            cause: format!(
+                "report_id {:?} is repeated",
+                reports[position].content.report_id
+            ),
         });
     }
     let mut built_state: Option<PathBuf> = None;
@@ -140,7 +143,10 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
             saved_at_s: 0,
             report: Some(Cow::Borrowed(report)),
         };
-        (create_report_key(&report.report_id), encode(&record))
+        (
+            create_report_key(&report.content.report_id),
+            encode(&record),
+        )
     });
     let tally_rows = postings
         .chunk_by(|left, right| left.0 == right.0)

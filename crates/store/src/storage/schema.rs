@@ -65,8 +65,8 @@ pub(crate) struct ExpiryEntry {
 impl ExpiryEntry {
     pub(super) fn from_report(report: &StoredReport) -> Option<Self> {
         Some(Self {
-            expires_at_ms: report.expires_at_ms?,
-            report_id: report.report_id.clone(),
+            expires_at_ms: report.content.expires_at_ms?,
+            report_id: report.content.report_id.clone(),
         })
     }
 

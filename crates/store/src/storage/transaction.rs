@@ -90,7 +90,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
-        if let Some(existing) = self.read_record(&report.report_id)? {
+        if let Some(existing) = self.read_record(&report.content.report_id)? {
             return Ok(match existing.report {
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
                 _ if existing.state == ReportState::Retracted => SaveOutcome::Retracted,
@@ -104,7 +104,7 @@ impl<'a> Transaction<'a> {
             saved_at_s: convert_to_seconds(self.progress.store_time_ms),
             report: Some(Cow::Borrowed(report)),
         };
-        self.write_record(&report.report_id, record, initial_state)?;
+        self.write_record(&report.content.report_id, record, initial_state)?;
         Ok(SaveOutcome::Created)
     }
 

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use nilhaven_api::Category;
+use nilhaven_api::{Category, ValidReport};
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
@@ -30,15 +30,18 @@ pub fn create_token(number: u64) -> Token {
 pub fn create_report(report_id: impl ToString, token_numbers: &[u64]) -> StoredReport {
     let create_identifier =
         |number| normalize(IdentifierType::Device, &format!("device-{number}"), None).unwrap();
-    StoredReport {
+    let content = ValidReport {
         report_id: report_id.to_string(),
         identifiers: token_numbers.iter().map(create_identifier).collect(),
-        tokens: token_numbers.iter().copied().map(create_token).collect(),
         category: Category::MuleAccount,
         confirmed_at_ms: 1_799_000_000_000,
         amount_minor: None,
         currency: None,
         expires_at_ms: None,
+    };
+    StoredReport {
+        content,
+        tokens: token_numbers.iter().copied().map(create_token).collect(),
     }
 }
 

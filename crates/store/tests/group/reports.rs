@@ -25,10 +25,8 @@ async fn retried_report_counts_once_and_other_content_conflicts() {
     );
 
     let reordered = create_report("case-1", &[2, 1]);
-    let changed = StoredReport {
-        category: Category::Other,
-        ..report.clone()
-    };
+    let mut changed = report.clone();
+    changed.content.category = Category::Other;
     let extended = create_report("case-1", &[1, 2, 3]);
     assert_eq!(
         group
@@ -66,11 +64,9 @@ async fn retraction_restores_the_features_and_survives_a_late_retry() {
     group.wait_for_report_count(7, 1).await;
     let expected = look_up(store, 7);
 
-    let second = StoredReport {
-        category: Category::CardFraud,
-        amount_minor: Some(5_000),
-        ..create_report("second", &[7])
-    };
+    let mut second = create_report("second", &[7]);
+    second.content.category = Category::CardFraud;
+    second.content.amount_minor = Some(5_000);
     store.save_reports(vec![second.clone()]).await.unwrap();
     group.wait_for_report_count(7, 2).await;
     assert_eq!(
@@ -111,9 +107,10 @@ async fn expiry_follows_the_clock_in_both_directions() {
         let time_ms = time_ms.clone();
         store.set_unix_clock(Arc::new(move || Some(time_ms.load(Ordering::Relaxed))));
     }
-    let create_expiring = |report_id, expires_at_ms: u64| StoredReport {
-        expires_at_ms: Some(expires_at_ms as i64),
-        ..create_report(report_id, &[1])
+    let create_expiring = |report_id, expires_at_ms: u64| {
+        let mut report = create_report(report_id, &[1]);
+        report.content.expires_at_ms = Some(expires_at_ms as i64);
+        report
     };
     let reports = vec![
         create_expiring("past", NOW_MS - DAY_MS),

@@ -36,13 +36,12 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         let Some((tokens, category_index, day, amount_exponent, expiry_day)) = content else {
             return Operation::Retract { report_id };
         };
-        Operation::Save(StoredReport {
-            category: Category::from_index(category_index).unwrap(),
-            confirmed_at_ms: day * DAY_MS,
-            amount_minor: amount_exponent.map(|exponent| 10u64.pow(exponent)),
-            expires_at_ms: expiry_day.map(|day| day * DAY_MS),
-            ..create_report(&report_id, &tokens)
-        })
+        let mut report = create_report(&report_id, &tokens);
+        report.content.category = Category::from_index(category_index).unwrap();
+        report.content.confirmed_at_ms = day * DAY_MS;
+        report.content.amount_minor = amount_exponent.map(|exponent| 10u64.pow(exponent));
+        report.content.expires_at_ms = expiry_day.map(|day| day * DAY_MS);
+        Operation::Save(report)
     })
 }
 
@@ -56,6 +55,7 @@ fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_
         .flatten()
         .filter(|(report, _)| {
             report
+                .content
                 .expires_at_ms
                 .is_none_or(|time_ms| time_ms > unix_time_ms)
         })
@@ -100,7 +100,7 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
             match operation {
                 Operation::Save(report) => drop(
                     reference
-                        .entry(report.report_id.clone())
+                        .entry(report.content.report_id.clone())
                         .or_insert(Some((report.clone(), index as u32))),
                 ),
                 Operation::Retract { report_id } => drop(reference.insert(report_id.clone(), None)),
