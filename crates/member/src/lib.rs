@@ -31,7 +31,7 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         let shutdown = listen_for_shutdown()?;
         nilhaven_identifier::warm_up();
         let node = Node::start(&config, tuning)?;
-        node.wait_for_quorums().await;
+        node.wait_for_start().await;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "member node started");

@@ -26,8 +26,8 @@ use crate::tokenizer::Tokenizer;
 /// How often the store's readiness is checked and pings are considered.
 const TICK_INTERVAL: Duration = Duration::from_micros(PING_INTERVAL / 2);
 
-/// The longest that a starting node delays its HTTP server for its links.
-const LINK_START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that a starting node delays its HTTP server for its links and its store.
+const START_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running member node.
 pub struct Node {
@@ -199,16 +199,16 @@ impl Node {
         }
     }
 
-    /// Gives the links a moment to come up. Until the node listens, clients fail over to its siblings
-    /// at once; a listening node without links would refuse their queries.
-    pub async fn wait_for_quorums(&self) {
-        let deadline = Instant::now() + LINK_START_TIMEOUT;
-        while Instant::now() < deadline
-            && !self
-                .exchange
+    /// Gives the links and the store a moment to come up. Until the node listens, clients fail over to its
+    /// siblings at once; a listening node would refuse queries without links, and be slow while it starts.
+    pub async fn wait_for_start(&self) {
+        let deadline = Instant::now() + START_TIMEOUT;
+        let has_quorums = || {
+            self.exchange
                 .read_gateway(|gateway| gateway.has_quorums(read_clocks()))
-        {
-            tokio::time::sleep(LINK_START_TIMEOUT / 50).await;
+        };
+        while Instant::now() < deadline && !(has_quorums() && self.store.is_ready()) {
+            tokio::time::sleep(START_TIMEOUT / 50).await;
         }
     }
 
