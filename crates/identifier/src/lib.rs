@@ -15,6 +15,7 @@
 
 mod account;
 mod device;
+mod e164;
 mod email;
 mod error;
 mod ip;

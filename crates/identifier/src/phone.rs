@@ -7,6 +7,7 @@ use rlibphonenumber::{
 
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
+    e164::parse_plain_e164,
     text::{is_digits, strip_prefix_ignoring_case},
 };
 
@@ -89,6 +90,9 @@ fn is_extension(suffix: &str) -> bool {
 }
 
 fn parse_number(dialed: &str, region: Option<Region>) -> Result<PhoneNumber, InvalidIdentifier> {
+    if let Some(number) = parse_plain_e164(dialed) {
+        return Ok(number);
+    }
     PhoneNumber::parse(dialed, region).map_err(|error| match error {
         ParseError::InvalidCountryCode => InvalidIdentifier::PhoneCallingCode,
         _ => InvalidIdentifier::PhoneLayout,
