@@ -8,6 +8,7 @@ mod reports;
 mod verdicts;
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use http_body_util::{Either, Full};
 use hyper::header::{self, HeaderValue};
@@ -24,20 +25,25 @@ pub(crate) type Request = hyper::Request<RequestBody>;
 
 /// The routes of one node type.
 pub(crate) trait Router: Send + Sync + 'static {
-    fn route_request(
-        &self,
+    /// Answers any request, with a problem document if it fails.
+    ///
+    /// An HTTP/2 stream's task holds the future until the response, so it should be small.
+    fn answer_request(
+        self: Arc<Self>,
         request: Request,
-    ) -> impl Future<Output = Result<Response, Rejection>> + Send;
+    ) -> impl Future<Output = Response> + Send + 'static;
 }
 
-/// Answers any request, with a problem document if it fails.
-pub(crate) async fn answer_request(router: &impl Router, mut request: Request) -> Response {
+/// Answers `request` with the result of `route_request`, which sees HEAD as GET.
+async fn apply_route<F: Future<Output = Result<Response, Rejection>>>(
+    mut request: Request,
+    route_request: impl FnOnce(Request) -> F,
+) -> Response {
     let is_head = request.method() == Method::HEAD;
     if is_head {
         *request.method_mut() = Method::GET;
     }
-    let mut response = router
-        .route_request(request)
+    let mut response = route_request(request)
         .await
         .unwrap_or_else(Rejection::into_response);
     if is_head {
