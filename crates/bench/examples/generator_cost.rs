@@ -10,18 +10,13 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use nilhaven_api::{
-    Allowance, IdentifierResult, Injection, ManifestReceipt, NodeStatus, ReportOutcome,
-    ValidReport, Verdict,
-};
+use nilhaven_api::{IdentifierResult, NodeStatus, Verdict};
 use nilhaven_bench::{
     Deployment, HttpVersion, LoadOptions, Measurements, NodeEndpoint, NodeRecord, RunClock,
     run_load,
 };
 use nilhaven_http::{
-    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
-    ReportError, RetractOutcome, SavedReport, ServerOptions, Unavailable, ValidQuery, serve_member,
+    MemberBackend, NodeBackend, QueryError, QueryOutcome, ServerOptions, ValidQuery, serve_member,
 };
 use nilhaven_workload::{Target, Traffic, load_workload};
 use rustix::time::{ClockId, clock_gettime};
@@ -44,20 +39,6 @@ impl NodeBackend for DelayBackend {
 
     async fn get_status(&self) -> NodeStatus {
         NodeStatus::default()
-    }
-
-    async fn get_manifest(&self) -> Bytes {
-        Bytes::new()
-    }
-
-    async fn submit_manifest(&self, _: Bytes) -> Result<ManifestReceipt, ManifestError> {
-        Err(ManifestError::Rejected(
-            "this backend has no manifest".into(),
-        ))
-    }
-
-    fn set_injection(&self, _: Injection) -> Result<(), InjectionDisabled> {
-        Err(InjectionDisabled)
     }
 }
 
@@ -85,30 +66,6 @@ impl MemberBackend for DelayBackend {
             min_responders: 20,
             identifiers: vec![result; query.identifiers.len()],
         })
-    }
-
-    async fn save_reports(
-        &self,
-        _: Vec<ValidReport>,
-        _: Allowance,
-    ) -> Result<Vec<ReportOutcome>, ReportError> {
-        Err(ReportError::NotSaved("this backend has no store".into()))
-    }
-
-    async fn get_report(&self, _: &str) -> Result<Option<SavedReport>, Unavailable> {
-        Ok(None)
-    }
-
-    async fn retract_report(&self, _: &str) -> Result<RetractOutcome, ReportError> {
-        Ok(RetractOutcome::NotFound)
-    }
-
-    async fn export_reports(
-        &self,
-        _: Option<String>,
-        _: usize,
-    ) -> Result<Vec<SavedReport>, Unavailable> {
-        Ok(Vec::new())
     }
 }
 

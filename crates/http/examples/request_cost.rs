@@ -15,13 +15,9 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use nilhaven_api::{
-    Allowance, IdentifierResult, Injection, ManifestReceipt, NodeStatus, ReportOutcome,
-    ValidReport, Verdict,
-};
+use nilhaven_api::{IdentifierResult, NodeStatus, Verdict};
 use nilhaven_http::{
-    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
-    ReportError, RetractOutcome, SavedReport, ServerOptions, Unavailable, ValidQuery, serve_member,
+    MemberBackend, NodeBackend, QueryError, QueryOutcome, ServerOptions, ValidQuery, serve_member,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,7 +27,6 @@ use tokio::runtime::{Builder, Runtime};
 const TOKEN: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
 const BODY: &str = r#"{"query_id":"01943f2e-7c00-7abc-8def-0123456789ab","identifiers":[{"type":"device","value":"d-1234567"},{"type":"iban","value":"GB82 WEST 1234 5698 7654 32"}]}"#;
 const CONCURRENCY: usize = 32;
-const UNSUPPORTED: &str = "the benchmark backend only answers queries";
 
 thread_local! {
     static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
@@ -66,18 +61,6 @@ impl NodeBackend for FixedBackend {
     async fn get_status(&self) -> NodeStatus {
         NodeStatus::default()
     }
-
-    async fn get_manifest(&self) -> Bytes {
-        Bytes::new()
-    }
-
-    async fn submit_manifest(&self, _: Bytes) -> Result<ManifestReceipt, ManifestError> {
-        Err(ManifestError::Rejected(UNSUPPORTED.into()))
-    }
-
-    fn set_injection(&self, _: Injection) -> Result<(), InjectionDisabled> {
-        Err(InjectionDisabled)
-    }
 }
 
 impl MemberBackend for FixedBackend {
@@ -103,30 +86,6 @@ impl MemberBackend for FixedBackend {
             min_responders: 20,
             identifiers,
         })
-    }
-
-    async fn save_reports(
-        &self,
-        _: Vec<ValidReport>,
-        _: Allowance,
-    ) -> Result<Vec<ReportOutcome>, ReportError> {
-        Err(ReportError::NotSaved(UNSUPPORTED.into()))
-    }
-
-    async fn get_report(&self, _: &str) -> Result<Option<SavedReport>, Unavailable> {
-        Err(Unavailable(UNSUPPORTED.into()))
-    }
-
-    async fn retract_report(&self, _: &str) -> Result<RetractOutcome, ReportError> {
-        Err(ReportError::NotSaved(UNSUPPORTED.into()))
-    }
-
-    async fn export_reports(
-        &self,
-        _: Option<String>,
-        _: usize,
-    ) -> Result<Vec<SavedReport>, Unavailable> {
-        Err(Unavailable(UNSUPPORTED.into()))
     }
 }
 

@@ -14,7 +14,13 @@ use nilhaven_api::{
 };
 use uuid::Uuid;
 
+/// The cause with which the provided methods fail.
+const UNSUPPORTED: &str = "this backend serves queries only";
+
 /// Operations that both node types provide.
+///
+/// The provided methods, here and in [`MemberBackend`], are those of a benchmark's backend that
+/// serves queries only: it has no manifest and no reports, and refuses to change either.
 pub trait NodeBackend: Send + Sync + 'static {
     /// Returns whether the node has caught up and has its quorums.
     fn is_ready(&self) -> bool;
@@ -23,16 +29,22 @@ pub trait NodeBackend: Send + Sync + 'static {
     fn get_status(&self) -> impl Future<Output = NodeStatus> + Send;
 
     /// Returns the newest installed signed manifest, as JSON.
-    fn get_manifest(&self) -> impl Future<Output = Bytes> + Send;
+    fn get_manifest(&self) -> impl Future<Output = Bytes> + Send {
+        async { Bytes::from_static(b"null") }
+    }
 
     /// Parses, verifies and durably installs a signed manifest.
     fn submit_manifest(
         &self,
-        signed_manifest: Bytes,
-    ) -> impl Future<Output = Result<ManifestReceipt, ManifestError>> + Send;
+        _signed_manifest: Bytes,
+    ) -> impl Future<Output = Result<ManifestReceipt, ManifestError>> + Send {
+        async { Err(ManifestError::Rejected(UNSUPPORTED.into())) }
+    }
 
     /// Replaces the injected faults, if the node's configuration allows injection.
-    fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled>;
+    fn set_injection(&self, _injection: Injection) -> Result<(), InjectionDisabled> {
+        Err(InjectionDisabled)
+    }
 }
 
 /// A member node.
@@ -54,28 +66,36 @@ pub trait MemberBackend: NodeBackend {
     /// Saves reports durably, and returns one outcome per report, in order.
     fn save_reports(
         &self,
-        reports: Vec<ValidReport>,
-        allowance: Allowance,
-    ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send;
+        _reports: Vec<ValidReport>,
+        _allowance: Allowance,
+    ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
 
     /// Reads one report.
     fn get_report(
         &self,
-        report_id: &str,
-    ) -> impl Future<Output = Result<Option<SavedReport>, Unavailable>> + Send;
+        _report_id: &str,
+    ) -> impl Future<Output = Result<Option<SavedReport>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
 
     /// Retracts one report durably.
     fn retract_report(
         &self,
-        report_id: &str,
-    ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send;
+        _report_id: &str,
+    ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
 
     /// Returns up to `limit` reports with IDs above `after`, in ID order; none at the end.
     fn export_reports(
         &self,
-        after: Option<String>,
-        limit: usize,
-    ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send;
+        _after: Option<String>,
+        _limit: usize,
+    ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
 }
 
 /// An aggregator node.

@@ -2,16 +2,10 @@
 
 use std::time::SystemTime;
 
-use bytes::Bytes;
-use nilhaven_api::{Allowance, Injection, ManifestReceipt, NodeStatus, ReportOutcome, ValidReport};
-use nilhaven_http::{
-    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
-    ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
-};
+use nilhaven_api::NodeStatus;
+use nilhaven_http::{MemberBackend, NodeBackend, QueryError, QueryOutcome, ValidQuery};
 
 use super::gateway::Gateway;
-
-const UNSUPPORTED: &str = "a benchmark peer serves queries only";
 
 impl NodeBackend for Gateway {
     fn is_ready(&self) -> bool {
@@ -24,18 +18,6 @@ impl NodeBackend for Gateway {
             external_bytes_sent: self.get_external_byte_count(),
             ..NodeStatus::default()
         }
-    }
-
-    async fn get_manifest(&self) -> Bytes {
-        Bytes::from_static(b"null")
-    }
-
-    async fn submit_manifest(&self, _: Bytes) -> Result<ManifestReceipt, ManifestError> {
-        Err(ManifestError::Rejected(UNSUPPORTED.into()))
-    }
-
-    fn set_injection(&self, _: Injection) -> Result<(), InjectionDisabled> {
-        Err(InjectionDisabled)
     }
 }
 
@@ -54,29 +36,5 @@ impl MemberBackend for Gateway {
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
         Ok(self.answer_query(query).await)
-    }
-
-    async fn save_reports(
-        &self,
-        _: Vec<ValidReport>,
-        _: Allowance,
-    ) -> Result<Vec<ReportOutcome>, ReportError> {
-        Err(ReportError::NotSaved(UNSUPPORTED.into()))
-    }
-
-    async fn get_report(&self, _: &str) -> Result<Option<SavedReport>, Unavailable> {
-        Err(Unavailable(UNSUPPORTED.into()))
-    }
-
-    async fn retract_report(&self, _: &str) -> Result<RetractOutcome, ReportError> {
-        Err(ReportError::NotSaved(UNSUPPORTED.into()))
-    }
-
-    async fn export_reports(
-        &self,
-        _: Option<String>,
-        _: usize,
-    ) -> Result<Vec<SavedReport>, Unavailable> {
-        Err(Unavailable(UNSUPPORTED.into()))
     }
 }
