@@ -19,7 +19,7 @@ def make_request_valid(request):
     for field in DEPENDENT_FIELDS:
         request.pop(field, None)
     if "confirmed_at" in request:
-        request["confirmed_at"] = "2027-01-05T09:30:00Z"
+        request["confirmed_at"] = "2025-01-05T09:30:00Z"
 
 
 @schemathesis.hook

@@ -21,3 +21,5 @@ pub const MAX_DEADLINE_MS: u32 = 60_000;
 pub const MAX_BODY_BYTES: usize = 64 * 1024;
 /// Largest body of a report batch.
 pub const MAX_BATCH_BODY_BYTES: usize = 4 * 1024 * 1024;
+/// How far a new report's `confirmed_at` may be ahead of the clock. It exceeds every time zone offset.
+pub const MAX_CONFIRMATION_LEAD_HOURS: i64 = 24;

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use nilhaven_identifier::NormalizedIdentifier;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
+use crate::limits::{MAX_CONFIRMATION_LEAD_HOURS, MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
 use crate::{FieldError, Identifier, normalize_identifiers};
 
 /// The kind of fraud. The order of the variants is part of the disk format: only append.
@@ -174,6 +174,22 @@ impl ReportRequest {
                 "expected a three-letter ISO 4217 code",
             )),
         }
+    }
+}
+
+impl ValidReport {
+    /// Rejects a `confirmed_at` that is too far after `now_unix_ms` for clock skew or a wrong time
+    /// zone to explain. Such a report would count as the newest one until that date.
+    ///
+    /// It is not part of [`ReportRequest::validate`], whose result must not depend on a clock.
+    pub fn check_confirmation_time(&self, now_unix_ms: i64) -> Result<(), FieldError> {
+        let lead_ms = self.confirmed_at_ms.saturating_sub(now_unix_ms);
+        if lead_ms > MAX_CONFIRMATION_LEAD_HOURS * 3_600_000 {
+            let cause =
+                format!("must not be more than {MAX_CONFIRMATION_LEAD_HOURS} hours in the future");
+            return Err(FieldError::new("confirmed_at", cause));
+        }
+        Ok(())
     }
 }
 

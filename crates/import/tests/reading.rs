@@ -318,3 +318,14 @@ fn category_labels_map_to_categories() {
         "{messages:?}"
     );
 }
+
+#[test]
+fn a_row_confirmed_far_in_the_future_is_rejected() {
+    let content =
+        format!("{HEADER}\na,device,d-1,other,2024-01-05\nb,device,d-2,other,2099-01-05\n");
+    assert_rejections(
+        &content,
+        1,
+        &["line 3: confirmed_at: must not be more than 24 hours"],
+    );
+}

@@ -176,7 +176,7 @@ fn build_report_schemas() -> Value {
         "report_id": reference_schema("ReportId"),
         "identifiers": describe_nonempty_array("Identifier", MAX_REPORT_IDENTIFIERS),
         "category": describe_enum(&Category::ALL),
-        "confirmed_at": describe_timestamp("When the fraud was confirmed; 1970 or later."),
+        "confirmed_at": describe_timestamp("When the fraud was confirmed; 1970 or later, and at most 24 hours in the future."),
         "amount_minor": {
             "type": ["integer", "null"], "minimum": 0, "maximum": u64::MAX,
             "description": "The loss, in minor units. Requires `currency`.",
@@ -228,7 +228,7 @@ fn build_report_schemas() -> Value {
             "report_id": "case-2291",
             "identifiers": [{"type": "device", "value": "d-17"}],
             "category": "mule_account",
-            "confirmed_at": "2027-01-05T09:30:00Z",
+            "confirmed_at": "2025-01-05T09:30:00Z",
         })),
         "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),

@@ -44,6 +44,12 @@ impl<B: MemberBackend> ReportRoutes<B> {
     pub(super) async fn save_report(&self, body: RequestBody) -> Result<Response, Rejection> {
         let report =
             parse_json::<ReportRequest>(&body.read_all(MAX_BODY_BYTES).await?)?.validate()?;
+        if let Some((_, error)) = self
+            .find_future_report(std::slice::from_ref(&report))
+            .await?
+        {
+            return Err(error.into());
+        }
         let receipt = self
             .save_valid_reports(vec![report], Allowance::Live)
             .await?
@@ -68,8 +74,35 @@ impl<B: MemberBackend> ReportRoutes<B> {
         })?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
         let (reports, allowance) = run_blocking(move || parse_batch(&body)).await??;
+        // A restore uses the import allowance, and must bring back whatever was once saved.
+        if allowance == Allowance::Live
+            && let Some((index, error)) = self.find_future_report(&reports).await?
+        {
+            return Err(error.with_parent(&format!("reports[{index}]")).into());
+        }
         let results = self.save_valid_reports(reports, allowance).await?;
         Ok(create_json_response(&ReportBatchResponse { results }))
+    }
+
+    /// Returns the index and the error of the first new report whose `confirmed_at` is too far ahead.
+    /// A report with a known ID passes, so that no clock changes the answer to a retry.
+    async fn find_future_report(
+        &self,
+        reports: &[ValidReport],
+    ) -> Result<Option<(usize, FieldError)>, ReportError> {
+        let now_unix_ms = i64::try_from(self.backend.get_unix_ms()).unwrap_or(i64::MAX);
+        for (index, report) in reports.iter().enumerate() {
+            if let Err(error) = report.check_confirmation_time(now_unix_ms) {
+                let saved = self.backend.get_report(&report.report_id).await;
+                if saved
+                    .map_err(|cause| ReportError::NotSaved(cause.0))?
+                    .is_none()
+                {
+                    return Ok(Some((index, error)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn save_valid_reports(

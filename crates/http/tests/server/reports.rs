@@ -4,6 +4,7 @@ use nilhaven_api::{Allowance, ReportPage};
 use nilhaven_http::ReportError;
 use serde_json::{Value, json};
 
+use crate::backend::COMMITTEE_UNIX_MS;
 use crate::client::TestNode;
 
 const SAVE: &str = "POST /v1/reports";
@@ -14,7 +15,7 @@ fn create_report(report_id: &str, device: &str) -> Value {
         "report_id": report_id,
         "identifiers": [{"type": "device", "value": device}],
         "category": "mule_account",
-        "confirmed_at": "2027-01-05T09:30:00Z",
+        "confirmed_at": "2025-01-05T09:30:00Z",
     })
 }
 
@@ -181,4 +182,39 @@ async fn export_pages_cover_every_id_once() {
             .await;
         reply.assert_problem(422, "invalid_request", Some(field));
     }
+}
+
+#[tokio::test]
+async fn confirmed_at_far_in_the_future_is_refused_unless_it_is_restored_or_already_saved() {
+    let node = TestNode::start_member().await;
+    let create_dated_report = |report_id, lead_ms: i64| {
+        let time = jiff::Timestamp::from_millisecond(COMMITTEE_UNIX_MS as i64 + lead_ms).unwrap();
+        let mut report = create_report(report_id, "d-1");
+        report["confirmed_at"] = json!(time);
+        report
+    };
+    let at_limit = create_dated_report("at-limit", 86_400_000);
+    let future = create_dated_report("future", 86_400_001);
+    assert_eq!(node.send_request(SAVE, &at_limit).await.status, 201);
+    node.send_request(SAVE, &future).await.assert_problem(
+        422,
+        "invalid_request",
+        Some("confirmed_at"),
+    );
+    let batch = json!({"reports": [create_report("other", "d-2"), future]});
+    node.send_request(SAVE_BATCH, &batch).await.assert_problem(
+        422,
+        "invalid_request",
+        Some("reports[1].confirmed_at"),
+    );
+    assert_eq!(node.backend.reports.lock().len(), 1);
+
+    let restore = json!({"reports": [future], "allowance": "import"});
+    assert_eq!(node.send_request(SAVE_BATCH, &restore).await.status, 200);
+    let retry = node.send_request(SAVE, &future).await;
+    assert_eq!(
+        (retry.status, &retry.parse_json()["outcome"]),
+        (200, &json!("duplicate"))
+    );
+    assert_eq!(node.send_request(SAVE_BATCH, &batch).await.status, 200);
 }

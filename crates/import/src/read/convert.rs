@@ -109,6 +109,10 @@ impl RowValues {
                 None => error.to_string(),
             }
         })?;
+        // The node does not check this under the import allowance.
+        report
+            .check_confirmation_time(jiff::Timestamp::now().as_millisecond())
+            .map_err(|error| error.to_string())?;
         if !self.has_report_id_column {
             report.report_id = derive_report_id(&report);
         }
