@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nilhaven_api::QueryRequest;
 use nilhaven_bench::{
-    Deployment, LoadOptions, LoadRecord, Measurements, NodeEndpoint, NodeRecord, Outcome, RunClock,
-    run_load,
+    Deployment, HttpVersion, LoadOptions, LoadRecord, Measurements, NodeEndpoint, NodeRecord,
+    Outcome, RunClock, run_load,
 };
 use nilhaven_workload::{Interval, Target, Traffic, load_workload};
 use tokio::net::{TcpListener, TcpStream};
@@ -117,7 +117,10 @@ fn run_against(
         &deployment,
         RunClock::start_after(Duration::ZERO),
         0,
-        options,
+        LoadOptions {
+            http_version: HttpVersion::Http2,
+            ..options
+        },
     )
     .unwrap();
     (traffic, load)

@@ -251,6 +251,30 @@ impl Traffic {
         senders.iter_shares().map(assign_to_least_loaded).collect()
     }
 
+    /// Returns the expected number of first attempts in the whole run, from the members for which `is_included` holds.
+    pub fn estimate_query_count(&self, is_included: impl Fn(u16) -> bool) -> f64 {
+        let mut count = 0.0;
+        for stream in &self.query_streams {
+            let clamp_time = |time_us: u64| {
+                time_us
+                    .max(stream.interval.start_us)
+                    .min(stream.interval.end_us)
+            };
+            let end_times = stream.senders.iter().skip(1).map(|(start_us, _)| *start_us);
+            for ((start_us, senders), end_us) in
+                stream.senders.iter().zip(end_times.chain([u64::MAX]))
+            {
+                let shares = senders.iter().flat_map(MemberDistribution::iter_shares);
+                let share: f64 = shares
+                    .filter_map(|(member, share)| is_included(member).then_some(share))
+                    .sum();
+                count +=
+                    share * stream.rate * (clamp_time(end_us) - clamp_time(*start_us)) as f64 / 1e6;
+            }
+        }
+        count
+    }
+
     /// Returns the highest expected number of queries and reports per second.
     pub fn estimate_peak_rate(&self) -> f64 {
         let sum_rates = |time_us: u64| {

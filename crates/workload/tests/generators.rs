@@ -209,3 +209,15 @@ fn overlapping_events_get_different_targets() {
         assert_eq!(intervals, [(0, 65_000_000), (6_000_000, 65_000_000)]);
     }
 }
+
+#[test]
+fn query_count_estimate_follows_bursts_and_outages() {
+    let traffic = Traffic::new(load_peak(&["queries.rate=4000"]), 0);
+    let is_included = |member: u16| member.is_multiple_of(3);
+    let streams = 0..traffic.query_streams.len() as u16;
+    let arrivals = streams.flat_map(|stream| traffic.iter_arrivals(stream));
+    let count = arrivals
+        .filter(|arrival| is_included(arrival.member))
+        .count();
+    assert_within_percent(traffic.estimate_query_count(is_included), count as f64, 1.0);
+}

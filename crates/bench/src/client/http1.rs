@@ -9,7 +9,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::{Origin, Request, Response, Stream};
 
 const MAX_HEADERS: usize = 24;
-const INITIAL_BUFFER_BYTES: usize = 1024;
+/// Holds a query, or a verdict, on 3 identifiers.
+const INITIAL_BUFFER_BYTES: usize = 512;
 
 /// Idle connections. The most recently used one is taken first, which keeps the set in use small.
 #[derive(Default)]
@@ -42,7 +43,7 @@ impl Pool {
     }
 }
 
-async fn exchange_messages(
+pub(super) async fn exchange_messages(
     stream: &mut Stream,
     origin: &Origin,
     request: &Request,

@@ -1,10 +1,11 @@
 //! HTTP/2 over one connection. Requests of one timer tick share a write, and responses of one batch share a read.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use h2::client::SendRequest;
+use h2::client::{ResponseFuture, SendRequest};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Uri};
 use parking_lot::Mutex;
@@ -35,11 +36,14 @@ impl Multiplexer {
         request: &Request,
     ) -> io::Result<Response> {
         let connection = self.select_connection();
-        let sender = connection
-            .get_or_try_init(|| Box::pin(open_connection(origin)))
-            .await?
-            .sender
-            .clone();
+        let sender = match connection.get() {
+            Some(open) => open.sender.clone(),
+            None => {
+                // Boxed, so that a request on an open connection reserves no memory for the handshake.
+                let open = Box::pin(connection.get_or_try_init(|| open_connection(origin)));
+                open.await?.sender.clone()
+            }
+        };
         exchange_messages(sender, origin, request)
             .await
             .map_err(|error| {
@@ -81,10 +85,39 @@ async fn open_connection(origin: &Origin) -> io::Result<Connection> {
 }
 
 async fn exchange_messages(
-    sender: SendRequest<Bytes>,
+    mut sender: SendRequest<Bytes>,
     origin: &Origin,
     request: &Request,
 ) -> Result<Response, h2::Error> {
+    poll_fn(|context| sender.poll_ready(context)).await?;
+    let (status, mut stream) = {
+        let response = start_request(sender, origin, request)?.await?;
+        (response.status().as_u16(), response.into_body())
+    };
+    let mut body = BytesMut::new();
+    while let Some(chunk) = stream.data().await {
+        let chunk = chunk?;
+        stream.flow_control().release_capacity(chunk.len())?;
+        // A body of one frame, which is the usual case, is not copied.
+        if body.is_empty() && stream.is_end_stream() {
+            return Ok(Response {
+                status,
+                body: chunk,
+            });
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(Response {
+        status,
+        body: body.freeze(),
+    })
+}
+
+fn start_request(
+    mut sender: SendRequest<Bytes>,
+    origin: &Origin,
+    request: &Request,
+) -> Result<ResponseFuture, h2::Error> {
     let mut parts = http::uri::Parts::default();
     parts.scheme = Some(origin.scheme.clone());
     parts.authority = Some(origin.authority.clone());
@@ -98,28 +131,11 @@ async fn exchange_messages(
     head.headers_mut()
         .insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
 
-    let (response, mut request_stream) = sender
-        .ready()
-        .await?
-        .send_request(head, request.body.is_empty())?;
+    let (response, mut stream) = sender.send_request(head, request.body.is_empty())?;
     if !request.body.is_empty() {
-        request_stream.send_data(request.body.clone(), true)?;
+        stream.send_data(request.body.clone(), true)?;
     }
-    let response = response.await?;
-    let status = response.status().as_u16();
-    let mut response_stream = response.into_body();
-    let mut body = BytesMut::new();
-    while let Some(chunk) = response_stream.data().await {
-        let chunk = chunk?;
-        response_stream
-            .flow_control()
-            .release_capacity(chunk.len())?;
-        body.extend_from_slice(&chunk);
-    }
-    Ok(Response {
-        status,
-        body: body.freeze(),
-    })
+    Ok(response)
 }
 
 #[cfg(test)]

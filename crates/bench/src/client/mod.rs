@@ -3,6 +3,7 @@
 mod failover;
 mod http1;
 mod http2;
+mod mixed;
 
 use std::io;
 use std::sync::Arc;
@@ -23,11 +24,15 @@ use crate::{BenchError, NodeEndpoint};
 /// The HTTP version of the load generator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum HttpVersion {
-    /// A pool with one connection for each request in flight. It avoids HTTP/2's framing and stream state, but is off
-    /// because it can exhaust the open-file limit. Use it to model HTTP/1.1 clients; see `journal/load-generator.md`.
-    Http1,
-    /// One multiplexed connection for each node.
+    /// HTTP/1.1 on idle connections, up to a limit, and HTTP/2 for all other requests. Under TLS, where a connection
+    /// costs a handshake and more memory, HTTP/2 alone.
     #[default]
+    Mixed,
+    /// A pool with one connection for each request in flight. It is off because a burst waits for new connections, and
+    /// can exhaust the open-file limit. Use it to model HTTP/1.1 clients; see `journal/load-generator.md`.
+    Http1,
+    /// One multiplexed connection for each node. It sends fewer packets, but is off because it costs both sides more
+    /// CPU time on loopback. Use it to model HTTP/2 clients; see `journal/load-generator.md`.
     Http2,
 }
 
@@ -120,27 +125,33 @@ impl Origin {
 enum Connections {
     Http1(http1::Pool),
     Http2(http2::Multiplexer),
+    Mixed(mixed::MixedConnections),
 }
 
 /// Connects on first use, and again after a failure.
 pub(crate) struct NodeClient {
-    origin: Origin,
+    origin: Arc<Origin>,
     connections: Connections,
 }
 
 impl NodeClient {
     pub(crate) fn new(endpoint: &NodeEndpoint, version: HttpVersion) -> Result<Self, BenchError> {
-        let (alpn_protocol, connections): (&[u8], _) = match version {
-            HttpVersion::Http1 => (b"http/1.1", Connections::Http1(Default::default())),
-            HttpVersion::Http2 => (b"h2", Connections::Http2(Default::default())),
+        let alpn_protocol: &[u8] = match version {
+            HttpVersion::Http1 => b"http/1.1",
+            HttpVersion::Http2 | HttpVersion::Mixed => b"h2",
         };
         let origin =
             Origin::new(endpoint, alpn_protocol).map_err(|error| BenchError::Endpoint {
                 url: endpoint.url.clone(),
                 cause: error.to_string(),
             })?;
+        let connections = match version {
+            HttpVersion::Http1 => Connections::Http1(Default::default()),
+            HttpVersion::Mixed if origin.tls.is_none() => Connections::Mixed(Default::default()),
+            HttpVersion::Http2 | HttpVersion::Mixed => Connections::Http2(Default::default()),
+        };
         Ok(Self {
-            origin,
+            origin: Arc::new(origin),
             connections,
         })
     }
@@ -150,6 +161,9 @@ impl NodeClient {
             Connections::Http1(pool) => pool.send_request(&self.origin, request).await,
             Connections::Http2(multiplexer) => {
                 multiplexer.send_request(&self.origin, request).await
+            }
+            Connections::Mixed(connections) => {
+                connections.send_request(&self.origin, request).await
             }
         }
     }
@@ -191,6 +205,7 @@ impl NodeClient {
         match &self.connections {
             Connections::Http1(pool) => pool.clear(),
             Connections::Http2(multiplexer) => multiplexer.clear(),
+            Connections::Mixed(connections) => connections.clear(),
         }
     }
 }

@@ -5,6 +5,7 @@
 mod queries;
 mod read_back;
 mod reports;
+mod runtime;
 
 use std::sync::Arc;
 use std::thread;
@@ -19,8 +20,10 @@ pub use self::read_back::read_back_reports;
 use crate::client::{HttpVersion, MemberClient};
 use crate::{BenchError, Deployment, LoadRecord, QueryIds, RunClock};
 
-/// Requests per second for one thread. It leaves the thread mostly idle, which keeps scheduling lag low.
-const RATE_PER_THREAD: f64 = 4_000.0;
+/// Requests per second for one thread. It keeps the thread under half busy, and gives each wake-up ten requests.
+const RATE_PER_THREAD: f64 = 10_000.0;
+/// Capacity for responses to hedges, retries and probes, relative to the scheduled queries.
+const RECORD_CAPACITY_FACTOR: f64 = 1.25;
 /// Retries and retractions that would start later than this after the measured interval are not sent.
 const FOLLOW_UP_GRACE_US: u64 = 1_000_000;
 /// A scheduler that is behind yields after this many requests, so that responses are still read.
@@ -87,10 +90,13 @@ pub fn run_load(
             record: Mutex::default(),
         }));
     }
-    let threads: Vec<_> = workers
-        .into_iter()
-        .map(|worker| thread::spawn(move || run_worker(worker)))
-        .collect();
+    let spawn_thread = |worker| {
+        let builder = thread::Builder::new().name("load-generator".into());
+        builder.spawn(move || run_worker(worker))
+    };
+    let threads = (workers.into_iter().map(spawn_thread))
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(BenchError::Runtime)?;
     let mut record = LoadRecord::default();
     for thread in threads {
         record.merge(thread.join().expect("a load generator thread panicked")?);
@@ -132,7 +138,13 @@ fn assign_members(traffic: &Traffic, options: LoadOptions) -> Vec<Vec<bool>> {
 }
 
 fn run_worker(worker: Arc<Worker>) -> Result<LoadRecord, BenchError> {
-    crate::create_runtime()?.block_on(async {
+    // Growing the records would copy them, which stalls the thread for longer the longer a run is.
+    let query_count =
+        (worker.traffic).estimate_query_count(|member| worker.owns_member[usize::from(member)]);
+    let capacity = (query_count * RECORD_CAPACITY_FACTOR) as usize;
+    worker.record.lock().queries.reserve(capacity);
+    runtime::raise_thread_priority();
+    runtime::create_paced_runtime()?.block_on(async {
         for stream in 0..worker.traffic.query_streams.len() as u16 {
             worker.tasks.spawn(worker.clone().schedule_queries(stream));
         }
