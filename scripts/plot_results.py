@@ -2,6 +2,7 @@
 """Plots the JSON files that `nilhaven bench --json` writes."""
 
 import argparse
+import itertools
 import json
 import math
 from pathlib import Path
@@ -14,6 +15,8 @@ Summary = dict[str, Any]
 
 DEADLINE_MS = 200
 PERCENTILES = (("p50_ms", "p50", "-"), ("p999_ms", "p99.9", "--"))
+ROLES = ("members", "aggregators")
+SIZES = (("rss_bytes", "memory"), ("disk_bytes", "disk"))
 OUTCOMES = (
     ("verdicts", "verdicts in time"),
     ("final_refusals", "final refusals"),
@@ -94,8 +97,8 @@ def plot_timeline(summary: Summary) -> Figure:
     min_responders = summary["workload"]["consortium"]["min_responders"]
     responders.axhline(min_responders, color="black", linewidth=0.8, label="k")
     responders.set_ylabel("responders")
-    for role in ("members", "aggregators"):
-        for key, label in (("rss_bytes", "memory"), ("disk_bytes", "disk")):
+    for role in ROLES:
+        for key, label in SIZES:
             sizes = [entry[role][key] for entry in timeline]
             if None not in sizes:
                 sizes_gb = [size / 1e9 for size in sizes]
@@ -109,14 +112,42 @@ def plot_timeline(summary: Summary) -> Figure:
     return figure
 
 
+def plot_soak(summary: Summary) -> Figure:
+    """Plots latency, missed verdicts, memory and disk for each minute of a run."""
+    minutes = summary["minutes"]
+    times = [entry["time_s"] / 60 + 0.5 for entry in minutes]
+    figure = Figure(figsize=(10, 9), layout="constrained")
+    panels = [figure.add_subplot(3, 2, index) for index in range(1, 7)]
+    latency, missed, *sizes = panels
+    for key, label, style in PERCENTILES:
+        latency.plot(times, [entry[key] for entry in minutes], f".{style}", label=label)
+    format_latency_axes(latency)
+    percentages = [100 * (1 - entry["verdict_fraction"]) for entry in minutes]
+    missed.plot(times, percentages, ".-")
+    missed.axhline(0.1, color="black", linewidth=0.8)
+    missed.set_ylabel(f"queries without a verdict in {DEADLINE_MS} ms (%)")
+    for axes, ((key, label), role) in zip(sizes, itertools.product(SIZES, ROLES), strict=True):
+        sizes_gb = [(entry[role][key] or math.nan) / 1e9 for entry in minutes]
+        axes.plot(times, sizes_gb, ".-")
+        axes.set_ylabel(f"{label} of all {role} (GB)")
+    retention_minutes = summary["workload"]["consortium"]["retention_s"] / 60
+    for axes in panels:
+        axes.axvline(retention_minutes, color="gray", linestyle=":", label="retention period")
+        axes.set(xlabel="minutes after warm-up", xlim=(0, len(minutes)))
+        axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
+        axes.grid(alpha=0.3)
+    latency.legend(fontsize="small")
+    return figure
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("plot", choices=("rates", "timeline"))
+    parser.add_argument("plot", choices=("rates", "timeline", "soak"))
     parser.add_argument(
         "files",
         nargs="+",
         type=Path,
-        help="rates: one series for each file, named after it; timeline: one run",
+        help="rates: one series for each file, named after it; timeline, soak: one run",
     )
     parser.add_argument("--output", required=True, type=Path, help="a .png or .svg")
     arguments = parser.parse_args()
@@ -128,11 +159,11 @@ def main() -> None:
         except (OSError, ValueError) as error:
             parser.error(f"cannot use {path}: {error}")
     runs = [summary for summaries in series.values() for summary in summaries]
-    if arguments.plot == "timeline" and len(runs) != 1:
-        parser.error(f"a timeline needs exactly one run, found {len(runs)}")
+    plot_run = {"timeline": plot_timeline, "soak": plot_soak}.get(arguments.plot)
+    if plot_run and len(runs) != 1:
+        parser.error(f"a {arguments.plot} plot needs exactly one run, found {len(runs)}")
     try:
-        is_timeline = arguments.plot == "timeline"
-        figure = plot_timeline(runs[0]) if is_timeline else plot_rates(series)
+        figure = plot_run(runs[0]) if plot_run else plot_rates(series)
     except KeyError as error:
         parser.error(f"the input is not a benchmark summary: it has no key {error}")
     figure.savefig(arguments.output, dpi=110)

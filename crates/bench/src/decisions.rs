@@ -1,7 +1,7 @@
 //! The proposals that the aggregators accepted, collected from `GET /v1/decisions`.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
@@ -64,8 +64,8 @@ pub(crate) fn get_collection_lag_us(workload: &Workload) -> u64 {
 pub(crate) struct DecisionCollector {
     query_ids: QueryIds,
     nodes: Vec<NodeCursor>,
-    /// By committee and hash of the line.
-    proposals: Mutex<HashMap<(u8, blake3::Hash), Proposal>>,
+    /// By committee and hash of the line. Resizing a hash table would stall the monitor in a long run.
+    proposals: Mutex<BTreeMap<(u8, [u8; blake3::OUT_LEN]), Proposal>>,
 }
 
 struct NodeCursor {
@@ -199,7 +199,7 @@ impl DecisionCollector {
             .split(|&byte| byte == b'\n')
             .filter(|line| !line.is_empty())
         {
-            let proposal = match proposals.entry((committee, blake3::hash(line))) {
+            let proposal = match proposals.entry((committee, blake3::hash(line).into())) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     entry.insert(self.convert_record(serde_json::from_slice(line)?, committee))

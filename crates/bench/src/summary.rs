@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::latency::{FigureCalculator, QueryFigures, compute_percentiles_ms, divide};
+use crate::minutes::{MinuteEntry, list_minutes};
 use crate::monitor::{SAMPLE_INTERVAL_US, list_sample_times};
 use crate::record::{PROBE_STREAM, QueryRecord};
 use crate::{Findings, LoadRecord, NodeRecord, ResourceSample, ViolationKind};
@@ -61,6 +62,8 @@ pub struct Measurements {
     pub other_queries_during_bursts: QueryFigures,
     /// One entry for each second of the measured interval.
     pub timeline: Vec<TimelineEntry>,
+    /// One entry for each minute of it.
+    pub minutes: Vec<MinuteEntry>,
 }
 
 /// One second of a run.
@@ -170,6 +173,7 @@ impl Measurements {
             other_queries_during_bursts: calculator
                 .compute_figures(iter_records().filter(is_during_burst)),
             timeline: seconds.par_iter().enumerate().map(create_entry).collect(),
+            minutes: list_minutes(&calculator, &seconds, &nodes.samples),
             all,
         }
     }

@@ -112,6 +112,24 @@ fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
 }
 
 #[test]
+fn search_ends_when_its_lowest_rate_has_too_few_responders() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let arguments = format!(
+        "bench --workload WORKLOAD {SHORT_RUN} --search 30,90 --min-mean-responders 7 --json search.json"
+    );
+    let output = build_in(&directory, &arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        text.ends_with("highest sustained rate: below 30 queries/s\n"),
+        "{text}"
+    );
+    let summaries = read_json(&directory.join("search.json"));
+    assert_eq!(summaries.as_array().unwrap().len(), 1);
+    assert_checked_run(&summaries[0]);
+}
+
+#[test]
 fn shards_drive_a_cluster_that_was_started_separately() {
     run_separately("--set consortium.committees=2", false);
 }

@@ -11,7 +11,7 @@ use anyhow::bail;
 use nilhaven_bench::{HttpVersion, LoadOptions};
 use nilhaven_workload::{Workload, load_workload};
 
-use local::run_locally;
+use local::{RateArgs, run_locally};
 use output::OutputArgs;
 use steps::{Step, run_step};
 
@@ -25,14 +25,8 @@ pub struct Args {
     /// Keep keys, history and logs here, and reuse the first two in later runs [default: a temporary directory]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Run once at each of these values of queries.rate, on one cluster; --json then writes an array
-    #[arg(
-        long,
-        value_delimiter = ',',
-        value_name = "A,B,C",
-        conflicts_with = "history"
-    )]
-    rates: Vec<f64>,
+    #[command(flatten)]
+    rates: RateArgs,
     #[command(flatten)]
     generator: GeneratorArgs,
     #[command(flatten)]
@@ -54,9 +48,13 @@ struct GeneratorArgs {
     /// Load generator threads [default: one for each 10,000 requests/s]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Use pooled HTTP/1.1 connections instead of HTTP/2. It needs one connection for each query in flight
+    /// Use only HTTP/1.1, with one connection for each query in flight [default: HTTP/1.1 on idle connections without
+    /// TLS, and HTTP/2 otherwise]
     #[arg(long)]
     http1: bool,
+    /// Use only HTTP/2
+    #[arg(long, conflicts_with = "http1")]
+    http2: bool,
 }
 
 impl WorkloadArgs {
@@ -67,10 +65,10 @@ impl WorkloadArgs {
 
 impl GeneratorArgs {
     fn to_options(&self) -> LoadOptions {
-        let http_version = if self.http1 {
-            HttpVersion::Http1
-        } else {
-            HttpVersion::Http2
+        let http_version = match (self.http1, self.http2) {
+            (true, _) => HttpVersion::Http1,
+            (_, true) => HttpVersion::Http2,
+            _ => HttpVersion::default(),
         };
         LoadOptions {
             http_version,

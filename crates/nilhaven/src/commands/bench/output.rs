@@ -56,6 +56,11 @@ impl OutputArgs {
                  the latencies include that"
             );
         }
+        if summary.measurements.minutes.len() > 1 {
+            for minute in &summary.measurements.minutes {
+                println!("{minute}");
+            }
+        }
         println!("{summary}");
         Ok(summary)
     }
