@@ -7,15 +7,18 @@ use nilhaven_protocol::aggregator::{Acceptor, Coordinator, Position, Proposer};
 use nilhaven_protocol::consortium::Versions;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Sequence};
 use nilhaven_protocol::member::AggregatorNode;
-use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox};
+use nilhaven_protocol::message::{
+    AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, Message, Outbox,
+};
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
+use nilhaven_protocol::tuning::Tuning;
 use nilhaven_protocol::value::Ballot;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::disk::{Disk, SimulatedStore};
-use crate::faults::draw_tuning;
+
 use crate::{DiskFault, Frame, Mode, SimulationRng};
 
 /// The tick interval without a coordinator.
@@ -62,6 +65,7 @@ impl AggregatorHost {
     pub fn create_front(
         &self,
         mode: Mode,
+        tuning: Tuning,
         versions: &Versions<AggregatorSecrets>,
         rng: &mut SimulationRng,
     ) -> Front {
@@ -74,7 +78,7 @@ impl AggregatorHost {
         }
         Front::Coordinator(Box::new(Coordinator::new(
             self.position,
-            draw_tuning(rng),
+            tuning,
             versions.clone(),
             seed,
             0,
@@ -183,6 +187,15 @@ impl Process {
                 NodeId::Aggregator { aggregator, .. },
                 Front::Proposer(proposer),
             ) => proposer.handle_promise(aggregator, promise, outbox),
+            (Message::Member(MemberMessage::Evaluate(request)), gateway, _) => {
+                // Tokens are synthetic, so only the timing of an evaluation matters.
+                let reply = AggregatorMessage::Evaluated {
+                    request_id: request.request_id,
+                    result: Ok(request.elements),
+                    queue_time: 0,
+                };
+                outbox.send(gateway, reply);
+            }
             (
                 Message::Member(message),
                 NodeId::Member { member, node },

@@ -62,6 +62,10 @@ pub enum Violation {
 pub struct Statistics {
     /// Frames sent.
     pub frame_count: u64,
+    /// Batches among them.
+    pub batch_frame_count: u64,
+    /// OPRF requests among them.
+    pub oprf_request_count: u64,
     /// Registers with a chosen value.
     pub chosen_count: u64,
     /// Proposals of a second or later distinct value for a register.
@@ -81,6 +85,8 @@ pub struct Statistics {
 impl std::ops::AddAssign for Statistics {
     fn add_assign(&mut self, other: Self) {
         self.frame_count += other.frame_count;
+        self.batch_frame_count += other.batch_frame_count;
+        self.oprf_request_count += other.oprf_request_count;
         self.chosen_count += other.chosen_count;
         self.rival_count += other.rival_count;
         self.adoption_count += other.adoption_count;

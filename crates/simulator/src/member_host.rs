@@ -7,19 +7,22 @@ use nilhaven_protocol::consortium::Versions;
 use nilhaven_protocol::member::{
     AggregatorNode, Completion, Gateway, OpenedBatch, Outcome, Query, Ticket,
 };
-use nilhaven_protocol::message::{AggregatorMessage, Batch, MemberMessage, Outbox};
-use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Now};
+use nilhaven_protocol::message::{AggregatorMessage, Allowance, Batch, MemberMessage, Outbox};
+use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Micros, Now};
+use nilhaven_protocol::tuning::Tuning;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
-use crate::faults::draw_tuning;
 use crate::{Checker, Request, Response, SimulationRng};
 
 /// A running member node.
 pub(crate) struct MemberHost {
     member: MemberId,
     pub gateway: Gateway,
-    pub requests: BTreeMap<Ticket, Request>,
+    /// The request of each operation, and when it arrived.
+    pub requests: BTreeMap<Ticket, (Request, Micros)>,
+    /// The operations whose timeout has yet to be scheduled.
+    pub new_tickets: Vec<Ticket>,
     /// See [`Response::report_seed`]. Nodes of one member differ, as lagging replicas do.
     pub report_seed: u64,
     rng: StdRng,
@@ -29,37 +32,63 @@ impl MemberHost {
     pub fn new(
         member: MemberId,
         versions: &Versions<MemberSecrets>,
+        tuning: &Tuning,
         rng: &mut SimulationRng,
     ) -> Self {
         let mut gateway = Gateway::new(member, versions.clone(), rng.random());
-        gateway.set_tuning(&draw_tuning(rng));
+        gateway.set_tuning(tuning);
         Self {
             member,
             gateway,
             requests: BTreeMap::new(),
+            new_tickets: Vec::new(),
             report_seed: rng.random(),
             rng: StdRng::from_seed(rng.random()),
         }
     }
 
-    /// Submits `request`, or returns the outcome of an ID that is too old or too new.
+    /// Starts `request`, or returns the outcome of an ID that is too old or too new.
     pub fn start_query(
         &mut self,
         request: Request,
+        needs_oprf: bool,
         now: Now,
         outbox: &mut Outbox,
-    ) -> Result<Ticket, Outcome> {
+    ) -> Result<(), Outcome> {
         self.gateway.check_query_id(request.key.query_id, now)?;
+        let now = now.monotonic;
+        let ticket = if needs_oprf {
+            let elements = vec![[0; 32]];
+            self.gateway.start_evaluation(
+                elements,
+                Allowance::Live,
+                now + GATEWAY_TIMEOUT,
+                now,
+                outbox,
+            )
+        } else {
+            self.submit_query(request, now, now, outbox)
+        };
+        self.requests.insert(ticket, (request, now));
+        self.new_tickets.push(ticket);
+        Ok(())
+    }
+
+    fn submit_query(
+        &mut self,
+        request: Request,
+        received_at: Micros,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Ticket {
         let query = Query {
             query_id: request.key.query_id,
             fingerprint: request.fingerprint,
             tokens: &request.list_tokens(),
-            received_at: now.monotonic,
-            timeout_at: now.monotonic + GATEWAY_TIMEOUT,
+            received_at,
+            timeout_at: received_at + GATEWAY_TIMEOUT,
         };
-        let ticket = self.gateway.start_query(&query, now.monotonic, outbox);
-        self.requests.insert(ticket, request);
-        Ok(ticket)
+        self.gateway.start_query(&query, now, outbox)
     }
 
     pub fn handle_message(
@@ -96,16 +125,26 @@ impl MemberHost {
         MemberMessage::Scores(scores)
     }
 
-    /// Returns the queries that have ended since the last call.
-    pub fn take_outcomes(&mut self) -> Vec<(Request, Outcome)> {
-        let completions = self.gateway.completions.drain(..);
-        completions
-            .map(
-                |(ticket, completion)| match (self.requests.remove(&ticket), completion) {
-                    (Some(request), Completion::Decided(outcome)) => (request, outcome),
-                    _ => unreachable!("each ticket is a query's, and completes once"),
-                },
-            )
-            .collect()
+    /// Submits the queries whose tokens have arrived, and returns those that have ended.
+    pub fn take_outcomes(&mut self, now: Micros, outbox: &mut Outbox) -> Vec<(Request, Outcome)> {
+        let mut outcomes = Vec::new();
+        while let Some((ticket, completion)) = self.gateway.completions.pop() {
+            let (request, received_at) = self
+                .requests
+                .remove(&ticket)
+                .expect("a ticket completes once");
+            match completion {
+                Completion::Decided(outcome) => outcomes.push((request, outcome)),
+                Completion::Evaluated(Err(rejection)) => {
+                    outcomes.push((request, Outcome::Rejected(rejection)))
+                }
+                Completion::Evaluated(Ok(_)) => {
+                    let ticket = self.submit_query(request, received_at, now, outbox);
+                    self.requests.insert(ticket, (request, received_at));
+                    self.new_tickets.push(ticket);
+                }
+            }
+        }
+        outcomes
     }
 }

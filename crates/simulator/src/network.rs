@@ -11,6 +11,7 @@ use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::SimulationRng;
+use crate::link_model::LinkModel;
 
 /// A decoded frame on its way.
 #[derive(Clone, Debug)]
@@ -96,6 +97,8 @@ pub(crate) struct Network {
     pub now: Micros,
     pub rng: SimulationRng,
     pub conditions: Conditions,
+    /// Replaces `conditions` for frames.
+    pub link_model: Option<LinkModel>,
     queue: BinaryHeap<Scheduled>,
     event_count: u64,
     filter: Filter,
@@ -108,6 +111,7 @@ impl Network {
             now: 0,
             rng: SimulationRng::seed_from_u64(seed),
             conditions: Conditions::FAULT_FREE,
+            link_model: None,
             queue: BinaryHeap::new(),
             event_count: 0,
             filter: Box::new(|_| false),
@@ -136,6 +140,10 @@ impl Network {
     }
 
     pub fn send_frame(&mut self, frame: Frame) {
+        if let Some(model) = &mut self.link_model {
+            let delay = model.draw_delay(&frame, self.now, &mut self.rng);
+            return self.schedule_event(frame.receiver, delay, Event::Frame(Box::new(frame)));
+        }
         if self.rng.random_bool(self.conditions.duplicate_probability) {
             self.send_frame(frame.clone());
         }
@@ -157,7 +165,11 @@ impl Network {
     pub fn set_filter(&mut self, filter: Filter) {
         self.filter = filter;
         for frame in std::mem::take(&mut self.held) {
-            self.schedule_delayed(frame.receiver, Event::Frame(Box::new(frame)));
+            let (receiver, event) = (frame.receiver, Event::Frame(Box::new(frame)));
+            match self.link_model {
+                Some(_) => self.schedule_event(receiver, 0, event),
+                None => self.schedule_delayed(receiver, event),
+            }
         }
     }
 

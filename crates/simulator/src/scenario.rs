@@ -19,6 +19,8 @@ pub enum Mode {
     Registers,
     /// Gateways, responders, coordinators and acceptors.
     System,
+    /// The same with this many members of three nodes, OPRF requests and realistic delays.
+    Load(u16),
 }
 
 /// The parameters that are fixed during one simulation.
@@ -65,6 +67,7 @@ impl Fixture {
         let (member_count, cohort_size, min_responders) = match scenario.mode {
             Mode::Registers => (2, 1, 2),
             Mode::System => (7, 2, 4),
+            Mode::Load(member_count) => (member_count, 2, member_count / 2),
         };
         let rng = &mut StdRng::seed_from_u64(0);
         let consortium = generate_consortium(

@@ -110,7 +110,7 @@ impl Schedule {
         if rng.random_bool(7.0 / 8.0) {
             self.cluster.run_for(match self.scenario.mode {
                 Mode::Registers => SECOND / 2,
-                Mode::System => 3 * SECOND / 2,
+                Mode::System | Mode::Load(_) => 3 * SECOND / 2,
             });
         }
         self.cluster.set_conditions(draw_conditions(rng));
@@ -284,7 +284,7 @@ impl Schedule {
     }
 
     fn send_request(&mut self, request: Request) {
-        if self.scenario.mode == Mode::System {
+        if self.scenario.mode != Mode::Registers {
             return self
                 .cluster
                 .submit_request(request, self.rng.random_range(0..NODES_PER_MEMBER));
@@ -347,7 +347,7 @@ impl Schedule {
             .advance_unix_time(watermark_ms.unwrap_or_default());
         match self.scenario.mode {
             Mode::Registers => self.check_register_progress(),
-            Mode::System => self.check_system_progress(),
+            Mode::System | Mode::Load(_) => self.check_system_progress(),
         }
     }
 

@@ -6,14 +6,15 @@ use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{NodeBits, Outbox, Submit};
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
-use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Micros};
+use nilhaven_protocol::time::Micros;
 use rand::RngExt as _;
 
 use super::Cluster;
 use crate::aggregator_host::{AggregatorHost, Front, Process};
+use crate::faults::draw_tuning;
 use crate::member_host::MemberHost;
 use crate::network::Event;
-use crate::{Conditions, DiskFault, Frame, Request, Violation, create_value};
+use crate::{Conditions, DiskFault, Frame, Mode, Request, Violation, create_value};
 
 impl Cluster {
     /// Lists every node, running or not.
@@ -88,18 +89,23 @@ impl Cluster {
         (machine.started_at, machine.paused_until) = (now, now);
         let chain_index = machine.manifest_version as usize - 1;
         let rng = &mut self.network.rng;
+        let tuning = self.tuning.clone().unwrap_or_else(|| draw_tuning(rng));
         match node {
             NodeId::Member { member, .. } => {
                 let versions = &self.fixture.member_chains[usize::from(member.0)][chain_index];
                 self.members
-                    .insert(node, MemberHost::new(member, versions, rng));
+                    .insert(node, MemberHost::new(member, versions, &tuning, rng));
                 self.start_run(node);
             }
             NodeId::Aggregator { aggregator, .. } => {
                 let versions =
                     &self.fixture.aggregator_chains[usize::from(aggregator)][chain_index];
-                let front =
-                    self.aggregators[&node].create_front(self.fixture.scenario.mode, versions, rng);
+                let front = self.aggregators[&node].create_front(
+                    self.fixture.scenario.mode,
+                    tuning,
+                    versions,
+                    rng,
+                );
                 self.start_acceptor(node, front);
             }
         }
@@ -150,16 +156,28 @@ impl Cluster {
         }
     }
 
-    /// Closes the links between members and aggregators at `node`, and opens them again.
+    fn disconnect_coordinator(&mut self, node: NodeId, peer: NodeId) {
+        if let Some(Process {
+            front: Front::Coordinator(coordinator),
+            ..
+        }) = self.get_process_mut(node)
+        {
+            coordinator.handle_disconnect(peer);
+        }
+    }
+
+    /// Closes the links of `node` to other organizations, and opens them again.
     pub fn reset_links(&mut self, node: NodeId) {
+        let peers = self
+            .aggregators
+            .keys()
+            .copied()
+            .filter(|&peer| peer != node);
+        for peer in Vec::from_iter(peers.filter(|_| self.aggregators.contains_key(&node))) {
+            self.disconnect_coordinator(peer, node);
+        }
         for (member, aggregator) in self.list_member_links(node) {
-            if let Some(Process {
-                front: Front::Coordinator(coordinator),
-                ..
-            }) = self.get_process_mut(aggregator.into())
-            {
-                coordinator.handle_disconnect(member);
-            }
+            self.disconnect_coordinator(aggregator.into(), member);
             let (now, mut outbox) = (self.read_clocks(member), Outbox::default());
             if let Some(host) = self.members.get_mut(&member) {
                 host.gateway
@@ -244,6 +262,13 @@ impl Cluster {
         self.network.conditions = conditions;
     }
 
+    /// Adds `delay` to every later frame of a cluster with realistic delays.
+    pub(crate) fn delay_links(&mut self, delay: Micros) {
+        if let Some(model) = &mut self.network.link_model {
+            model.extra_delay = delay;
+        }
+    }
+
     /// Corrupts each later frame with `probability`. That is outside the fault model, so the history
     /// is no longer recorded; what remains to check is that no node panics.
     pub fn corrupt_frames(&mut self, probability: f64) {
@@ -303,12 +328,9 @@ impl Cluster {
         let Some(host) = self.members.get_mut(&node).filter(|_| !is_paused) else {
             return;
         };
-        match host.start_query(request, now, &mut outbox) {
-            Ok(ticket) => {
-                self.network
-                    .schedule_event(node, GATEWAY_TIMEOUT, Event::Timeout(ticket))
-            }
-            Err(outcome) => self.outcomes.push((request, outcome)),
+        let needs_oprf = matches!(self.fixture.scenario.mode, Mode::Load(_));
+        if let Err(outcome) = host.start_query(request, needs_oprf, now, &mut outbox) {
+            self.outcomes.push((request, outcome));
         }
         self.send_frames(node, outbox);
     }

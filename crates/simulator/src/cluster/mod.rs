@@ -7,16 +7,20 @@ use std::sync::Arc;
 
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::aggregator::Position;
-use nilhaven_protocol::member::{AggregatorNode, Outcome};
-use nilhaven_protocol::message::{AcceptorMessage, AggregatorMessage, Message, Outbox};
-use nilhaven_protocol::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+use nilhaven_protocol::member::{AggregatorNode, KeyState, Outcome};
+use nilhaven_protocol::message::{
+    AcceptorMessage, AggregatorMessage, MemberMessage, Message, Outbox,
+};
+use nilhaven_protocol::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, Now, PING_INTERVAL};
+use nilhaven_protocol::tuning::Tuning;
 use rand::RngExt as _;
 
 use crate::aggregator_host::AggregatorHost;
 use crate::faults::corrupt_frame;
+use crate::link_model::LinkModel;
 use crate::member_host::MemberHost;
 use crate::network::{Event, Network};
-use crate::{Checker, Fixture, Frame, Mode, Request, START_UNIX_MS, Scenario, Violation};
+use crate::{Checker, Delays, Fixture, Frame, Mode, Request, START_UNIX_MS, Scenario, Violation};
 
 /// The number of nodes of each member in [`Mode::System`].
 pub(crate) const NODES_PER_MEMBER: u8 = 2;
@@ -51,11 +55,30 @@ pub struct Cluster {
     origin_unix_ms: u64,
     first_violation: Option<Violation>,
     corruption_probability: f64,
+    /// Every node's tuning; `None` draws one for each start.
+    tuning: Option<Tuning>,
 }
 
 impl Cluster {
     /// Starts every node of `scenario`, with an empty disk and manifest version 1.
     pub fn new(scenario: Scenario, seed: u64) -> Self {
+        Self::start(scenario, seed, None)
+    }
+
+    /// Starts every node of `scenario` with `tuning`, on links that have `delays`.
+    pub(crate) fn new_timed(
+        scenario: Scenario,
+        seed: u64,
+        tuning: &Tuning,
+        delays: Delays,
+    ) -> Self {
+        let mut cluster = Self::start(scenario, seed, Some(tuning.clone()));
+        let model = LinkModel::new(delays, &cluster.list_nodes(), &mut cluster.network.rng);
+        cluster.network.link_model = Some(model);
+        cluster
+    }
+
+    fn start(scenario: Scenario, seed: u64, tuning: Option<Tuning>) -> Self {
         let fixture = Fixture::load(scenario);
         let mut aggregators = BTreeMap::new();
         for committee in 0..scenario.committee_count {
@@ -69,10 +92,13 @@ impl Cluster {
             }
         }
         let mut nodes = Vec::from_iter(aggregators.keys().copied());
-        if scenario.mode == Mode::System {
-            for member in (0..fixture.member_secrets.len() as u16).map(MemberId) {
-                nodes.extend((0..NODES_PER_MEMBER).map(|node| NodeId::Member { member, node }));
-            }
+        let node_count = match scenario.mode {
+            Mode::Registers => 0,
+            Mode::System => NODES_PER_MEMBER,
+            Mode::Load(_) => 3,
+        };
+        for member in (0..fixture.member_secrets.len() as u16).map(MemberId) {
+            nodes.extend((0..node_count).map(|node| NodeId::Member { member, node }));
         }
         let create_machine = || Machine {
             manifest_version: 1,
@@ -93,6 +119,7 @@ impl Cluster {
             origin_unix_ms: START_UNIX_MS,
             first_violation: None,
             corruption_probability: 0.0,
+            tuning,
         };
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
@@ -263,14 +290,21 @@ impl Cluster {
                     host.handle_message(sender, message, now, &mut self.checker, &mut outbox);
                 }
             }
-            Event::Connected(peer) => host
-                .gateway
-                .handle_connect(peer, now.monotonic, &mut outbox),
+            Event::Connected(peer) => {
+                host.gateway
+                    .handle_connect(peer, now.monotonic, &mut outbox);
+                host.gateway.set_key_state(peer, KeyState::Verified);
+            }
             Event::Timeout(ticket) => {
                 host.gateway
                     .handle_timeout(ticket, now.monotonic, &mut outbox);
                 if host.gateway.get_timeout(ticket).is_some() {
-                    result = Err(Violation::MissedDeadline(host.requests[&ticket].key));
+                    let (request, received_at) = host.requests[&ticket];
+                    if now.monotonic >= received_at + GATEWAY_TIMEOUT {
+                        result = Err(Violation::MissedDeadline(request.key));
+                    } else {
+                        host.new_tickets.push(ticket);
+                    }
                 }
             }
             Event::Tick { .. } => {
@@ -285,7 +319,20 @@ impl Cluster {
     }
 
     /// Decodes, checks and sends the frames of `sender`, and checks the outcomes at its gateway.
-    fn send_frames(&mut self, sender: NodeId, outbox: Outbox) {
+    fn send_frames(&mut self, sender: NodeId, mut outbox: Outbox) {
+        let (now, mut outcomes) = (self.read_clocks(sender).monotonic, Vec::new());
+        if let Some(host) = self.members.get_mut(&sender) {
+            outcomes = host.take_outcomes(now, &mut outbox);
+            for ticket in host.new_tickets.drain(..) {
+                if let Some(timeout) = host.gateway.get_timeout(ticket) {
+                    self.network.schedule_event(
+                        sender,
+                        timeout.saturating_sub(now),
+                        Event::Timeout(ticket),
+                    );
+                }
+            }
+        }
         for frame in outbox.frames {
             let (receiver, mut bytes) = (frame.destination, frame.bytes);
             self.checker.statistics.frame_count += 1;
@@ -306,8 +353,7 @@ impl Cluster {
                 });
             self.record_result(result);
         }
-        let outcomes = self.members.get_mut(&sender).map(MemberHost::take_outcomes);
-        for (request, outcome) in outcomes.into_iter().flatten() {
+        for (request, outcome) in outcomes {
             let result = self.checker.observe_outcome(request, &outcome);
             self.record_result(result);
             self.outcomes.push((request, outcome));
@@ -315,6 +361,12 @@ impl Cluster {
     }
 
     fn observe_frame(&mut self, frame: &Frame) -> Result<(), Violation> {
+        let statistics = &mut self.checker.statistics;
+        match &frame.message {
+            Message::Aggregator(AggregatorMessage::Batch(_)) => statistics.batch_frame_count += 1,
+            Message::Member(MemberMessage::Evaluate(_)) => statistics.oprf_request_count += 1,
+            _ => {}
+        }
         let sender = AggregatorNode::from_node_id(frame.sender);
         let Some(sender) = sender.filter(|_| self.corruption_probability == 0.0) else {
             return Ok(());
