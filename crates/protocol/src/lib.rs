@@ -8,6 +8,7 @@ pub mod aggregator;
 pub mod cohort_rule;
 pub mod consortium;
 pub mod decision_store;
+mod hedge_budget;
 pub mod member;
 pub mod member_set;
 pub mod message;

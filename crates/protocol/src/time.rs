@@ -85,3 +85,18 @@ impl RoundTripEstimator {
         self.median
     }
 }
+
+/// TEMPORARY
+pub fn knob(name: &'static str, default: u64) -> u64 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| {
+                Some((
+                    k.strip_prefix("K_")?.to_owned(),
+                    v.parse::<u64>().ok()? * 1000,
+                ))
+            })
+            .collect()
+    });
+    KNOBS.iter().find(|k| k.0 == name).map_or(default, |k| k.1)
+}

@@ -3,14 +3,20 @@
 use nilhaven_crypto::MAX_AGGREGATORS;
 use serde::{Deserialize, Serialize};
 
-/// The most members for which every aggregator coordinates by default.
-const SMALL_CONSORTIUM_SIZE: usize = 80;
+use crate::message::MAX_SUCCESSORS;
+use crate::time::{MILLISECOND, Micros};
+
+/// The most members at which `batch_interval_ms` applies as it is.
+const SMALL_CONSORTIUM_SIZE: Micros = 80;
+/// The longest batch interval that the number of members can cause.
+const MAX_SCALED_INTERVAL: Micros = 30 * MILLISECOND;
 
 /// The `[tuning]` table of a node's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two batches of one coordinator.
+    /// The least time between two batches of one coordinator. Above 80 members it grows in proportion,
+    /// up to 30 ms, which bounds the rate of batch frames.
     pub batch_interval_ms: u16,
     /// How many nodes of each member get every batch at once. With 2, a stalled node delays no batch.
     /// It is 1 because that doubles the batch frames; raise it where cores are plentiful and scorers
@@ -34,9 +40,12 @@ pub struct Tuning {
     /// shares wait for up to five write intervals (journal/wake-ups.md).
     pub spare_share_senders: u8,
     /// How many aggregators of a committee coordinate while they are healthy and near enough. With 2,
-    /// batches are fewer, but queries are slower and a failure loses more. By default all coordinate,
-    /// unless there are so many members that batch frames dominate (journal/failure-detection.md).
+    /// batches are fewer, but queries are slower and a failure loses more. By default all coordinate
+    /// (journal/failure-detection.md).
     pub preferred_coordinator_count: Option<u8>,
+    /// How many other aggregators, at most 2, get a copy of each query, and finish it if its coordinator
+    /// fails (journal/takeover.md).
+    pub successor_count: u8,
     /// Whether batch and wake intervals grow while threads wait for a core.
     pub adaptive_intervals: bool,
     /// The most that a busy aggregator node waits between two writes to one member node, so that
@@ -58,6 +67,7 @@ impl Default for Tuning {
             queue_target_ms: 12,
             spare_share_senders: 0,
             preferred_coordinator_count: None,
+            successor_count: MAX_SUCCESSORS as u8,
             adaptive_intervals: true,
             max_write_interval_ms: 4,
         }
@@ -65,13 +75,10 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Returns how many coordinators gateways prefer in a consortium of `member_count`.
-    pub(crate) fn get_preferred_coordinator_count(&self, member_count: usize) -> usize {
-        let default = if member_count <= SMALL_CONSORTIUM_SIZE {
-            MAX_AGGREGATORS
-        } else {
-            2
-        };
-        self.preferred_coordinator_count.unwrap_or(default).into()
+    /// Returns the least time between two batches in a consortium of `member_count`.
+    pub(crate) fn get_batch_interval(&self, member_count: usize) -> Micros {
+        let interval = Micros::from(self.batch_interval_ms) * MILLISECOND;
+        let scaled = interval * member_count as Micros / SMALL_CONSORTIUM_SIZE;
+        interval.max(scaled.min(MAX_SCALED_INTERVAL))
     }
 }

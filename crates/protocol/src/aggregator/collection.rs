@@ -12,7 +12,9 @@ use super::responders::{Replicas, Responders};
 use crate::cohort_rule::{ResponderSet, WholeCohorts, select_usable_responses};
 use crate::consortium::Version;
 use crate::member_set::MemberSet;
-use crate::message::{AggregatorMessage, Batch, Message, NodeBits, Outbox, Scores, Submit};
+use crate::message::{
+    AggregatorMessage, Batch, MemberQuery, Message, NodeBits, Outbox, Scores, Submit,
+};
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::time::{MILLISECOND, Micros};
 use crate::tuning::Tuning;
@@ -20,16 +22,19 @@ use crate::value::{Basis, Entry, Scoring};
 
 /// How many more nodes a hedge asks. With two, a stall of a whole member shows after one hedge.
 const HEDGE_WIDTH: usize = 2;
+/// How many hedges for each member a coordinator may send beyond its budget.
+const HEDGE_BURST_PER_MEMBER: usize = 2;
 /// How much earlier than the cut-off a query stops waiting for a hedge.
 const HEDGE_MARGIN: Micros = 14 * MILLISECOND;
+/// How much longer than usual a batch that has k responders waits for an overdue member.
+const OVERDUE_ALLOWANCE: Micros = 20 * MILLISECOND;
 /// Queries whose cut-offs are this close are closed together, and share one proposal.
 const CLOSING_WINDOW: Micros = 6 * MILLISECOND;
 
 /// A query that waits for a batch.
 pub(super) struct PendingQuery {
-    pub key: QueryKey,
     pub querier_index: usize,
-    pub submit: Submit,
+    pub query: MemberQuery,
 }
 
 struct OpenQuery {
@@ -55,6 +60,8 @@ pub(super) struct Context<'a> {
     pub responders: &'a mut Responders,
     pub absences: &'a Absences,
     pub tuning: &'a Tuning,
+    /// See [`super::responders::BatchTimes::usual`].
+    pub usual_time: Micros,
     /// Whether a missing member is known to be at fault, so that a refusal may become final.
     pub may_refuse: bool,
     pub now: Micros,
@@ -71,6 +78,10 @@ pub(super) struct Collection {
     frame: Bytes,
     digest: [u8; 32],
     token_count: usize,
+    /// How many nodes of each member are asked at first.
+    replica_count: u8,
+    /// Whether a query has found fewer than k responders, so that every response is worth its time.
+    lacks_responders: bool,
     /// Indexed by member index.
     members: Vec<MemberProgress>,
     awaited_count: usize,
@@ -84,13 +95,21 @@ impl Collection {
         batch_id: u64,
         version: Arc<Version<AggregatorSecrets>>,
         mut queries: Vec<PendingQuery>,
+        replica_count: u8,
         unix_ms: u64,
         now: Micros,
     ) -> Self {
         let manifest = &version.consortium.manifest;
-        queries.sort_by_key(|query| query.submit.cut_off);
+        queries.sort_by_key(|pending| pending.query.submit.cut_off);
         let (mut tokens, mut open) = (Vec::new(), Vec::with_capacity(queries.len()));
-        for (query_index, query) in queries.iter().enumerate() {
+        for (
+            query_index,
+            PendingQuery {
+                querier_index,
+                query,
+            },
+        ) in queries.iter().enumerate()
+        {
             let Submit {
                 fingerprint,
                 sealed_tokens,
@@ -99,15 +118,15 @@ impl Collection {
             } = &query.submit;
             let labels =
                 query
-                    .key
+                    .get_key()
                     .derive_labels(fingerprint, manifest.version, sealed_tokens.len());
             for (position, (label, sealed_token)) in labels.iter().zip(sealed_tokens).enumerate() {
                 tokens.push((*label, *sealed_token, query_index, position));
             }
             open.push(OpenQuery {
-                key: query.key,
+                key: query.get_key(),
                 fingerprint: *fingerprint,
-                querier_index: query.querier_index,
+                querier_index: *querier_index,
                 cut_off: *cut_off,
                 slots: smallvec::smallvec![0; labels.len()],
             });
@@ -129,6 +148,8 @@ impl Collection {
             digest: batch.compute_digest(&version.consortium.hash),
             frame: Message::from(AggregatorMessage::Batch(batch)).encode(),
             token_count: tokens.len(),
+            replica_count,
+            lacks_responders: false,
             members: manifest
                 .members
                 .iter()
@@ -144,7 +165,7 @@ impl Collection {
         self.open.is_empty()
     }
 
-    /// Keeps a member's first response. Returns whether the batch now awaits nobody.
+    /// Keeps a member's first response. Returns whether a query may now close.
     pub fn add_scores(&mut self, member: nilhaven_manifest::MemberId, scores: Scores) -> bool {
         let Some(member_index) = self.version.consortium.get_member_index(member) else {
             return false;
@@ -155,7 +176,7 @@ impl Collection {
         }
         progress.scores = Some(scores);
         self.awaited_count -= usize::from(std::mem::take(&mut progress.is_awaited));
-        self.awaited_count == 0
+        self.awaited_count == 0 || self.lacks_responders
     }
 
     /// Sends the requests that are due, and closes the queries for which nothing more can arrive in
@@ -179,6 +200,19 @@ impl Collection {
         let now = context.now;
         let manifest = &self.version.consortium.manifest;
         let last_cut_off = self.open.last().map_or(0, |query| query.cut_off);
+        let hedge_deadline = if self.lacks_responders {
+            Micros::MAX
+        } else {
+            self.created_at + context.usual_time + crate::time::knob("ALLOW", OVERDUE_ALLOWANCE)
+        };
+        let Responders {
+            members: all_replicas,
+            hedge_budget,
+            common_delay,
+            ..
+        } = &mut *context.responders;
+        // Timeouts follow a delay that all members share, which is no stall.
+        let slack = 2 * *common_delay;
         let mut next_response_at = Micros::MAX;
         self.awaited_count = 0;
         for (progress, member) in self.members.iter_mut().zip(&manifest.members) {
@@ -186,25 +220,37 @@ impl Collection {
             if progress.scores.is_some() {
                 continue;
             }
-            let Some(replicas) = context.responders.members.get_mut(&member.id) else {
+            let Some(replicas) = all_replicas.get_mut(&member.id) else {
                 continue;
             };
-            if progress
-                .get_expected_time(replicas, self.created_at, now)
-                .is_none()
-                && (progress.requests.is_empty() || now < last_cut_off)
-            {
-                let width = match progress.requests.len() {
-                    0 => usize::from(context.tuning.replicas_asked.max(1)),
-                    _ => HEDGE_WIDTH,
+            let get_expected_time = |progress: &MemberProgress, replicas: &Replicas| {
+                progress.get_expected_time(replicas, self.created_at, hedge_deadline, slack, now)
+            };
+            let mut expected_at = get_expected_time(progress, replicas);
+            if expected_at.is_none() {
+                let is_first = progress.requests.is_empty();
+                let is_useful =
+                    |response_time| now < last_cut_off && now + response_time <= hedge_deadline;
+                let width = if is_first {
+                    hedge_budget.add_requests(1);
+                    let is_far = replicas.get_response_time(now).is_some_and(|time| time + crate::time::knob("FAR",0) > context.usual_time + 10_000);
+usize::from(self.replica_count.max(1 + u8::from(is_far)))
+                } else if replicas.get_response_time(now).is_some_and(is_useful) {
+                    HEDGE_WIDTH
+                } else {
+                    0
                 };
                 for _ in 0..width {
                     let asked: NodeBits = progress.requests.iter().map(|(node, _)| 1 << node).sum();
-                    let Some(node) =
-                        replicas.start_request(self.batch_id, manifest.version, asked, now)
-                    else {
+                    let node = replicas.select_node(manifest.version, asked, slack, now);
+                    let Some(node) = node.filter(|_| {
+                        is_first
+                            || hedge_budget
+                                .try_spend(HEDGE_BURST_PER_MEMBER * manifest.members.len())
+                    }) else {
                         break;
                     };
+                    replicas.start_request(node, self.batch_id, asked == 0, now);
                     progress.requests.push((node, now));
                     let destination = NodeId::Member {
                         member: member.id,
@@ -212,12 +258,11 @@ impl Collection {
                     };
                     context.outbox.send_encoded(destination, self.frame.clone());
                 }
+                expected_at = get_expected_time(progress, replicas);
             }
-            let expected_at = if context.tuning.fixed_cut_off {
-                replicas.is_available(now).then_some(now)
-            } else {
-                progress.get_expected_time(replicas, self.created_at, now)
-            };
+            if context.tuning.fixed_cut_off {
+                expected_at = replicas.is_available(now).then_some(now);
+            }
             if let Some(expected_at) = expected_at {
                 progress.is_awaited = true;
                 self.awaited_count += 1;
@@ -259,12 +304,14 @@ impl Collection {
         });
 
         let (mut scored, mut refused) = (Vec::new(), Vec::new());
+        let had_shortfall = self.lacks_responders;
         for query in std::mem::take(&mut self.open) {
             if query.cut_off >= due_before {
                 self.open.push(query);
             } else if let Some(set) = cohorts.select_set(query.querier_index) {
                 scored.push((query, set));
             } else {
+                self.lacks_responders = true;
                 // Until the cut-off, a stalled member may still answer. After it, a query that
                 // started late waits for the members that are on time: its retry gets a verdict.
                 let possible = if context.now < query.cut_off {
@@ -272,7 +319,11 @@ impl Collection {
                 } else {
                     &*awaited
                 };
-                if context.may_refuse && possible.select_set(query.querier_index).is_none() {
+                // The first shortfall leads to more hedges, which the next poll sends.
+                if had_shortfall
+                    && context.may_refuse
+                    && possible.select_set(query.querier_index).is_none()
+                {
                     refused.push(query.create_entry(PerIdentifier::new()));
                 } else {
                     self.open.push(query);
@@ -349,15 +400,18 @@ impl MemberProgress {
         &self,
         replicas: &Replicas,
         created_at: Micros,
+        hedge_deadline: Micros,
+        slack: Micros,
         now: Micros,
     ) -> Option<Micros> {
         let expected_times = self.requests.iter().filter_map(|&(node, sent_at)| {
-            let margin = if sent_at > created_at {
-                HEDGE_MARGIN
-            } else {
-                0
-            };
-            Some(replicas.get_expected_time(node, sent_at, now)?.max(now) + margin)
+            let expected_at = replicas
+                .get_expected_time(node, sent_at, slack, now)?
+                .max(now);
+            if sent_at == created_at {
+                return Some(expected_at);
+            }
+            (expected_at <= hedge_deadline).then_some(expected_at + HEDGE_MARGIN)
         });
         expected_times.min()
     }

@@ -16,6 +16,7 @@ mod recovery_source;
 mod registers;
 mod responders;
 mod shares;
+mod standby;
 mod sync_timer;
 
 pub use acceptor::{Acceptor, AcceptorState};

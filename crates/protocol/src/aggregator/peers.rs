@@ -10,12 +10,12 @@ use crate::time::{
 
 /// How often a node sends a heartbeat to each peer. A query survives its coordinator's failure only
 /// if the failure is noticed within a few tens of milliseconds.
-pub(super) const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
+pub(super) const HEARTBEAT_INTERVAL: Micros = 5 * MILLISECOND;
 /// The same while the committee has no queries to lose.
 pub(super) const IDLE_HEARTBEAT_INTERVAL: Micros = 100 * MILLISECOND;
 /// The bounds of the silence after which a peer is suspected. Within them the timeout is a little over the
 /// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
-const SUSPICION_TIMEOUTS: (Micros, Micros) = (3 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
+const SUSPICION_TIMEOUTS: (Micros, Micros) = (12 * MILLISECOND, 250 * MILLISECOND);
 /// The silence of a quorum after which the node assumes that it has lost its member links too.
 const ISOLATION_TIMEOUT: Micros = 400 * MILLISECOND;
 /// How long members take to reconnect and ping after a start or an isolation.
@@ -25,7 +25,11 @@ const WARM_UP_TIME: Micros = SECOND;
 struct Peer {
     /// The peer's clocks in its last heartbeat, and the local time of its arrival.
     last_heartbeat: Option<(Now, Micros)>,
-    /// The longest recent gap between heartbeats; it decays by 1/128 with each one.
+    /// When the last frame of any kind arrived.
+    heard_at: Micros,
+    /// When the last frame arrived while the peer was not isolated.
+    working_at: Micros,
+    /// The longest recent gap between frames; it decays by 1/256 with each heartbeat.
     longest_gap: Micros,
     round_trip: RoundTripEstimator,
     is_voting: bool,
@@ -35,8 +39,17 @@ struct Peer {
 
 impl Peer {
     fn is_heard_within(&self, timeout: Micros, now: Micros) -> bool {
-        self.last_heartbeat
-            .is_some_and(|(_, heard_at)| now < heard_at + timeout)
+        self.last_heartbeat.is_some() && now < self.heard_at + timeout
+    }
+
+    fn get_suspicion_timeout(&self) -> Micros {
+        if self.is_idle {
+            return SUSPICION_TIMEOUTS.1;
+        }
+        (self.longest_gap * 5 / 4).clamp(
+            crate::time::knob("SUS", SUSPICION_TIMEOUTS.0),
+            SUSPICION_TIMEOUTS.1,
+        )
     }
 }
 
@@ -74,18 +87,26 @@ impl Peers {
         peer_count + usize::from(includes_local) >= self.position.get_threshold()
     }
 
-    pub fn handle_heartbeat(&mut self, sender: u8, heartbeat: &Heartbeat, now: Micros) {
+    /// Records that a frame has arrived from `sender`.
+    pub fn observe_frame(&mut self, sender: u8, now: Micros) {
         self.check_isolation(now);
         let Some(peer) = self.peers.get_mut(usize::from(sender)) else {
             return;
         };
-        peer.longest_gap -= peer.longest_gap / 128;
-        if let Some((_, heard_at)) = peer.last_heartbeat
-            && !peer.is_idle
-            && now.saturating_sub(heard_at) < SUSPICION_TIMEOUTS.1
-        {
-            peer.longest_gap = peer.longest_gap.max(now.saturating_sub(heard_at));
+        if !peer.is_idle && peer.is_heard_within(SUSPICION_TIMEOUTS.1, now) {
+            peer.longest_gap = peer.longest_gap.max(now.saturating_sub(peer.heard_at));
         }
+        peer.heard_at = now;
+        if !peer.is_isolated {
+            peer.working_at = now;
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, sender: u8, heartbeat: &Heartbeat, now: Micros) {
+        let Some(peer) = self.peers.get_mut(usize::from(sender)) else {
+            return;
+        };
+        peer.longest_gap -= peer.longest_gap / 256;
         if let Some(round_trip) = heartbeat.echo.and_then(|echo| now.checked_sub(echo)) {
             peer.round_trip.add_sample(round_trip);
         }
@@ -124,29 +145,46 @@ impl Peers {
         )
     }
 
-    /// Returns the silent peers. The local bit is set if the fault is more likely the local node's.
-    pub fn get_suspected(&self, now: Micros) -> NodeBits {
-        let is_on_time = |peer: &Peer| {
-            let timeout =
-                (peer.longest_gap * 5 / 4).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1);
-            peer.is_heard_within(
-                if peer.is_idle {
-                    SUSPICION_TIMEOUTS.1
-                } else {
-                    timeout
-                },
-                now,
-            )
+    /// Returns the silent peers, or only the local bit if the fault is more likely the local node's.
+    /// Returns `None` while that is undecided, since a busy node's own delays look the same at first.
+    pub fn get_suspected(&self, now: Micros) -> Option<NodeBits> {
+        let is_on_time = |peer: &Peer| peer.is_heard_within(peer.get_suspicion_timeout(), now);
+        let is_nearly_on_time = |peer: &Peer| {
+            peer.is_heard_within(peer.get_suspicion_timeout() + SUSPICION_TIMEOUTS.0, now)
         };
-        if !self.is_warm(now) || !self.is_quorum_with(is_on_time, true) {
-            return 1 << self.position.aggregator;
+        if !self.is_warm(now) || !self.is_quorum_with(is_nearly_on_time, true) {
+            return Some(1 << self.position.aggregator);
         }
-        let silent_peers = self.list_others().filter(|(_, peer)| !is_on_time(peer));
-        silent_peers.map(|(number, _)| 1 << number).sum()
+        self.is_quorum_with(is_on_time, true)
+            .then(|| self.select_peers(|peer| !is_on_time(peer)))
     }
 
-    pub fn is_any_isolated(&self) -> bool {
-        self.list_others().any(|(_, peer)| peer.is_isolated)
+    /// Returns the peers that say they hear no quorum.
+    pub fn get_isolated(&self) -> NodeBits {
+        self.select_peers(|peer| peer.is_isolated)
+    }
+
+    fn select_peers(&self, predicate: impl Fn(&Peer) -> bool) -> NodeBits {
+        let peers = self.list_others().filter(|(_, peer)| predicate(peer));
+        peers.map(|(number, _)| 1 << number).sum()
+    }
+
+    pub fn is_disconnected(&self, aggregator: u8) -> bool {
+        let peer = self.peers.get(usize::from(aggregator));
+        peer.is_none_or(|peer| peer.last_heartbeat.is_none())
+    }
+
+    /// Returns when `aggregator` last showed that it reaches this node and hears a quorum.
+    pub fn get_working_time(&self, aggregator: u8) -> Micros {
+        self.peers[usize::from(aggregator)].working_at
+    }
+
+    /// Returns the time that a frame takes from `aggregator`, or 0 if it is unknown.
+    pub fn get_one_way_time(&self, aggregator: u8) -> Micros {
+        let peer = self.peers.get(usize::from(aggregator));
+        peer.and_then(|peer| peer.round_trip.get())
+            .unwrap_or_default()
+            / 2
     }
 
     pub fn get_echo(&self, aggregator: u8, now: Micros) -> Option<Micros> {
@@ -166,10 +204,14 @@ impl Peers {
         })
     }
 
-    /// Returns the time in which a quorum answers.
+    /// Returns the time in which a quorum of the aggregators that are on time answers.
     pub fn get_quorum_round_trip(&self, now: Micros) -> Micros {
-        let round_trips = self.list_round_trips(now).flatten();
-        select_smallest(round_trips, self.position.get_threshold()).unwrap_or_default()
+        let silent =
+            self.select_peers(|peer| !peer.is_heard_within(peer.get_suspicion_timeout(), now));
+        let round_trips = (0..)
+            .zip(self.list_round_trips(now))
+            .filter_map(|(number, round_trip)| round_trip.filter(|_| silent & (1 << number) == 0));
+        select_smallest(round_trips, self.position.get_threshold()).unwrap_or(SUSPICION_TIMEOUTS.0)
     }
 
     /// Returns the median wall clock of the committee, if a quorum is heard.

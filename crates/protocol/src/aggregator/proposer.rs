@@ -35,6 +35,8 @@ struct Query {
     started_at: Micros,
     /// How many more prepares may override another coordinator. Two that both preempt soon stop.
     preemption_count: u8,
+    /// The earlier coordinators that the query's gateways consider failed.
+    failed_coordinators: NodeBits,
     preparation: Option<Preparation>,
     /// The value from the members' responses, proposed if phase 1 finds no other.
     value: Option<(Arc<Basis>, Entry)>,
@@ -59,10 +61,12 @@ pub struct Proposer {
     /// Every query's start, oldest first.
     starts: VecDeque<(Micros, QueryKey)>,
     unprepared: Vec<QueryKey>,
+    /// The queries whose next prepare does not wait for a batch, each with the time that it is due.
+    scheduled: Vec<(Micros, QueryKey)>,
     attempts: BTreeMap<Ballot, Attempt>,
-    /// Whether some peer looks failed. Otherwise a hedge was a false alarm, and overriding the first
+    /// The peers that look failed. A hedge against any other was a false alarm, and overriding that
     /// coordinator would only delay the query.
-    pub(super) may_preempt: bool,
+    pub(super) failed_peers: NodeBits,
 }
 
 impl Proposer {
@@ -80,7 +84,8 @@ impl Proposer {
             starts: VecDeque::new(),
             unprepared: Vec::new(),
             attempts: BTreeMap::new(),
-            may_preempt: true,
+            scheduled: Vec::new(),
+            failed_peers: NodeBits::MAX,
         }
     }
 
@@ -119,29 +124,42 @@ impl Proposer {
         };
         query.gateways |= 1 << node;
         query.share_senders |= submit.share_senders;
-        if submit.preempts {
+        if submit.failed_coordinators & !query.failed_coordinators != 0 {
             // The gateway has tried another coordinator meanwhile, which may hold the promises.
+            query.failed_coordinators |= submit.failed_coordinators;
             query.preemption_count = 2;
             query.preparation = None;
-            self.unprepared.push(key);
+            self.scheduled.push((0, key));
         }
         true
     }
 
-    /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it.
-    pub fn start_query(&mut self, key: QueryKey, node: u8, submit: &Submit, now: Micros) {
+    /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it, or the first
+    /// after a tick at `prepare_at`.
+    pub fn start_query(
+        &mut self,
+        key: QueryKey,
+        node: u8,
+        submit: &Submit,
+        prepare_at: Option<Micros>,
+        now: Micros,
+    ) {
         let query = Query {
             gateways: 1 << node,
             share_senders: submit.share_senders,
             started_at: now,
-            preemption_count: if submit.preempts { 2 } else { 0 },
+            preemption_count: 2,
+            failed_coordinators: submit.failed_coordinators,
             preparation: None,
             value: None,
         };
         self.queries.insert(key, query);
         *self.query_counts.entry(key.member).or_default() += 1;
         self.starts.push_back((now, key));
-        self.unprepared.push(key);
+        match prepare_at {
+            Some(time) => self.scheduled.push((time, key)),
+            None => self.unprepared.push(key),
+        }
     }
 
     fn remove_query(&mut self, key: &QueryKey) -> Option<Query> {
@@ -163,9 +181,9 @@ impl Proposer {
                 let Some(query) = self.queries.get_mut(key) else {
                     return false;
                 };
-                if query.preparation.is_some()
-                    || (self.may_preempt && query.preemption_count > 0) != preempts
-                {
+                let may_preempt = query.failed_coordinators & self.failed_peers != 0
+                    && query.preemption_count > 0;
+                if query.preparation.is_some() || may_preempt != preempts {
                     return false;
                 }
                 query.preemption_count -= u8::from(preempts);
@@ -326,7 +344,7 @@ impl Proposer {
     }
 
     /// Drops old queries, and queues a new prepare for those that failed to get a quorum. Returns
-    /// whether any query awaits a prepare.
+    /// whether it has queued any.
     pub fn handle_tick(&mut self, quorum_round_trip: Micros, now: Micros) -> bool {
         while let Some(&(started_at, key)) = self.starts.front()
             && now >= started_at + QUERY_LIFETIME
@@ -340,6 +358,9 @@ impl Proposer {
                 self.remove_query(&key);
             }
         }
+        let unprepared_count = self.unprepared.len();
+        let due = self.scheduled.extract_if(.., |(time, _)| now >= *time);
+        self.unprepared.extend(due.map(|(_, key)| key));
         let threshold = self.position.get_threshold();
         self.attempts.retain(|&ballot, attempt| {
             let slack = if attempt.is_blocked { 10 } else { 100 } * MILLISECOND;
@@ -358,6 +379,6 @@ impl Proposer {
             }
             false
         });
-        !self.unprepared.is_empty()
+        self.unprepared.len() > unprepared_count
     }
 }

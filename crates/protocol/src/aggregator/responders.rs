@@ -5,11 +5,25 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use nilhaven_manifest::{MemberId, NodeId};
 
+use crate::consortium::Consortium;
+use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Ping};
-use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, SECOND};
+use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, SECOND, select_smallest};
 
 /// When an unanswered request is forgotten, so that its node is tried again.
 const REQUEST_LIFETIME: Micros = 2 * SECOND;
+
+/// How far one response moves [`Responders::common_delay`].
+const COMMON_DELAY_STEP: Micros = 200;
+
+/// How long a coordinator's batches usually take.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BatchTimes {
+    /// Until nine members of ten have answered.
+    pub usual: Micros,
+    /// Until k members count.
+    pub quorum: Micros,
+}
 
 /// Estimates how long a member takes to score a batch, beyond the round trip.
 struct ScoringTimes {
@@ -118,13 +132,13 @@ impl Replicas {
         Some(available.map(|node| node.round_trip).min()? + self.times.median)
     }
 
-    /// Picks an available node outside `asked` that holds `manifest_version`, and records a request
-    /// to it. A stalled node is picked only for a batch's first request, in case its stall ends.
-    pub fn start_request(
-        &mut self,
-        batch_id: u64,
+    /// Picks an available node outside `asked` that holds `manifest_version`. A stalled node is picked
+    /// only for a batch's first request, in case its stall ends. `slack` extends the timeout.
+    pub fn select_node(
+        &self,
         manifest_version: u32,
         asked: NodeBits,
+        slack: Micros,
         now: Micros,
     ) -> Option<u8> {
         let node_count = self.nodes.len();
@@ -138,38 +152,51 @@ impl Replicas {
             });
         let number = candidates
             .clone()
-            .find(|&number| !self.nodes[number].is_stalled(self.times.timeout, now))
+            .find(|&number| !self.nodes[number].is_stalled(self.times.timeout + slack, now))
             .or_else(|| candidates.next().filter(|_| asked == 0))?;
-        if asked == 0 {
-            self.preferred = number;
-        }
-        self.nodes[number].outstanding.push_back((batch_id, now));
         Some(number as u8)
+    }
+
+    /// Records a request to `node`. Later batches go first to the node that this batch went to first.
+    pub fn start_request(&mut self, node: u8, batch_id: u64, is_first: bool, now: Micros) {
+        if is_first {
+            self.preferred = node.into();
+        }
+        self.nodes[usize::from(node)]
+            .outstanding
+            .push_back((batch_id, now));
     }
 
     /// Returns when the response to a request sent to `node` at `sent_at` is expected, or `None` if
     /// it is not worth waiting for.
-    pub fn get_expected_time(&self, node: u8, sent_at: Micros, now: Micros) -> Option<Micros> {
+    pub fn get_expected_time(
+        &self,
+        node: u8,
+        sent_at: Micros,
+        slack: Micros,
+        now: Micros,
+    ) -> Option<Micros> {
+        let timeout = self.times.timeout + slack;
         let node = &self.nodes[usize::from(node)];
         let is_on_time = node.is_available(now)
-            && now <= sent_at + node.round_trip + self.times.timeout
-            && !node.is_stalled(self.times.timeout, now);
+            && now <= sent_at + node.round_trip + timeout
+            && !node.is_stalled(timeout, now);
         is_on_time.then_some(sent_at + node.round_trip + self.times.median)
     }
 
-    pub fn handle_response(&mut self, node: u8, batch_id: u64, now: Micros) {
-        let Some(node) = self.nodes.get_mut(usize::from(node)) else {
-            return;
-        };
+    /// Returns how much later than usual the response is, if it answers a known request.
+    fn handle_response(&mut self, node: u8, batch_id: u64, now: Micros) -> Option<Micros> {
+        let node = self.nodes.get_mut(usize::from(node))?;
         let index = node
             .outstanding
             .iter()
-            .position(|request| request.0 == batch_id);
-        if let Some((_, sent_at)) = index.and_then(|index| node.outstanding.remove(index)) {
-            node.answered_through = node.answered_through.max(sent_at);
-            let scoring_time = now.saturating_sub(sent_at + node.round_trip);
-            self.times.add_sample(scoring_time, now);
-        }
+            .position(|request| request.0 == batch_id)?;
+        let (_, sent_at) = node.outstanding.remove(index)?;
+        node.answered_through = node.answered_through.max(sent_at);
+        let scoring_time = now.saturating_sub(sent_at + node.round_trip);
+        let delay = scoring_time.saturating_sub(self.times.median);
+        self.times.add_sample(scoring_time, now);
+        Some(delay)
     }
 
     /// Stops asking `node` until its next ping says that it is ready.
@@ -190,6 +217,9 @@ impl Replicas {
 /// All member nodes that have pinged this coordinator.
 pub(super) struct Responders {
     pub members: HashMap<MemberId, Replicas>,
+    pub hedge_budget: HedgeBudget,
+    /// How much later than usual two thirds of all members' recent responses have been.
+    pub common_delay: Micros,
     /// Differs between coordinators, so that they spread over a member's nodes.
     first_preference: usize,
 }
@@ -198,6 +228,8 @@ impl Responders {
     pub fn new(first_preference: usize) -> Self {
         Self {
             members: HashMap::default(),
+            hedge_budget: HedgeBudget::default(),
+            common_delay: 0,
             first_preference,
         }
     }
@@ -220,6 +252,16 @@ impl Responders {
             .retain(|request| now < request.1 + REQUEST_LIFETIME);
     }
 
+    pub fn handle_response(&mut self, member: MemberId, node: u8, batch_id: u64, now: Micros) {
+        let replicas = self.members.get_mut(&member);
+        self.common_delay =
+            match replicas.and_then(|replicas| replicas.handle_response(node, batch_id, now)) {
+                Some(delay) if delay > self.common_delay => self.common_delay + COMMON_DELAY_STEP,
+                Some(_) => self.common_delay.saturating_sub(2 * COMMON_DELAY_STEP),
+                None => return,
+            };
+    }
+
     pub fn is_available(&self, member: MemberId, now: Micros) -> bool {
         let replicas = self.members.get(&member);
         replicas.is_some_and(|replicas| replicas.is_available(now))
@@ -238,11 +280,30 @@ impl Responders {
         linked
     }
 
-    /// Returns the time in which nine members of ten usually answer.
-    pub fn estimate_scoring_time(&self, now: Micros) -> Micros {
-        let replicas = self.members.values();
-        let mut times: Vec<Micros> = replicas.filter_map(|r| r.get_response_time(now)).collect();
-        times.sort_unstable();
-        times.get(times.len() * 9 / 10).copied().unwrap_or_default()
+    pub fn estimate_batch_times(&self, consortium: &Consortium, now: Micros) -> BatchTimes {
+        let members = &consortium.manifest.members;
+        let get_time =
+            |&index: &usize| self.members.get(&members[index].id)?.get_response_time(now);
+        let (mut member_times, mut counting_times) = (Vec::new(), Vec::new());
+        for cohort in &consortium.cohorts {
+            let times = cohort.iter().map(get_time);
+            member_times.extend(times.clone().flatten());
+            if times.clone().all(|time| time.is_some()) {
+                counting_times.extend(std::iter::repeat_n(
+                    times.flatten().max().unwrap_or_default(),
+                    cohort.len(),
+                ));
+            }
+        }
+        let rank = member_times.len() * 9 / 10 + 1;
+        let usual = select_smallest(member_times.into_iter(), rank).unwrap_or_default();
+        let quorum = select_smallest(
+            counting_times.into_iter(),
+            consortium.manifest.min_responders.into(),
+        );
+        BatchTimes {
+            usual,
+            quorum: quorum.unwrap_or(usual),
+        }
     }
 }

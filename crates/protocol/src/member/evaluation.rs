@@ -17,9 +17,14 @@ const MAX_TYPICAL_ELEMENTS: usize = 32;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
 
+/// How many requests to unsuspected servers a gateway may hedge beyond its budget.
+const HEDGE_BURST_COUNT: usize = 24;
+
 struct Request {
     server: AggregatorNode,
     sent_at: Micros,
+    /// Whether the server was suspect already, so that no better one was left.
+    was_suspect: bool,
     /// When another server is asked; `None` once that has happened.
     hedge_at: Option<Micros>,
 }
@@ -86,17 +91,26 @@ impl Evaluation {
         }
         self.requests
             .retain(|request| links.get(request.server).is_some());
+        if self.asked == 0 {
+            links.hedge_budget.add_requests(threshold);
+        }
         let mut on_time_count = self.partials.len();
         for request in &mut self.requests {
-            if request
-                .hedge_at
-                .take_if(|hedge_at| now >= *hedge_at)
-                .is_some()
-                && let Some(link) = links.get_mut(request.server)
-            {
-                link.is_lagging = true;
+            let Some(hedge_at) = request.hedge_at else {
+                continue;
+            };
+            let has_failed = links.is_suspect(request.server, now) && !request.was_suspect;
+            if has_failed || (now >= hedge_at && links.hedge_budget.try_spend(HEDGE_BURST_COUNT)) {
+                request.hedge_at = None;
+                if let Some(link) = links.get_mut(request.server) {
+                    link.is_lagging = true;
+                }
+            } else {
+                if now >= hedge_at {
+                    request.hedge_at = Some(now + hedge_margin);
+                }
+                on_time_count += 1;
             }
-            on_time_count += usize::from(request.hedge_at.is_some());
         }
         while on_time_count < threshold && now < self.message.expires_at {
             let Some(link) = links.select_oprf_server(self.asked, self.message.request_id, now)
@@ -112,6 +126,7 @@ impl Evaluation {
             self.requests.push(Request {
                 server,
                 sent_at: now,
+                was_suspect: link.is_suspect(now),
                 hedge_at: Some(now + link.round_trip + work_time + hedge_margin),
             });
             self.asked |= 1 << server.aggregator;

@@ -18,6 +18,7 @@ use super::submission::{Outcome, Submission};
 use crate::consortium::Versions;
 use crate::message::{
     AggregatorMessage, Allowance, Evaluate, MemberMessage, Outbox, Ping, Rejection, Submit,
+    Successors,
 };
 use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryId, QueryKey};
 use crate::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
@@ -100,7 +101,7 @@ impl Gateway {
     /// Replaces the manifest versions after a new one was installed.
     pub fn set_versions(&mut self, versions: Versions<MemberSecrets>) {
         self.links.threshold = versions.get_newest().get_threshold();
-        self.links.member_count = versions.get_newest().manifest.members.len();
+
         self.versions = versions;
         self.next_ping_at = 0;
     }
@@ -165,10 +166,7 @@ impl Gateway {
     /// Handles the loss of the connection to `node`.
     pub fn handle_disconnect(&mut self, node: AggregatorNode, now: Micros, outbox: &mut Outbox) {
         self.links.remove(node, now);
-        for ticket in sort_tickets(&self.evaluations) {
-            self.poll_evaluation(ticket, now, outbox);
-        }
-        self.update_coordinators(now, outbox);
+        self.avoid_failed_nodes(now, outbox);
     }
 
     /// Pings every link when that is due or the responder's readiness has changed.
@@ -225,7 +223,7 @@ impl Gateway {
                     self.send_ping(sender, now, outbox);
                 }
                 if reports_failure {
-                    self.update_coordinators(now, outbox);
+                    self.avoid_failed_nodes(now, outbox);
                 }
             }
             AggregatorMessage::Evaluated {
@@ -368,7 +366,8 @@ impl Gateway {
                 sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
                 cut_off: 0,
                 expires_at: 0,
-                preempts: false,
+                failed_coordinators: 0,
+                successors: Successors::new(),
                 share_senders: 0,
             },
             committee: key.select_committee(&self.versions.get_newest().manifest),
@@ -388,7 +387,11 @@ impl Gateway {
         ticket
     }
 
-    fn update_coordinators(&mut self, now: Micros, outbox: &mut Outbox) {
+    /// Hedges every operation that depends on a suspect node.
+    fn avoid_failed_nodes(&mut self, now: Micros, outbox: &mut Outbox) {
+        for ticket in sort_tickets(&self.evaluations) {
+            self.poll_evaluation(ticket, now, outbox);
+        }
         for ticket in sort_tickets(&self.submissions) {
             self.update_coordinator(ticket, now, outbox);
         }

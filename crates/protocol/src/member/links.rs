@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::committee_view::CommitteeView;
 use super::routes::{Route, rank_routes};
+use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Status};
 use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, RoundTripEstimator, select_smallest};
 use crate::tuning::Tuning;
@@ -196,8 +197,7 @@ pub(super) struct Links {
     pub tuning: Tuning,
     /// The size of a quorum.
     pub threshold: usize,
-    /// The number of members in the newest manifest version.
-    pub member_count: usize,
+    pub hedge_budget: HedgeBudget,
 }
 
 impl Links {
@@ -265,8 +265,7 @@ impl Links {
             if self.routes.len() <= committee {
                 self.routes.resize_with(committee + 1, Vec::new);
             }
-            self.routes[committee] =
-                rank_routes(links, &self.tuning, self.threshold, self.member_count, now);
+            self.routes[committee] = rank_routes(links, &self.tuning, self.threshold, now);
         }
     }
 
@@ -366,6 +365,7 @@ mod tests {
                 suspected: 0,
                 peer_round_trips: vec![Some(10_000); 5],
                 scoring_time: 0,
+                quorum_scoring_time: 0,
                 queue_time: 0,
                 sync_time,
                 neighbour_outage: None,

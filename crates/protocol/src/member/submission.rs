@@ -64,13 +64,20 @@ impl Submission {
             return true;
         }
         let manifest_version = self.message.manifest_version;
-        let route = links
-            .list_routes(self.committee, self.tried, manifest_version, now)
-            .next();
+        let routes = links.list_routes(self.committee, self.tried, manifest_version, now);
+        let route = routes.min_by_key(|(route, link)| {
+            // A hedge joins the takeover of the first successor that works.
+            let mut successors = self.message.successors.iter();
+            let rank = successors.position(|&successor| successor == route.coordinator.aggregator);
+            (
+                route.is_suspect,
+                rank.unwrap_or(usize::MAX),
+                link.is_lagging,
+            )
+        });
         let route = route.filter(|(route, _)| {
-            // A hedge overrides the first coordinator, which may only be slow. k members answer in
-            // about three quarters of the time that nearly all need.
-            let finish_at = now + route.scoring_time * 3 / 4 + route.opening_time;
+            // A hedge overrides the first coordinator, which may only be slow.
+            let finish_at = now + route.quorum_scoring_time + route.opening_time;
             self.coordinator.is_none() || (!route.is_suspect && finish_at < self.timeout_at)
         });
         let Some((route, link)) = route else {
@@ -78,13 +85,14 @@ impl Submission {
         };
 
         let cut_off = (self.received_at + OPENING_TARGET).saturating_sub(route.opening_time);
-        self.message = Submit {
-            share_senders: route.share_senders,
-            cut_off: link.convert_time(cut_off),
-            expires_at: link.convert_time(self.received_at + GATEWAY_TIMEOUT),
-            preempts: self.tried != 0,
-            ..self.message.clone()
-        };
+        self.message.share_senders = route.share_senders;
+        self.message.cut_off = link.convert_time(cut_off);
+        self.message.expires_at = link.convert_time(self.received_at + GATEWAY_TIMEOUT);
+        self.message.failed_coordinators = self.tried;
+        self.message.successors = route.successors.clone();
+        self.message
+            .successors
+            .retain(|successor| self.tried & (1 << *successor) == 0);
         outbox.send(
             route.coordinator.into(),
             MemberMessage::Submit(self.message.clone()),
@@ -115,7 +123,7 @@ impl Submission {
             && list_nodes(senders).filter(is_reliable).count() < links.threshold
         {
             self.message.share_senders = NodeBits::MAX;
-            self.message.preempts = false;
+
             outbox.send(
                 coordinator.into(),
                 MemberMessage::Submit(self.message.clone()),
@@ -221,7 +229,8 @@ mod tests {
                 sealed_tokens: PerIdentifier::new(),
                 cut_off: 0,
                 expires_at: 0,
-                preempts: false,
+                failed_coordinators: 0,
+                successors: Default::default(),
                 share_senders: 0,
             },
             committee: 0,

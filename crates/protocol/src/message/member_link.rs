@@ -1,9 +1,9 @@
 //! Messages between a member node and an aggregator node.
 
-use nilhaven_crypto::Label;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{FieldElement, Lanes, Nonce};
+use nilhaven_crypto::{Label, MAX_AGGREGATORS};
 use serde::{Deserialize, Serialize};
 
 use super::{MessageError, packed, require};
@@ -15,6 +15,12 @@ use crate::value::Ballot;
 pub const MAX_ELEMENTS: usize = 512;
 /// The most tokens in one batch.
 pub const MAX_BATCH_TOKENS: usize = 8_192;
+
+/// The most successors of a query.
+pub const MAX_SUCCESSORS: usize = 2;
+
+/// The aggregator numbers that take a query over if its coordinator fails, in order.
+pub type Successors = smallvec::SmallVec<[u8; MAX_SUCCESSORS]>;
 
 /// A bitmap of the nodes of one member, or of the aggregators of one committee.
 pub type NodeBits = u16;
@@ -119,6 +125,8 @@ pub struct Status {
     pub peer_round_trips: Vec<Option<u32>>,
     /// How long the sender expects to wait for a batch's responses.
     pub scoring_time: u32,
+    /// How long the sender expects to wait until k members count.
+    pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
     /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
@@ -168,8 +176,10 @@ pub struct Submit {
     pub cut_off: Micros,
     /// When the gateway stops waiting, on the receiver's monotonic clock.
     pub expires_at: Micros,
-    /// Whether the gateway suspects its earlier coordinator, whose ballot this one then overrides.
-    pub preempts: bool,
+    /// The query's earlier coordinators. The receiver overrides their ballots if it suspects one too.
+    pub failed_coordinators: NodeBits,
+    /// Who gets a copy from the receiver.
+    pub successors: Successors,
     /// The acceptors that are to send their shares promptly.
     pub share_senders: NodeBits,
 }
@@ -234,6 +244,23 @@ pub struct QueryShares {
     pub shares: PerIdentifier<FieldElement>,
 }
 
+impl Submit {
+    pub(super) fn validate(&self) -> Result<(), MessageError> {
+        require(
+            self.successors.len() <= MAX_SUCCESSORS
+                && self
+                    .successors
+                    .iter()
+                    .all(|&successor| successor < MAX_AGGREGATORS),
+            "a query needs at most 2 successors, each an aggregator number",
+        )?;
+        require(
+            (1..=MAX_IDENTIFIERS).contains(&self.sealed_tokens.len()),
+            "a query needs 1 to 8 sealed tokens",
+        )
+    }
+}
+
 impl MemberMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         match self {
@@ -241,10 +268,7 @@ impl MemberMessage {
                 (1..=MAX_ELEMENTS).contains(&request.elements.len()),
                 "an OPRF request needs 1 to 512 elements",
             ),
-            Self::Submit(submit) => require(
-                (1..=MAX_IDENTIFIERS).contains(&submit.sealed_tokens.len()),
-                "a query needs 1 to 8 sealed tokens",
-            ),
+            Self::Submit(submit) => submit.validate(),
             Self::Ping(_) | Self::Scores(_) | Self::Decline { .. } => Ok(()),
         }
     }

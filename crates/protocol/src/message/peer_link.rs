@@ -1,9 +1,9 @@
 //! Messages between aggregator nodes. Only those of a handover cross between committees.
 
-use nilhaven_manifest::MemberId;
+use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, require};
+use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, Submit, require};
 use crate::decision_store::BucketDigest;
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
@@ -16,6 +16,8 @@ pub enum CoordinatorMessage {
     Heartbeat(Heartbeat),
     /// Paxos phase 1b.
     Promise(Promise),
+    /// Copies of the queries of one batch, for their successor.
+    Handoff(Handoff),
 }
 
 /// To an acceptor.
@@ -62,6 +64,36 @@ pub struct Heartbeat {
     pub usable_epoch: u32,
     /// How long each absent member has been absent, for a peer that started more recently.
     pub absences: Vec<(MemberId, Micros)>,
+}
+
+/// Queries that the receiver takes over if the sender fails.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handoff {
+    /// The sender's monotonic clock, which the times of `queries` refer to.
+    pub sent_at: Micros,
+    /// The queries that name the receiver as a successor.
+    pub queries: Vec<MemberQuery>,
+}
+
+/// A query with its gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberQuery {
+    /// The querying member.
+    pub member: MemberId,
+    /// The gateway's number within its member.
+    pub node: u8,
+    /// What the gateway has sent.
+    pub submit: Submit,
+}
+
+impl MemberQuery {
+    /// Returns the query's register.
+    pub fn get_key(&self) -> QueryKey {
+        QueryKey {
+            query_id: self.submit.query_id,
+            member: self.member,
+        }
+    }
 }
 
 /// Asks for promises on several registers.
@@ -201,8 +233,18 @@ fn validate_proposal(proposal: &Proposal) -> Result<(), MessageError> {
 
 impl CoordinatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
-        let Self::Promise(promise) = self else {
-            return Ok(());
+        let promise = match self {
+            Self::Heartbeat(_) => return Ok(()),
+            Self::Promise(promise) => promise,
+            Self::Handoff(handoff) => {
+                return handoff.queries.iter().try_for_each(|query| {
+                    require(
+                        query.node < MAX_MEMBER_NODES,
+                        "a handoff names a gateway above node 15",
+                    )?;
+                    query.submit.validate()
+                });
+            }
         };
         for (_, exception) in &promise.exceptions {
             if let PromiseException::Accepted(accepted) = exception {

@@ -370,7 +370,7 @@ impl Cluster {
             return;
         }
         for &request in requests {
-            // A proposer reads only the last two fields.
+            // A proposer reads only `failed_coordinators` and `share_senders`.
             let submit = Submit {
                 query_id: request.key.query_id,
                 fingerprint: request.fingerprint,
@@ -378,11 +378,12 @@ impl Cluster {
                 sealed_tokens: PerIdentifier::new(),
                 cut_off: now,
                 expires_at: now,
-                preempts,
+                failed_coordinators: preempts.into(),
+                successors: Default::default(),
                 share_senders: NodeBits::MAX,
             };
             if !proposer.join_query(request.key, 0, &submit) {
-                proposer.start_query(request.key, 0, &submit, now);
+                proposer.start_query(request.key, 0, &submit, None, now);
                 let (basis, entry) = create_value(
                     &self.fixture,
                     request,

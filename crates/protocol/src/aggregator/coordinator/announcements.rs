@@ -26,6 +26,11 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether this node hears no quorum, or has only just started to.
+    pub(super) fn is_isolated(&self) -> bool {
+        self.suspected & (1 << self.position.aggregator) != 0
+    }
+
     pub(super) fn send_heartbeats(&self, now: Now, outbox: &mut Outbox) {
         let newest = self.versions.get_newest();
         let absences = self.absences.list_outages(newest, now.monotonic);
@@ -37,7 +42,7 @@ impl Coordinator {
                 echo: self.peers.get_echo(aggregator, now.monotonic),
                 manifest_version: newest.manifest.version,
                 is_voting: self.peers.acceptor.is_voting,
-                is_isolated: self.suspected & (1 << self.position.aggregator) != 0,
+                is_isolated: self.is_isolated(),
                 is_idle: now.monotonic >= self.idle_at,
                 usable_epoch: self.proposer.get_epoch(),
                 absences: absences.clone(),
@@ -51,8 +56,16 @@ impl Coordinator {
 
     /// Tells every member node at once when the committee's state changes, so that gateways hedge.
     pub(super) fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
-        self.suspected = self.peers.get_suspected(now.monotonic);
-        self.proposer.may_preempt = self.suspected != 0 || self.peers.is_any_isolated();
+        self.suspected = self
+            .peers
+            .get_suspected(now.monotonic)
+            .unwrap_or(self.suspected);
+        // An isolated node cannot tell which peers have failed, and so trusts the gateways.
+        self.proposer.failed_peers = if self.is_isolated() {
+            NodeBits::MAX
+        } else {
+            self.suspected | self.peers.get_isolated()
+        };
         let state = AnnouncedState {
             is_voting: self.peers.acceptor.is_voting,
             is_coordinating: self.is_coordinating(now.monotonic),
@@ -87,7 +100,8 @@ impl Coordinator {
             peer_round_trips: round_trips
                 .map(|round_trip| round_trip.map(narrow))
                 .collect(),
-            scoring_time: narrow(self.scoring_time),
+            scoring_time: narrow(self.scoring_times.usual),
+            quorum_scoring_time: narrow(self.scoring_times.quorum),
             queue_time: self.get_queue_time(),
             sync_time: narrow(self.peers.acceptor.sync_time),
             neighbour_outage: self

@@ -1,13 +1,12 @@
 //! Admits queries, gathers them into batches, and passes closed batches to the proposer.
 
-use nilhaven_manifest::MemberId;
-
+use super::takeover::Origin;
 use super::{Coordinator, PAUSE_THRESHOLD};
 use crate::aggregator::collection::{Collection, Context, PendingQuery};
 use crate::aggregator::proposer::QUERY_LIFETIME;
 use crate::aggregator::quotas::Resource;
-use crate::message::{MAX_BATCH_TOKENS, Outbox, Rejection, Submit};
-use crate::query::{MAX_FUTURE_MS, MAX_IDENTIFIERS, QueryKey};
+use crate::message::{MAX_BATCH_TOKENS, MemberQuery, Outbox, Rejection};
+use crate::query::{MAX_FUTURE_MS, MAX_IDENTIFIERS};
 use crate::time::{MILLISECOND, Micros, Now};
 
 /// How late a tick is on an idle machine.
@@ -15,22 +14,26 @@ const TIMER_SLACK: Micros = 2 * MILLISECOND;
 /// How long a hedge waits for a batch. It has no time to spare, but others from the same failure
 /// arrive within moments.
 const HEDGE_BATCH_DELAY: Micros = 2 * MILLISECOND;
+/// The time without a batch after which the next one goes to two nodes of each member. A stall that
+/// began meanwhile is unknown, and at such a rate the frames cost little.
+const SPARSE_BATCH_GAP: Micros = 25 * MILLISECOND;
 /// The most queries in a batch.
 const MAX_BATCH_QUERIES: usize = MAX_BATCH_TOKENS / MAX_IDENTIFIERS;
 
 impl Coordinator {
     pub(super) fn admit_query(
         &mut self,
-        member: MemberId,
-        node: u8,
-        submit: Submit,
+        mut query: MemberQuery,
+        origin: Origin,
         now: Now,
     ) -> Result<(), Rejection> {
-        let key = QueryKey {
-            query_id: submit.query_id,
+        let key = query.get_key();
+        let MemberQuery {
             member,
-        };
-        if self.proposer.join_query(key, node, &submit) {
+            node,
+            ref submit,
+        } = query;
+        if self.proposer.join_query(key, node, submit) {
             return Ok(());
         }
         if now.monotonic >= submit.expires_at {
@@ -57,18 +60,30 @@ impl Coordinator {
         {
             return Err(Rejection::Overloaded);
         }
-        if !self.try_charge(member, Resource::Queries, 1, now.monotonic) {
+        // The first coordinator's prepare has already been debited.
+        if origin == Origin::Gateway
+            && !self.try_charge(member, Resource::Queries, 1, now.monotonic)
+        {
             return Err(Rejection::QuotaExceeded);
         }
-        self.proposer.start_query(key, node, &submit, now.monotonic);
-        if submit.preempts {
-            self.next_batch_at = self.next_batch_at.min(now.monotonic + HEDGE_BATCH_DELAY);
-        }
-        let pending = self.pending.entry(submit.manifest_version).or_default();
+        let prepare_at = (submit.failed_coordinators != 0).then(|| {
+            let delay = if origin == Origin::Gateway {
+                HEDGE_BATCH_DELAY
+            } else {
+                0
+            };
+            self.next_batch_at = self.next_batch_at.min(now.monotonic + delay);
+            self.plan_rescue(&mut query, origin, now.monotonic)
+        });
+        self.proposer
+            .start_query(key, node, &query.submit, prepare_at, now.monotonic);
+        let pending = self
+            .pending
+            .entry(query.submit.manifest_version)
+            .or_default();
         pending.push(PendingQuery {
-            key,
             querier_index,
-            submit,
+            query,
         });
         if pending.len() >= MAX_BATCH_QUERIES {
             self.next_batch_at = now.monotonic;
@@ -76,11 +91,13 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Larger batches cost less per query, so the interval grows, up to twice, with the queueing time.
+    /// Larger batches cost less per query, so the interval grows, by up to `batch_interval_ms`, with
+    /// the queueing time.
     fn get_batch_interval(&self) -> Micros {
         let interval = Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
         let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
-        interval
+        self.tuning
+            .get_batch_interval(self.versions.get_newest().manifest.members.len())
             + if self.tuning.adaptive_intervals {
                 (2 * queue_time).min(interval)
             } else {
@@ -92,7 +109,11 @@ impl Coordinator {
         if self.pending.is_empty() || now.monotonic < self.next_batch_at {
             return;
         }
-        self.next_batch_at = now.monotonic + self.get_batch_interval();
+        let gap = now
+            .monotonic
+            .saturating_sub(std::mem::replace(&mut self.last_batch_at, now.monotonic));
+        let interval = self.get_batch_interval();
+        self.next_batch_at = now.monotonic + interval;
         let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         let first_batch_id = self.next_batch_id;
         for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {
@@ -100,12 +121,25 @@ impl Coordinator {
                 continue;
             };
             // After a pause, a pending query can outlive its proposer state and be admitted again.
-            queries.sort_by_key(|query| query.key);
-            queries.dedup_by_key(|query| query.key);
+            queries.sort_by_key(|pending| pending.query.get_key());
+            queries.dedup_by_key(|pending| pending.query.get_key());
+            self.send_handoffs(&queries, now.monotonic, outbox);
+            let has_rescue = queries
+                .iter()
+                .any(|pending| pending.query.submit.failed_coordinators != 0);
+            let is_duplicated =
+                has_rescue || gap >= interval + crate::time::knob("SPARSE", SPARSE_BATCH_GAP);
+            let replica_count = self.tuning.replicas_asked.max(1 + u8::from(is_duplicated));
             let batch_id = self.next_batch_id;
             self.next_batch_id += 1;
-            let collection =
-                Collection::new(batch_id, version.clone(), queries, unix_ms, now.monotonic);
+            let collection = Collection::new(
+                batch_id,
+                version.clone(),
+                queries,
+                replica_count,
+                unix_ms,
+                now.monotonic,
+            );
             self.collections.insert(batch_id, collection);
         }
         self.proposer.send_prepares(now.monotonic, outbox);
@@ -122,6 +156,7 @@ impl Coordinator {
             responders: &mut self.responders,
             absences: &self.absences,
             tuning: &self.tuning,
+            usual_time: self.scoring_times.usual,
             may_refuse: self.peers.is_warm(now)
                 && now >= self.caught_up_at
                 && now < self.next_tick_at + PAUSE_THRESHOLD,

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod batching;
+mod takeover;
 
 use std::collections::BTreeMap;
 
@@ -10,6 +11,7 @@ use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use self::announcements::AnnouncedState;
+use self::takeover::Origin;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
@@ -17,10 +19,12 @@ use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
 use super::proposer::Proposer;
 use super::quotas::{Quotas, Resource};
-use super::responders::Responders;
+use super::responders::{BatchTimes, Responders};
+use super::standby::Standby;
 use crate::consortium::Versions;
 use crate::message::{
-    AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, NodeBits, Outbox,
+    AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, MemberQuery, NodeBits,
+    Outbox,
 };
 use crate::time::{MILLISECOND, Micros, Now, smooth_queue_time};
 use crate::tuning::Tuning;
@@ -52,19 +56,21 @@ pub struct Coordinator {
     responders: Responders,
     absences: Absences,
     proposer: Proposer,
+    standby: Standby,
     /// The members' query quotas.
     pub quotas: Quotas,
     /// The queries of the next batch, by manifest version.
     pending: BTreeMap<u32, Vec<PendingQuery>>,
     collections: BTreeMap<u64, Collection>,
     next_batch_id: u64,
-    scoring_time: Micros,
+    scoring_times: BatchTimes,
     /// The smoothed lateness of ticks.
     tick_wait: Micros,
     /// The smoothed wait of the local acceptor's messages.
     acceptor_wait: Micros,
     suspected: NodeBits,
     announced: AnnouncedState,
+    last_batch_at: Micros,
     next_batch_at: Micros,
     next_heartbeat_at: Micros,
     next_link_check_at: Micros,
@@ -85,6 +91,11 @@ impl Coordinator {
         let mut rng = StdRng::from_seed(seed);
         Self {
             position,
+            standby: Standby::new(
+                position.aggregator,
+                position.aggregator_count,
+                tuning.coordinator_query_limit as usize,
+            ),
             tuning,
             versions,
             peers: Peers::new(position, now),
@@ -96,11 +107,12 @@ impl Coordinator {
             quotas: Quotas::default(),
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),
-            scoring_time: 0,
+            scoring_times: BatchTimes::default(),
             tick_wait: 0,
             acceptor_wait: 0,
             suspected: 1 << position.aggregator,
             announced: AnnouncedState::default(),
+            last_batch_at: now,
             next_batch_at: now,
             next_heartbeat_at: now,
             next_link_check_at: now,
@@ -208,7 +220,12 @@ impl Coordinator {
                 let query_id = submit.query_id;
                 self.next_tick_at = self.next_tick_at.min(now.monotonic + MILLISECOND);
                 self.observe_query(now.monotonic);
-                if let Err(rejection) = self.admit_query(member, node, submit, now) {
+                let query = MemberQuery {
+                    member,
+                    node,
+                    submit,
+                };
+                if let Err(rejection) = self.admit_query(query, Origin::Gateway, now) {
                     outbox.send(
                         sender,
                         AggregatorMessage::Rejected {
@@ -221,9 +238,8 @@ impl Coordinator {
             }
             MemberMessage::Scores(scores) => {
                 let batch_id = scores.batch_id;
-                if let Some(replicas) = self.responders.members.get_mut(&member) {
-                    replicas.handle_response(node, batch_id, now.monotonic);
-                }
+                self.responders
+                    .handle_response(member, node, batch_id, now.monotonic);
                 let collection = self.collections.get_mut(&batch_id);
                 if collection.is_some_and(|collection| collection.add_scores(member, scores)) {
                     self.poll_collections(batch_id..=batch_id, now.monotonic, outbox);
@@ -246,7 +262,12 @@ impl Coordinator {
         now: Micros,
         outbox: &mut Outbox,
     ) {
+        self.peers.observe_frame(sender, now);
         match message {
+            CoordinatorMessage::Handoff(handoff) => {
+                let sent_at = now.saturating_sub(self.peers.get_one_way_time(sender));
+                self.standby.add_handoff(sender, handoff, sent_at);
+            }
             CoordinatorMessage::Heartbeat(heartbeat) => {
                 self.peers.handle_heartbeat(sender, &heartbeat, now);
                 self.proposer.observe_epoch(heartbeat.usable_epoch);
@@ -264,6 +285,7 @@ impl Coordinator {
     pub fn observe_acceptor_message(&mut self, sender: u8, message: &AcceptorMessage, now: Micros) {
         match message {
             AcceptorMessage::Prepare(prepare) if sender != self.position.aggregator => {
+                self.peers.observe_frame(sender, now);
                 self.observe_query(now);
                 self.proposer.observe_ballot(prepare.ballot);
                 let consortium = self.versions.get_newest();
@@ -272,9 +294,12 @@ impl Coordinator {
                         .debit(consortium, key.member, Resource::Queries, 1, now);
                 }
             }
-            AcceptorMessage::Accept(accept) if accept.is_new => {
+            AcceptorMessage::Accept(accept) => {
+                self.peers.observe_frame(sender, now);
+                self.standby.observe_proposal(sender, &accept.proposal, now);
                 let basis = &accept.proposal.basis;
-                if let Some(scoring) = &basis.scoring
+                if accept.is_new
+                    && let Some(scoring) = &basis.scoring
                     && let Some(version) = self.versions.get(basis.manifest_version)
                 {
                     self.absences
@@ -321,18 +346,24 @@ impl Coordinator {
         }
         if time >= self.next_link_check_at {
             self.next_link_check_at = time + LINK_CHECK_INTERVAL;
-            self.scoring_time = self.responders.estimate_scoring_time(time);
+            self.scoring_times = self
+                .responders
+                .estimate_batch_times(self.versions.get_newest(), time);
             for member in &self.versions.get_newest().manifest.members {
                 let is_linked = self.responders.is_available(member.id, time);
                 self.absences.observe_link(member.id, is_linked, time);
             }
         }
         self.announce_changes(now, outbox);
+        self.take_over_queries(now);
+        if !self.pending.is_empty() {
+            self.next_tick_at = time + MILLISECOND;
+            self.send_due_batches(now, outbox);
+        }
         self.poll_collections(0..=u64::MAX, time, outbox);
         if self
             .proposer
             .handle_tick(self.peers.get_quorum_round_trip(time), time)
-            && self.pending.is_empty()
         {
             self.proposer.send_prepares(time, outbox);
         }

@@ -1,0 +1,102 @@
+//! Hands queries to their successors, and takes over those of failed peers.
+//!
+//! A takeover is an ordinary second attempt under a higher ballot, so safety does not depend on it.
+
+use super::Coordinator;
+use crate::aggregator::collection::PendingQuery;
+use crate::aggregator::standby::Orphan;
+use crate::message::{CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes};
+use crate::time::{MILLISECOND, Micros, Now, knob};
+
+/// How much earlier a second attempt closes. Its opening is slower than the gateway has calculated,
+/// since it lacks the failed acceptors.
+const RESCUE_MARGIN: Micros = 15 * MILLISECOND;
+/// How far past its cut-off a query may close and still have a chance.
+const CUT_OFF_SLACK: Micros = 12 * MILLISECOND;
+/// How long before k members are expected to have answered the promises should be in.
+const PREPARE_MARGIN: Micros = 3 * MILLISECOND;
+
+impl Coordinator {
+    /// Sends each of `queries` to its successors.
+    pub(super) fn send_handoffs(&self, queries: &[PendingQuery], now: Micros, outbox: &mut Outbox) {
+        for peer in 0..self.position.aggregator_count {
+            let queries: Vec<MemberQuery> = (queries.iter().map(|pending| &pending.query))
+                .filter(|query| query.submit.successors.contains(&peer))
+                .cloned()
+                .collect();
+            if !queries.is_empty() && peer != self.position.aggregator {
+                let handoff = Handoff {
+                    sent_at: now,
+                    queries,
+                };
+                outbox.send(
+                    self.position.get_node(peer),
+                    CoordinatorMessage::Handoff(handoff),
+                );
+            }
+        }
+    }
+
+    /// Starts a second attempt at the queries of failed peers that can still finish in time.
+    pub(super) fn take_over_queries(&mut self, now: Now) {
+        let time = now.monotonic;
+        self.standby.remove_expired(time);
+        let failed = self.proposer.failed_peers;
+        if failed == 0 || self.is_isolated() {
+            return;
+        }
+        for peer in list_nodes(failed) {
+            let working_at = self.peers.get_working_time(peer);
+            for Orphan { query, is_proposed } in self.standby.take_orphans(peer, failed, working_at)
+            {
+                // Preempting a query that cannot be saved would only lose it if the peer resumes.
+                let needed_time = if is_proposed {
+                    self.peers.get_quorum_round_trip(time)
+                } else {
+                    self.scoring_times.quorum
+                };
+                let is_in_time = time + needed_time
+                    < query
+                        .submit
+                        .cut_off
+                        .saturating_add(knob("SLACK", CUT_OFF_SLACK));
+                if is_in_time || self.peers.is_disconnected(peer) {
+                    // If the query is refused, its gateway's hedge remains.
+                    let _ = self.admit_query(query, Origin::Takeover { is_proposed }, now);
+                }
+            }
+        }
+    }
+
+    /// Shortens the wait of a second attempt, and returns when its prepare is due. That is as late as
+    /// scoring allows, so that a coordinator which resumes meanwhile is not preempted.
+    pub(super) fn plan_rescue(
+        &self,
+        query: &mut MemberQuery,
+        origin: Origin,
+        now: Micros,
+    ) -> Micros {
+        query.submit.cut_off = query
+            .submit
+            .cut_off
+            .saturating_sub(knob("RESCUE", RESCUE_MARGIN));
+        let mut failed = list_nodes(query.submit.failed_coordinators);
+        if origin == (Origin::Takeover { is_proposed: true })
+            || failed.all(|peer| self.peers.is_disconnected(peer))
+        {
+            return now;
+        }
+        let prepare_time = self.peers.get_quorum_round_trip(now) + knob("PREP", PREPARE_MARGIN);
+        now + self.scoring_times.quorum.saturating_sub(prepare_time)
+    }
+}
+
+/// How a query has reached this coordinator.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Gateway,
+    /// See [`Orphan`].
+    Takeover {
+        is_proposed: bool,
+    },
+}
