@@ -108,7 +108,9 @@ impl Node {
             Event::Connected(peer) => tracing::debug!(%peer, "connected"),
             Event::Disconnected(peer) => {
                 tracing::debug!(%peer, "disconnected");
-                self.coordinator.lock().handle_disconnect(peer);
+                self.coordinator
+                    .lock()
+                    .handle_disconnect(peer, read_monotonic());
             }
             Event::Frame(sender, frame) => self.handle_frame(sender, &frame),
         }

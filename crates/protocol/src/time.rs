@@ -14,9 +14,6 @@ pub const SECOND: Micros = 1_000_000;
 pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
 /// When a gateway stops waiting. The rest of the deadline covers the HTTP exchange and scheduling.
 pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - 9 * MILLISECOND;
-/// When the last share should reach the gateway if a batch closes at its cut-off. The rest of the
-/// gateway's timeout covers jitter and the acceptors' disk sync.
-pub const OPENING_TARGET: Micros = GATEWAY_TIMEOUT - 11 * MILLISECOND;
 
 /// How often a member node pings each aggregator node.
 pub const PING_INTERVAL: Micros = 500 * MILLISECOND;
@@ -37,6 +34,11 @@ pub struct Now {
     pub monotonic: Micros,
     /// The wall clock, in milliseconds since the Unix epoch.
     pub unix_ms: u64,
+}
+
+/// Returns `time` in milliseconds, modulo 2^16.
+pub(crate) fn wrap_milliseconds(time: Micros) -> u16 {
+    (time / MILLISECOND) as u16
 }
 
 /// Returns the moving average `average` after the sample `wait`. One long pause fades in a few samples.
@@ -84,19 +86,4 @@ impl RoundTripEstimator {
     pub fn get(&self) -> Option<Micros> {
         self.median
     }
-}
-
-/// TEMPORARY
-pub fn knob(name: &'static str, default: u64) -> u64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| {
-                Some((
-                    k.strip_prefix("K_")?.to_owned(),
-                    v.parse::<u64>().ok()? * 1000,
-                ))
-            })
-            .collect()
-    });
-    KNOBS.iter().find(|k| k.0 == name).map_or(default, |k| k.1)
 }

@@ -1,6 +1,5 @@
 //! Settings that trade latency, CPU time and responders against each other. None affects safety.
 
-use nilhaven_crypto::MAX_AGGREGATORS;
 use serde::{Deserialize, Serialize};
 
 use crate::message::MAX_SUCCESSORS;

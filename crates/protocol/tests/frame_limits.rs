@@ -31,6 +31,7 @@ fn is_over_limit(sender: NodeId, receiver: NodeId, message: impl Into<Message>) 
 /// Every field has its longest encoding.
 fn create_shares(query_count: usize, share_count: usize) -> AggregatorMessage {
     let shares = QueryShares {
+        proposed_at_ms: u16::MAX,
         query_id: QueryId([1; 16]),
         ballot: Ballot {
             epoch: u32::MAX,
@@ -55,6 +56,7 @@ fn create_accept(entry_count: usize) -> AcceptorMessage {
         masked_sums: Default::default(),
     };
     AcceptorMessage::Accept(Accept {
+        proposed_at_ms: 0,
         proposal: Proposal {
             ballot: Ballot::default(),
             basis: Arc::new(Basis {

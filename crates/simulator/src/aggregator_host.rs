@@ -186,7 +186,7 @@ impl Process {
                 Message::Coordinator(CoordinatorMessage::Promise(promise)),
                 NodeId::Aggregator { aggregator, .. },
                 Front::Proposer(proposer),
-            ) => proposer.handle_promise(aggregator, promise, outbox),
+            ) => proposer.handle_promise(aggregator, promise, time, outbox),
             (Message::Member(MemberMessage::Evaluate(request)), gateway, _) => {
                 // Tokens are synthetic, so only the timing of an evaluation matters.
                 let reply = AggregatorMessage::Evaluated {

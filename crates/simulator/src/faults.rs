@@ -32,6 +32,7 @@ pub(crate) fn draw_tuning(rng: &mut SimulationRng) -> Tuning {
         replicas_asked: rng.random_range(1..=2),
         fixed_cut_off: rng.random_bool(0.2),
         spare_share_senders: rng.random_range(0..=2),
+        successor_count: pick_one(&[0, 1, 2, 2], rng),
         preferred_coordinator_count: Some(pick_one(&[1, 2, 7], rng)),
         ..Tuning::default()
     }

@@ -189,8 +189,8 @@ impl Run {
         for index in (0..count).rev() {
             let killed = self.gateways.remove(3 * index);
             self.kill_node(killed);
-// The clients never get the refusals that closing its links has caused.
-self.cluster.outcomes.clear();
+            // The clients never get the refusals that closing its links has caused.
+            self.cluster.outcomes.clear();
             let queries = self.in_flight.values().filter(|query| query.1 == killed);
             for request in Vec::from_iter(queries.map(|query| query.0)) {
                 self.cluster.submit_request(request, 1);

@@ -80,6 +80,7 @@ impl History {
         self.checker.observe_proposal(0, proposal)?;
         let scoring = proposal.basis.scoring.as_ref();
         let shares = QueryShares {
+            proposed_at_ms: 0,
             query_id: self.request.key.query_id,
             ballot: proposal.ballot,
             fingerprint: self.request.fingerprint,

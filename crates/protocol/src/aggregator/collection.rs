@@ -78,8 +78,8 @@ pub(super) struct Collection {
     frame: Bytes,
     digest: [u8; 32],
     token_count: usize,
-    /// How many nodes of each member are asked at first.
-    replica_count: u8,
+    /// Members whose response time is at least this are asked at two nodes from the start.
+    duplication_threshold: Micros,
     /// Whether a query has found fewer than k responders, so that every response is worth its time.
     lacks_responders: bool,
     /// Indexed by member index.
@@ -95,7 +95,7 @@ impl Collection {
         batch_id: u64,
         version: Arc<Version<AggregatorSecrets>>,
         mut queries: Vec<PendingQuery>,
-        replica_count: u8,
+        duplication_threshold: Micros,
         unix_ms: u64,
         now: Micros,
     ) -> Self {
@@ -148,7 +148,7 @@ impl Collection {
             digest: batch.compute_digest(&version.consortium.hash),
             frame: Message::from(AggregatorMessage::Batch(batch)).encode(),
             token_count: tokens.len(),
-            replica_count,
+            duplication_threshold,
             lacks_responders: false,
             members: manifest
                 .members
@@ -203,7 +203,7 @@ impl Collection {
         let hedge_deadline = if self.lacks_responders {
             Micros::MAX
         } else {
-            self.created_at + context.usual_time + crate::time::knob("ALLOW", OVERDUE_ALLOWANCE)
+            self.created_at + context.usual_time + OVERDUE_ALLOWANCE
         };
         let Responders {
             members: all_replicas,
@@ -233,8 +233,14 @@ impl Collection {
                     |response_time| now < last_cut_off && now + response_time <= hedge_deadline;
                 let width = if is_first {
                     hedge_budget.add_requests(1);
-                    let is_far = replicas.get_response_time(now).is_some_and(|time| time + crate::time::knob("FAR",0) > context.usual_time + 10_000);
-usize::from(self.replica_count.max(1 + u8::from(is_far)))
+                    let is_duplicated =
+                        replicas.get_response_time(now) >= Some(self.duplication_threshold);
+                    usize::from(
+                        context
+                            .tuning
+                            .replicas_asked
+                            .max(1 + u8::from(is_duplicated)),
+                    )
                 } else if replicas.get_response_time(now).is_some_and(is_useful) {
                     HEDGE_WIDTH
                 } else {

@@ -14,6 +14,7 @@ mod quotas;
 mod recovery;
 mod recovery_source;
 mod registers;
+mod replay;
 mod responders;
 mod shares;
 mod standby;

@@ -15,7 +15,7 @@ pub(super) const HEARTBEAT_INTERVAL: Micros = 5 * MILLISECOND;
 pub(super) const IDLE_HEARTBEAT_INTERVAL: Micros = 100 * MILLISECOND;
 /// The bounds of the silence after which a peer is suspected. Within them the timeout is a little over the
 /// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
-const SUSPICION_TIMEOUTS: (Micros, Micros) = (12 * MILLISECOND, 250 * MILLISECOND);
+const SUSPICION_TIMEOUTS: (Micros, Micros) = (2 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
 /// The silence of a quorum after which the node assumes that it has lost its member links too.
 const ISOLATION_TIMEOUT: Micros = 400 * MILLISECOND;
 /// How long members take to reconnect and ping after a start or an isolation.
@@ -46,10 +46,7 @@ impl Peer {
         if self.is_idle {
             return SUSPICION_TIMEOUTS.1;
         }
-        (self.longest_gap * 5 / 4).clamp(
-            crate::time::knob("SUS", SUSPICION_TIMEOUTS.0),
-            SUSPICION_TIMEOUTS.1,
-        )
+        (self.longest_gap * 5 / 4).clamp(SUSPICION_TIMEOUTS.0, SUSPICION_TIMEOUTS.1)
     }
 }
 

@@ -10,12 +10,13 @@ use rand::{Rng as _, RngExt as _};
 
 use super::collection::ValueGroup;
 use super::position::Position;
+use super::replay::RecentAccepts;
 use crate::message::{
-    Accept, AcceptorMessage, AggregatorMessage, NodeBits, Outbox, Prepare, Promise,
+    Accept, AcceptorMessage, AggregatorMessage, Message, NodeBits, Outbox, Prepare, Promise,
     PromiseException, Rejection, Submit, list_nodes,
 };
 use crate::query::QueryKey;
-use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE};
+use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE, wrap_milliseconds};
 use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
 
 /// How long a coordinator works on a query. A value that is chosen late still serves a retry.
@@ -64,6 +65,7 @@ pub struct Proposer {
     /// The queries whose next prepare does not wait for a batch, each with the time that it is due.
     scheduled: Vec<(Micros, QueryKey)>,
     attempts: BTreeMap<Ballot, Attempt>,
+    pub(super) recent_accepts: RecentAccepts,
     /// The peers that look failed. A hedge against any other was a false alarm, and overriding that
     /// coordinator would only delay the query.
     pub(super) failed_peers: NodeBits,
@@ -85,6 +87,7 @@ impl Proposer {
             unprepared: Vec::new(),
             attempts: BTreeMap::new(),
             scheduled: Vec::new(),
+            recent_accepts: RecentAccepts::default(),
             failed_peers: NodeBits::MAX,
         }
     }
@@ -218,7 +221,13 @@ impl Proposer {
     }
 
     /// Counts the promise of aggregator number `sender`, and proposes for the queries that are ready.
-    pub fn handle_promise(&mut self, sender: u8, promise: Promise, outbox: &mut Outbox) {
+    pub fn handle_promise(
+        &mut self,
+        sender: u8,
+        promise: Promise,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
         let Some(mut attempt) = self.attempts.remove(&promise.ballot) else {
             return;
         };
@@ -267,7 +276,7 @@ impl Proposer {
         if !is_complete {
             self.attempts.insert(promise.ballot, attempt);
         }
-        self.propose_ready(&prepared, outbox);
+        self.propose_ready(&prepared, now, outbox);
     }
 
     fn reject_query(&mut self, key: &QueryKey, rejection: Rejection, outbox: &mut Outbox) {
@@ -283,19 +292,24 @@ impl Proposer {
     }
 
     /// Takes the values of closed queries.
-    pub fn handle_values(&mut self, (basis, entries): ValueGroup, outbox: &mut Outbox) {
+    pub fn handle_values(
+        &mut self,
+        (basis, entries): ValueGroup,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
         let keys: Vec<QueryKey> = entries.iter().map(|entry| entry.key).collect();
         for entry in entries {
             if let Some(query) = self.queries.get_mut(&entry.key) {
                 query.value = Some((basis.clone(), entry));
             }
         }
-        self.propose_ready(&keys, outbox);
+        self.propose_ready(&keys, now, outbox);
     }
 
     /// Proposes for each of `keys` that has a quorum of promises and a value. The query is removed,
     /// so that its ballot carries no second value.
-    fn propose_ready(&mut self, keys: &[QueryKey], outbox: &mut Outbox) {
+    fn propose_ready(&mut self, keys: &[QueryKey], now: Micros, outbox: &mut Outbox) {
         let threshold = self.position.get_threshold();
         let mut accepts: Vec<Accept> = Vec::new();
         for key in keys {
@@ -315,7 +329,11 @@ impl Proposer {
             let Some((basis, entry)) = prior.or_else(|| query.value.take()) else {
                 continue;
             };
-            let (gateways, share_senders) = (query.gateways, query.share_senders);
+            let share_senders = match query.share_senders & self.failed_peers {
+                0 => query.share_senders,
+                _ => NodeBits::MAX,
+            };
+            let gateways = query.gateways;
             self.remove_query(key);
             let index = accepts.iter().rposition(|accept| {
                 accept.proposal.ballot == ballot && Arc::ptr_eq(&accept.proposal.basis, &basis)
@@ -331,6 +349,7 @@ impl Proposer {
                     share_senders: Vec::new(),
                     zero_seed: self.rng.random(),
                     is_new,
+                    proposed_at_ms: wrap_milliseconds(now),
                 });
                 accepts.len() - 1
             });
@@ -339,7 +358,14 @@ impl Proposer {
             accepts[index].share_senders.push(share_senders);
         }
         for accept in accepts {
-            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));
+            let message = Message::from(AcceptorMessage::Accept(accept));
+            let frame = message.encode();
+            for node in self.position.list_nodes() {
+                outbox.send_encoded(node, frame.clone());
+            }
+            if let Message::Acceptor(AcceptorMessage::Accept(accept)) = message {
+                self.recent_accepts.add_accept(accept, now);
+            }
         }
     }
 

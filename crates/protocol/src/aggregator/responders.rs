@@ -16,6 +16,9 @@ const REQUEST_LIFETIME: Micros = 2 * SECOND;
 /// How far one response moves [`Responders::common_delay`].
 const COMMON_DELAY_STEP: Micros = 200;
 
+/// How much slower than the median a far member is at least.
+const FAR_MEMBER_MARGIN: Micros = 5 * MILLISECOND;
+
 /// How long a coordinator's batches usually take.
 #[derive(Clone, Copy, Default)]
 pub(super) struct BatchTimes {
@@ -23,6 +26,8 @@ pub(super) struct BatchTimes {
     pub usual: Micros,
     /// Until k members count.
     pub quorum: Micros,
+    /// The response time from which a member is among the few that decide when a batch closes.
+    pub far: Micros,
 }
 
 /// Estimates how long a member takes to score a batch, beyond the round trip.
@@ -122,8 +127,11 @@ impl Replicas {
         self.nodes.iter().any(|node| node.is_available(now))
     }
 
-    pub fn count_linked(&self, now: Micros) -> usize {
-        self.nodes.iter().filter(|node| node.is_linked(now)).count()
+    pub fn get_linked(&self, now: Micros) -> NodeBits {
+        let nodes = self.nodes.iter().enumerate();
+        nodes
+            .map(|(number, node)| NodeBits::from(node.is_linked(now)) << number)
+            .sum()
     }
 
     /// Returns the usual time from sending a batch to the member's response.
@@ -295,8 +303,12 @@ impl Responders {
                 ));
             }
         }
-        let rank = member_times.len() * 9 / 10 + 1;
-        let usual = select_smallest(member_times.into_iter(), rank).unwrap_or_default();
+        member_times.sort_unstable();
+        let get_percentile = |percent: usize| {
+            let time = member_times.get(member_times.len() * percent / 100);
+            time.copied().unwrap_or_default()
+        };
+        let usual = get_percentile(90);
         let quorum = select_smallest(
             counting_times.into_iter(),
             consortium.manifest.min_responders.into(),
@@ -304,6 +316,7 @@ impl Responders {
         BatchTimes {
             usual,
             quorum: quorum.unwrap_or(usual),
+            far: get_percentile(84).max(get_percentile(50) + FAR_MEMBER_MARGIN),
         }
     }
 }

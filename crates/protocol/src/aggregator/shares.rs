@@ -59,6 +59,7 @@ impl<'a> CheckedAccept<'a> {
                 fingerprint: entry.fingerprint,
                 manifest_version,
                 responder_count: self.sets[index].map(|set| set.responder_count as u16),
+                proposed_at_ms: self.accept.proposed_at_ms,
                 shares: entry.masked_sums.clone(),
             }
         };

@@ -1,4 +1,4 @@
-//! One OPRF request: asks the t nearest servers, and another for each that is late.
+//! One OPRF request: asks the t nearest servers, and others if one is late.
 
 use nilhaven_crypto::oprf::Element;
 use smallvec::SmallVec;
@@ -17,6 +17,8 @@ const MAX_TYPICAL_ELEMENTS: usize = 32;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
 
+/// The least time past the round trip after which a request is hedged.
+const MIN_HEDGE_MARGIN: Micros = 8 * MILLISECOND;
 /// How many requests to unsuspected servers a gateway may hedge beyond its budget.
 const HEDGE_BURST_COUNT: usize = 24;
 
@@ -75,13 +77,11 @@ impl Evaluation {
         is_typical.then_some(now.saturating_sub(request.sent_at))
     }
 
-    /// Asks as many servers as are needed. Returns the result once there is one. `hedge_margin` is
-    /// how long past the round trip a reply is still on time.
+    /// Asks as many servers as are needed. Returns the result once there is one.
     pub fn poll(
         &mut self,
         links: &mut Links,
 
-        hedge_margin: Micros,
         now: Micros,
         outbox: &mut Outbox,
     ) -> Option<Result<Partials, Rejection>> {
@@ -94,7 +94,8 @@ impl Evaluation {
         if self.asked == 0 {
             links.hedge_budget.add_requests(threshold);
         }
-        let mut on_time_count = self.partials.len();
+        let hedge_margin = links.oprf_margin.get().max(MIN_HEDGE_MARGIN);
+        let (mut on_time_count, mut needed_count) = (self.partials.len(), threshold);
         for request in &mut self.requests {
             let Some(hedge_at) = request.hedge_at else {
                 continue;
@@ -102,6 +103,10 @@ impl Evaluation {
             let has_failed = links.is_suspect(request.server, now) && !request.was_suspect;
             if has_failed || (now >= hedge_at && links.hedge_budget.try_spend(HEDGE_BURST_COUNT)) {
                 request.hedge_at = None;
+                // One more, since the next server may have failed together with this one.
+                if !has_failed && links.hedge_budget.try_spend(HEDGE_BURST_COUNT) {
+                    needed_count = threshold + 1;
+                }
                 if let Some(link) = links.get_mut(request.server) {
                     link.is_lagging = true;
                 }
@@ -112,7 +117,7 @@ impl Evaluation {
                 on_time_count += 1;
             }
         }
-        while on_time_count < threshold && now < self.message.expires_at {
+        while on_time_count < needed_count && now < self.message.expires_at {
             let Some(link) = links.select_oprf_server(self.asked, self.message.request_id, now)
             else {
                 break;

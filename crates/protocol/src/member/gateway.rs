@@ -21,11 +21,8 @@ use crate::message::{
     Successors,
 };
 use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryId, QueryKey};
-use crate::time::{MILLISECOND, Micros, Now, PING_INTERVAL};
+use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, Now, PING_INTERVAL};
 use crate::tuning::Tuning;
-
-/// The least time past the round trip after which an OPRF request is hedged.
-const MIN_HEDGE_MARGIN: Micros = 8 * MILLISECOND;
 
 /// Names one OPRF request or one query of a gateway.
 pub type Ticket = u64;
@@ -65,8 +62,7 @@ pub struct Gateway {
     evaluations: HashMap<Ticket, Evaluation>,
     submissions: HashMap<Ticket, Submission>,
     tickets_by_query: HashMap<QueryId, SmallVec<[Ticket; 2]>>,
-    /// The smoothed time that OPRF replies take beyond their round trip.
-    oprf_excess_time: Micros,
+
     is_responder_ready: bool,
     next_ping_at: Micros,
     /// Finished operations, for the owner to drain.
@@ -84,7 +80,7 @@ impl Gateway {
             evaluations: HashMap::default(),
             submissions: HashMap::default(),
             tickets_by_query: HashMap::default(),
-            oprf_excess_time: 0,
+
             is_responder_ready: false,
             next_ping_at: 0,
             completions: Vec::new(),
@@ -237,17 +233,22 @@ impl Gateway {
                     evaluation.and_then(|state| state.handle_reply(sender, result, now))
                 {
                     let excess = time.saturating_sub(link.round_trip);
-                    self.oprf_excess_time = (7 * self.oprf_excess_time + excess) / 8;
+                    self.links.oprf_margin.add_sample(excess);
                 }
                 self.poll_evaluation(request_id, now, outbox);
             }
             AggregatorMessage::Shares(all_shares) => {
                 for shares in &all_shares {
                     for ticket in self.list_tickets(shares.query_id) {
-                        let submission = self.submissions.get_mut(&ticket);
-                        if let Some(outcome) = submission
-                            .and_then(|state| state.add_shares(sender, shares, &self.versions))
+                        if let Some(submission) = self.submissions.get_mut(&ticket)
+                            && let Some(outcome) =
+                                submission.add_shares(sender, shares, &self.versions)
                         {
+                            if let Some(time) =
+                                submission.measure_excess_time(shares, &self.links, now)
+                            {
+                                self.links.opening_margin.add_sample(time);
+                            }
                             self.finish_query(ticket, outcome);
                         }
                     }
@@ -314,10 +315,8 @@ impl Gateway {
     }
 
     fn poll_evaluation(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
-        // The margin grows under load, so that hedges do not add to an overload.
-        let hedge_margin = MIN_HEDGE_MARGIN.max(4 * self.oprf_excess_time);
         if let Some(evaluation) = self.evaluations.get_mut(&ticket)
-            && let Some(result) = evaluation.poll(&mut self.links, hedge_margin, now, outbox)
+            && let Some(result) = evaluation.poll(&mut self.links, now, outbox)
         {
             self.evaluations.remove(&ticket);
             self.completions
@@ -375,6 +374,7 @@ impl Gateway {
             timeout_at: query.timeout_at,
             coordinator: None,
             tried: 0,
+            opening_time: 0,
             shares: Vec::new(),
         };
         let ticket = self.rng.next_u64();
@@ -436,11 +436,13 @@ impl Gateway {
     /// Hedges or ends the operation.
     pub fn handle_timeout(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
         self.poll_evaluation(ticket, now, outbox);
-        if self
-            .submissions
-            .get(&ticket)
-            .is_some_and(|submission| now >= submission.timeout_at)
+        if let Some(submission) = self.submissions.get(&ticket)
+            && now >= submission.timeout_at
         {
+            // A client's shorter deadline says nothing about the margin.
+            if now >= submission.received_at + GATEWAY_TIMEOUT {
+                self.links.opening_margin.add_sample(Micros::MAX);
+            }
             self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
         }
     }

@@ -9,6 +9,7 @@ use nilhaven_manifest::NodeId;
 use smallvec::SmallVec;
 
 use super::committee_view::CommitteeView;
+use super::margin::Margin;
 use super::routes::{Route, rank_routes};
 use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Status};
@@ -198,6 +199,10 @@ pub(super) struct Links {
     /// The size of a quorum.
     pub threshold: usize,
     pub hedge_budget: HedgeBudget,
+    /// The time of hops 1 and 2 beyond the round trip.
+    pub oprf_margin: Margin,
+    /// The time of hops 6 and 7 beyond [`Route::opening_time`].
+    pub opening_margin: Margin,
 }
 
 impl Links {

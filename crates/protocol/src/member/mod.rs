@@ -6,6 +6,7 @@ mod evaluation;
 mod gateway;
 mod key_check;
 mod links;
+mod margin;
 mod responder;
 mod routes;
 mod submission;

@@ -6,11 +6,13 @@ use smallvec::SmallVec;
 
 use super::links::{AggregatorNode, Links};
 use crate::consortium::Versions;
-use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit, list_nodes};
+use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit};
 use crate::query::PerIdentifier;
 use crate::tally::Tally;
-use crate::time::{GATEWAY_TIMEOUT, Micros, OPENING_TARGET};
+use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, wrap_milliseconds};
 
+/// The bounds of the time that a cut-off leaves beyond the calculated opening. More costs responders.
+const OPENING_MARGINS: (Micros, Micros) = (8 * MILLISECOND, 50 * MILLISECOND);
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
 const MAX_BALLOTS_PER_ACCEPTOR: usize = 16;
 
@@ -49,6 +51,8 @@ pub(super) struct Submission {
     pub timeout_at: Micros,
     pub coordinator: Option<AggregatorNode>,
     pub tried: NodeBits,
+    /// The calculated time of hops 6 and 7 through `coordinator`.
+    pub opening_time: Micros,
     pub shares: Vec<(u8, QueryShares)>,
 }
 
@@ -59,12 +63,17 @@ impl Submission {
         self.coordinator.take_if(|node| links.get(*node).is_none());
         if let Some(coordinator) = self.coordinator
             && !links.is_suspect(coordinator, now)
+            && !self.is_taken_over(coordinator, links, now)
         {
-            self.replace_share_senders(coordinator, links, now, outbox);
             return true;
         }
         let manifest_version = self.message.manifest_version;
         let routes = links.list_routes(self.committee, self.tried, manifest_version, now);
+        let opening_target = self.received_at + GATEWAY_TIMEOUT
+            - links
+                .opening_margin
+                .get()
+                .clamp(OPENING_MARGINS.0, OPENING_MARGINS.1);
         let route = routes.min_by_key(|(route, link)| {
             // A hedge joins the takeover of the first successor that works.
             let mut successors = self.message.successors.iter();
@@ -84,7 +93,8 @@ impl Submission {
             return self.coordinator.is_some();
         };
 
-        let cut_off = (self.received_at + OPENING_TARGET).saturating_sub(route.opening_time);
+        let cut_off = opening_target.saturating_sub(route.opening_time);
+        self.opening_time = route.opening_time;
         self.message.share_senders = route.share_senders;
         self.message.cut_off = link.convert_time(cut_off);
         self.message.expires_at = link.convert_time(self.received_at + GATEWAY_TIMEOUT);
@@ -102,33 +112,38 @@ impl Submission {
         true
     }
 
-    /// Asks every acceptor for its shares, once, if too many of those first chosen have become suspect.
-    fn replace_share_senders(
-        &mut self,
-        coordinator: AggregatorNode,
-        links: &Links,
-
-        now: Micros,
-        outbox: &mut Outbox,
-    ) {
-        let is_reliable = |&aggregator: &u8| {
-            let acceptor = AggregatorNode {
+    /// Returns whether the first working successor suspects `coordinator`. It may lack the query.
+    fn is_taken_over(&self, coordinator: AggregatorNode, links: &Links, now: Micros) -> bool {
+        let mut successors = self.message.successors.iter().filter_map(|&aggregator| {
+            links.get(AggregatorNode {
                 aggregator,
                 ..coordinator
-            };
-            self.shares.iter().any(|vote| vote.0 == aggregator) || !links.is_suspect(acceptor, now)
-        };
-        let senders = self.message.share_senders;
-        if senders != NodeBits::MAX
-            && list_nodes(senders).filter(is_reliable).count() < links.threshold
-        {
-            self.message.share_senders = NodeBits::MAX;
+            })
+        });
+        let status = successors
+            .find(|link| !link.is_suspect(now))
+            .and_then(|link| link.get_live_status(now));
+        status.is_some_and(|status| status.suspected & (1 << coordinator.aggregator) != 0)
+    }
 
-            outbox.send(
-                coordinator.into(),
-                MemberMessage::Submit(self.message.clone()),
-            );
-        }
+    /// Returns how much longer than calculated the opening has taken, if `shares` have just completed
+    /// it at the query's first coordinator.
+    pub fn measure_excess_time(
+        &self,
+        shares: &QueryShares,
+        links: &Links,
+        now: Micros,
+    ) -> Option<Micros> {
+        let link = links.get(
+            self.coordinator
+                .filter(|_| self.message.failed_coordinators == 0)?,
+        )?;
+        let elapsed_ms =
+            wrap_milliseconds(link.convert_time(now)).wrapping_sub(shares.proposed_at_ms);
+        // Another coordinator's accept has another clock.
+        let elapsed =
+            Some(Micros::from(elapsed_ms) * MILLISECOND).filter(|&time| time < GATEWAY_TIMEOUT)?;
+        Some(elapsed.saturating_sub(self.opening_time))
     }
 
     /// Takes one acceptor's shares. Returns the outcome once a quorum has voted in one ballot, which
@@ -238,6 +253,7 @@ mod tests {
             timeout_at: 0,
             coordinator: None,
             tried: 0,
+            opening_time: 0,
             shares: Vec::new(),
         };
         let mut add_refusal = |aggregator, round| {
@@ -250,6 +266,7 @@ mod tests {
                 fingerprint,
                 manifest_version: 1,
                 responder_count: None,
+                proposed_at_ms: 0,
                 shares: PerIdentifier::new(),
             };
             submission.add_shares(

@@ -240,6 +240,8 @@ pub struct QueryShares {
     pub manifest_version: u32,
     /// The size of the responder set, or `None` in a refusal.
     pub responder_count: Option<u16>,
+    /// See [`super::Accept::proposed_at_ms`]. The gateway learns from it how long hops 6 and 7 take.
+    pub proposed_at_ms: u16,
     /// A Shamir share of each identifier's sum; empty in a refusal.
     pub shares: PerIdentifier<FieldElement>,
 }

@@ -142,6 +142,8 @@ pub struct Accept {
     pub zero_seed: [u8; 32],
     /// Whether the members have only just answered, so that the set says who is absent now.
     pub is_new: bool,
+    /// The sender's monotonic clock in milliseconds, modulo 2^16.
+    pub proposed_at_ms: u16,
 }
 
 /// A step of recovery, in the order of sending.

@@ -174,6 +174,12 @@ fn an_inconsistent_message_is_refused_with_its_cause() {
     batch.labels.pop();
     assert!(find_cause(AggregatorMessage::Batch(batch)).contains("one label for each"));
 
+    let [mut foreign_gateway, mut foreign_successor] = [(); 2].map(|()| create_handoff());
+    foreign_gateway.queries[0].node = 16;
+    assert!(find_cause(CoordinatorMessage::Handoff(foreign_gateway)).contains("gateway"));
+    foreign_successor.queries[0].submit.successors[0] = 16;
+    assert!(find_cause(CoordinatorMessage::Handoff(foreign_successor)).contains("successors"));
+
     let mut promise = create_promise();
     promise.exceptions.reverse();
     assert!(find_cause(CoordinatorMessage::Promise(promise)).contains("strictly ascending"));

@@ -37,7 +37,8 @@ pub fn create_submit() -> Submit {
         sealed_tokens: smallvec![SealedToken([0x33; 16])],
         cut_off: 150_000,
         expires_at: 194_000,
-        preempts: true,
+        failed_coordinators: 0b1000,
+        successors: smallvec![4, 1],
         share_senders: 0b10110,
     }
 }
@@ -58,6 +59,17 @@ pub fn create_batch() -> Batch {
         unix_ms: NOW.unix_ms,
         labels: vec![Label([0x55; 16]), Label([0x56; 16])],
         sealed_tokens: vec![SealedToken([0x33; 16]), SealedToken([0x34; 16])],
+    }
+}
+
+pub fn create_handoff() -> Handoff {
+    Handoff {
+        sent_at: 1_000,
+        queries: vec![MemberQuery {
+            member: MemberId(300),
+            node: 2,
+            submit: create_submit(),
+        }],
     }
 }
 
@@ -85,6 +97,7 @@ pub fn create_accept() -> Accept {
         share_senders: vec![0b10110],
         zero_seed: [0x88; 32],
         is_new: true,
+        proposed_at_ms: 700,
     }
 }
 
@@ -148,6 +161,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         suspected: 0b100,
         peer_round_trips: vec![Some(0), Some(20_000), None],
         scoring_time: 40_000,
+        quorum_scoring_time: 30_000,
         queue_time: 500,
         sync_time: 60_000,
         neighbour_outage: Some(3_000_000),
@@ -159,6 +173,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         fingerprint: FINGERPRINT,
         manifest_version: 3,
         responder_count: Some(34),
+        proposed_at_ms: 700,
         shares: smallvec![FieldElement::new(5)],
     };
     let mut messages = vec![
@@ -198,6 +213,7 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
     vec![
         CoordinatorMessage::Heartbeat(heartbeat),
         CoordinatorMessage::Promise(create_promise()),
+        CoordinatorMessage::Handoff(create_handoff()),
     ]
 }
 

@@ -157,12 +157,13 @@ impl Cluster {
     }
 
     fn disconnect_coordinator(&mut self, node: NodeId, peer: NodeId) {
+        let now = self.read_clocks(node).monotonic;
         if let Some(Process {
             front: Front::Coordinator(coordinator),
             ..
         }) = self.get_process_mut(node)
         {
-            coordinator.handle_disconnect(peer);
+            coordinator.handle_disconnect(peer, now);
         }
     }
 
@@ -391,7 +392,7 @@ impl Cluster {
                     &mut self.checker,
                     &mut self.network.rng,
                 );
-                proposer.handle_values((basis, vec![entry]), &mut outbox);
+                proposer.handle_values((basis, vec![entry]), now, &mut outbox);
             }
         }
         proposer.send_prepares(now, &mut outbox);

@@ -66,6 +66,7 @@ impl Coordinator {
         {
             return Err(Rejection::QuotaExceeded);
         }
+        self.queue_handoffs(&query);
         let prepare_at = (submit.failed_coordinators != 0).then(|| {
             let delay = if origin == Origin::Gateway {
                 HEDGE_BATCH_DELAY
@@ -77,6 +78,7 @@ impl Coordinator {
         });
         self.proposer
             .start_query(key, node, &query.submit, prepare_at, now.monotonic);
+        self.pending_cut_off = self.pending_cut_off.min(query.submit.cut_off);
         let pending = self
             .pending
             .entry(query.submit.manifest_version)
@@ -91,24 +93,45 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Larger batches cost less per query, so the interval grows, by up to `batch_interval_ms`, with
-    /// the queueing time.
+    /// Larger batches cost less per query, so the interval grows with the queueing time, by up to
+    /// `batch_interval_ms`, and with the number of members.
     fn get_batch_interval(&self) -> Micros {
-        let interval = Micros::from(self.tuning.batch_interval_ms) * MILLISECOND;
         let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
+        let extension = if self.tuning.adaptive_intervals {
+            (2 * queue_time).min(self.get_base_interval())
+        } else {
+            0
+        };
         self.tuning
             .get_batch_interval(self.versions.get_newest().manifest.members.len())
-            + if self.tuning.adaptive_intervals {
-                (2 * queue_time).min(interval)
-            } else {
-                0
-            }
+            + extension
+    }
+
+    fn get_base_interval(&self) -> Micros {
+        Micros::from(self.tuning.batch_interval_ms) * MILLISECOND
+    }
+
+    /// Returns whether extra batch frames are affordable: neither threads nor links show a queue.
+    fn has_spare_capacity(&self) -> bool {
+        self.get_batch_interval() == self.get_base_interval()
+            && self.responders.common_delay < TIMER_SLACK
+    }
+
+    /// A batch is due after its interval, or after half of it if a query is about to miss k members.
+    fn is_batch_due(&self, now: Micros) -> bool {
+        let is_urgent = || {
+            now >= self.last_batch_at + self.get_base_interval() / 2
+                && self.next_batch_at + self.scoring_times.quorum > self.pending_cut_off
+                && self.has_spare_capacity()
+        };
+        !self.pending.is_empty() && (now >= self.next_batch_at || is_urgent())
     }
 
     pub(super) fn send_due_batches(&mut self, now: Now, outbox: &mut Outbox) {
-        if self.pending.is_empty() || now.monotonic < self.next_batch_at {
+        if !self.is_batch_due(now.monotonic) {
             return;
         }
+        self.pending_cut_off = Micros::MAX;
         let gap = now
             .monotonic
             .saturating_sub(std::mem::replace(&mut self.last_batch_at, now.monotonic));
@@ -123,26 +146,31 @@ impl Coordinator {
             // After a pause, a pending query can outlive its proposer state and be admitted again.
             queries.sort_by_key(|pending| pending.query.get_key());
             queries.dedup_by_key(|pending| pending.query.get_key());
-            self.send_handoffs(&queries, now.monotonic, outbox);
+
             let has_rescue = queries
                 .iter()
                 .any(|pending| pending.query.submit.failed_coordinators != 0);
-            let is_duplicated =
-                has_rescue || gap >= interval + crate::time::knob("SPARSE", SPARSE_BATCH_GAP);
-            let replica_count = self.tuning.replicas_asked.max(1 + u8::from(is_duplicated));
+            let duplication_threshold = if has_rescue || gap >= interval + SPARSE_BATCH_GAP {
+                0
+            } else if self.has_spare_capacity() {
+                self.scoring_times.far
+            } else {
+                Micros::MAX
+            };
             let batch_id = self.next_batch_id;
             self.next_batch_id += 1;
             let collection = Collection::new(
                 batch_id,
                 version.clone(),
                 queries,
-                replica_count,
+                duplication_threshold,
                 unix_ms,
                 now.monotonic,
             );
             self.collections.insert(batch_id, collection);
         }
         self.proposer.send_prepares(now.monotonic, outbox);
+        self.send_handoffs(now.monotonic, outbox);
         self.poll_collections(first_batch_id..=self.next_batch_id, now.monotonic, outbox);
     }
 
@@ -168,7 +196,7 @@ impl Coordinator {
                 return true;
             }
             for group in collection.poll(&mut context) {
-                self.proposer.handle_values(group, context.outbox);
+                self.proposer.handle_values(group, now, context.outbox);
             }
             collection.is_finished()
         });

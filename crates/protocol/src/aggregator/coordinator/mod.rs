@@ -57,6 +57,8 @@ pub struct Coordinator {
     absences: Absences,
     proposer: Proposer,
     standby: Standby,
+    /// For each aggregator, the queries of its next handoff.
+    handoffs: Vec<Vec<MemberQuery>>,
     /// The members' query quotas.
     pub quotas: Quotas,
     /// The queries of the next batch, by manifest version.
@@ -71,6 +73,8 @@ pub struct Coordinator {
     suspected: NodeBits,
     announced: AnnouncedState,
     last_batch_at: Micros,
+    /// The earliest cut-off among `pending`.
+    pending_cut_off: Micros,
     next_batch_at: Micros,
     next_heartbeat_at: Micros,
     next_link_check_at: Micros,
@@ -105,6 +109,7 @@ impl Coordinator {
             next_batch_id: rand::Rng::next_u64(&mut rng) >> 1,
             proposer: Proposer::new(position, rng),
             quotas: Quotas::default(),
+            handoffs: vec![Vec::new(); position.aggregator_count.into()],
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),
             scoring_times: BatchTimes::default(),
@@ -113,6 +118,7 @@ impl Coordinator {
             suspected: 1 << position.aggregator,
             announced: AnnouncedState::default(),
             last_batch_at: now,
+            pending_cut_off: Micros::MAX,
             next_batch_at: now,
             next_heartbeat_at: now,
             next_link_check_at: now,
@@ -163,7 +169,8 @@ impl Coordinator {
     pub fn get_member_health(&self, member: MemberId, now: Micros) -> MemberHealth {
         let replicas = self.responders.members.get(&member);
         MemberHealth {
-            linked_node_count: replicas.map_or(0, |replicas| replicas.count_linked(now)),
+            linked_node_count: replicas
+                .map_or(0, |replicas| replicas.get_linked(now).count_ones() as usize),
             response_time: replicas.and_then(|replicas| replicas.get_response_time(now)),
             outage: self.absences.get_outage(member, now),
         }
@@ -183,7 +190,7 @@ impl Coordinator {
     }
 
     /// Handles the loss of the link to `peer`.
-    pub fn handle_disconnect(&mut self, peer: NodeId) {
+    pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         match peer {
             NodeId::Aggregator {
                 aggregator,
@@ -195,6 +202,12 @@ impl Coordinator {
             NodeId::Member { member, node } => {
                 if let Some(replicas) = self.responders.members.get_mut(&member) {
                     replicas.handle_disconnect(node);
+                    self.proposer.recent_accepts.handle_disconnect(
+                        member,
+                        node,
+                        replicas.get_linked(now),
+                        now,
+                    );
                 }
             }
         }
@@ -225,6 +238,7 @@ impl Coordinator {
                     node,
                     submit,
                 };
+
                 if let Err(rejection) = self.admit_query(query, Origin::Gateway, now) {
                     outbox.send(
                         sender,
@@ -276,7 +290,7 @@ impl Coordinator {
                     .observe_peer(sender, &heartbeat.absences, threshold, now);
             }
             CoordinatorMessage::Promise(promise) => {
-                self.proposer.handle_promise(sender, promise, outbox)
+                self.proposer.handle_promise(sender, promise, now, outbox)
             }
         }
     }
@@ -334,6 +348,7 @@ impl Coordinator {
                     IDLE_HEARTBEAT_INTERVAL
                 };
             self.send_heartbeats(now, outbox);
+            self.send_handoffs(time, outbox);
         }
         self.send_due_batches(now, outbox);
         self.next_tick_at = if self.proposer.is_idle() {
@@ -355,6 +370,9 @@ impl Coordinator {
             }
         }
         self.announce_changes(now, outbox);
+        for accept in self.proposer.recent_accepts.poll_replays(time) {
+            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));
+        }
         self.take_over_queries(now);
         if !self.pending.is_empty() {
             self.next_tick_at = time + MILLISECOND;

@@ -3,28 +3,36 @@
 //! A takeover is an ordinary second attempt under a higher ballot, so safety does not depend on it.
 
 use super::Coordinator;
-use crate::aggregator::collection::PendingQuery;
+
 use crate::aggregator::standby::Orphan;
 use crate::message::{CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes};
-use crate::time::{MILLISECOND, Micros, Now, knob};
+use crate::time::{MILLISECOND, Micros, Now};
 
 /// How much earlier a second attempt closes. Its opening is slower than the gateway has calculated,
 /// since it lacks the failed acceptors.
-const RESCUE_MARGIN: Micros = 15 * MILLISECOND;
+const RESCUE_MARGIN: Micros = 25 * MILLISECOND;
 /// How far past its cut-off a query may close and still have a chance.
-const CUT_OFF_SLACK: Micros = 12 * MILLISECOND;
+const CUT_OFF_SLACK: Micros = 20 * MILLISECOND;
 /// How long before k members are expected to have answered the promises should be in.
-const PREPARE_MARGIN: Micros = 3 * MILLISECOND;
+const PREPARE_MARGIN: Micros = 6 * MILLISECOND;
 
 impl Coordinator {
-    /// Sends each of `queries` to its successors.
-    pub(super) fn send_handoffs(&self, queries: &[PendingQuery], now: Micros, outbox: &mut Outbox) {
-        for peer in 0..self.position.aggregator_count {
-            let queries: Vec<MemberQuery> = (queries.iter().map(|pending| &pending.query))
-                .filter(|query| query.submit.successors.contains(&peer))
-                .cloned()
-                .collect();
-            if !queries.is_empty() && peer != self.position.aggregator {
+    /// Queues a copy of `query` for each of its successors.
+    pub(super) fn queue_handoffs(&mut self, query: &MemberQuery) {
+        for &peer in &query.submit.successors {
+            if let Some(queries) = self.handoffs.get_mut(usize::from(peer))
+                && peer != self.position.aggregator
+            {
+                queries.push(query.clone());
+            }
+        }
+    }
+
+    /// Sends the queries that were admitted since the last call to their successors.
+    pub(super) fn send_handoffs(&mut self, now: Micros, outbox: &mut Outbox) {
+        for (peer, queries) in (0..).zip(&mut self.handoffs) {
+            if !queries.is_empty() {
+                let queries = std::mem::replace(queries, Vec::with_capacity(queries.len()));
                 let handoff = Handoff {
                     sent_at: now,
                     queries,
@@ -55,11 +63,8 @@ impl Coordinator {
                 } else {
                     self.scoring_times.quorum
                 };
-                let is_in_time = time + needed_time
-                    < query
-                        .submit
-                        .cut_off
-                        .saturating_add(knob("SLACK", CUT_OFF_SLACK));
+                let is_in_time =
+                    time + needed_time < query.submit.cut_off.saturating_add(CUT_OFF_SLACK);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
                     let _ = self.admit_query(query, Origin::Takeover { is_proposed }, now);
@@ -68,25 +73,22 @@ impl Coordinator {
         }
     }
 
-    /// Shortens the wait of a second attempt, and returns when its prepare is due. That is as late as
-    /// scoring allows, so that a coordinator which resumes meanwhile is not preempted.
+    /// Shortens the wait of a second attempt, and returns when its prepare is due. In a takeover that is as
+    /// late as scoring allows, so that a coordinator which resumes meanwhile is not preempted.
     pub(super) fn plan_rescue(
         &self,
         query: &mut MemberQuery,
         origin: Origin,
         now: Micros,
     ) -> Micros {
-        query.submit.cut_off = query
-            .submit
-            .cut_off
-            .saturating_sub(knob("RESCUE", RESCUE_MARGIN));
+        query.submit.cut_off = query.submit.cut_off.saturating_sub(RESCUE_MARGIN);
         let mut failed = list_nodes(query.submit.failed_coordinators);
-        if origin == (Origin::Takeover { is_proposed: true })
+        if origin != (Origin::Takeover { is_proposed: false })
             || failed.all(|peer| self.peers.is_disconnected(peer))
         {
             return now;
         }
-        let prepare_time = self.peers.get_quorum_round_trip(now) + knob("PREP", PREPARE_MARGIN);
+        let prepare_time = self.peers.get_quorum_round_trip(now) + PREPARE_MARGIN;
         now + self.scoring_times.quorum.saturating_sub(prepare_time)
     }
 }

@@ -1,0 +1,68 @@
+//! What failures and slow networks cost, in virtual time. `examples/load.rs` runs more seeds.
+
+use nilhaven_protocol::time::MILLISECOND;
+use nilhaven_simulator::{Failure, Load, LoadResult, run_load};
+
+const SEED_COUNT: u64 = 3;
+
+fn create_load(failure: Failure) -> Load {
+    Load {
+        rate: 1_000.0,
+        duration: 400 * MILLISECOND,
+        failure,
+        ..Load::default()
+    }
+}
+
+/// Returns the mean of `read` over the seeds.
+fn measure_mean(load: &Load, read: impl Fn(&LoadResult) -> f64) -> f64 {
+    let results = (0..SEED_COUNT).map(|seed| read(&run_load(load, seed).unwrap()));
+    results.sum::<f64>() / SEED_COUNT as f64
+}
+
+/// At 1,000 queries/s, this is also the lost traffic in milliseconds.
+fn count_lost_queries(load: &Load) -> f64 {
+    measure_mean(load, |result| {
+        (result.query_count - result.verdicts.len()) as f64
+    })
+}
+
+#[test]
+fn successors_finish_the_queries_of_two_silent_coordinators() {
+    let mut load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
+    let lost_count = count_lost_queries(&load);
+    assert!(lost_count <= 2.0, "{lost_count}");
+    load.tuning.successor_count = 0;
+    let unassisted_count = count_lost_queries(&load);
+    assert!(unassisted_count > lost_count + 2.0, "{unassisted_count}");
+}
+
+#[test]
+fn a_false_alarm_loses_nothing() {
+    for pause_ms in [15, 25] {
+        let load = create_load(Failure::PauseAggregators(1, pause_ms * MILLISECOND));
+        assert_eq!(count_lost_queries(&load), 0.0, "{pause_ms} ms");
+    }
+}
+
+#[test]
+fn retries_at_a_sibling_gateway_finish_within_the_first_deadline() {
+    // About 18 queries are in flight at the killed gateways.
+    let lost_count = count_lost_queries(&create_load(Failure::KillGateways(19)));
+    assert!(lost_count <= 1.0, "{lost_count}");
+}
+
+#[test]
+fn a_delay_of_all_links_causes_few_hedges() {
+    let count_requests = |failure| {
+        measure_mean(&create_load(failure), |result| {
+            result.statistics.batch_frame_count as f64
+        })
+    };
+    let usual_count = count_requests(Failure::None);
+    let delayed_count = count_requests(Failure::DelayLinks(10 * MILLISECOND));
+    assert!(
+        delayed_count < 1.2 * usual_count,
+        "{delayed_count} against {usual_count}"
+    );
+}
