@@ -74,6 +74,8 @@ pub struct Statistics {
     pub adoption_count: u64,
     /// Those of them whose value came from another committee.
     pub handover_count: u64,
+    /// Queries that a successor took over.
+    pub takeover_count: u64,
     /// Final outcomes at gateways.
     pub outcome_count: u64,
     /// Completed recoveries.
@@ -91,6 +93,7 @@ impl std::ops::AddAssign for Statistics {
         self.rival_count += other.rival_count;
         self.adoption_count += other.adoption_count;
         self.handover_count += other.handover_count;
+        self.takeover_count += other.takeover_count;
         self.outcome_count += other.outcome_count;
         self.recovery_count += other.recovery_count;
         self.bad_disk_count += other.bad_disk_count;

@@ -16,6 +16,8 @@ const REQUEST_LIFETIME: Micros = 2 * SECOND;
 /// How far one response moves [`Responders::common_delay`].
 const COMMON_DELAY_STEP: Micros = 200;
 
+/// How far a member's lowest response time rises with each update: 12 ms in a minute.
+const BEST_TIME_DRIFT: Micros = 20;
 /// How much slower than the median a far member is at least.
 const FAR_MEMBER_MARGIN: Micros = 5 * MILLISECOND;
 
@@ -28,6 +30,8 @@ pub(super) struct BatchTimes {
     pub quorum: Micros,
     /// The response time from which a member is among the few that decide when a batch closes.
     pub far: Micros,
+    /// How much slower than at its recent best the median member answers.
+    pub excess: Micros,
 }
 
 /// Estimates how long a member takes to score a batch, beyond the round trip.
@@ -120,6 +124,8 @@ pub(super) struct Replicas {
     /// The node that answered last. Staying with it keeps its stall state current.
     preferred: usize,
     times: ScoringTimes,
+    /// The lowest recent response time.
+    best_time: Option<Micros>,
 }
 
 impl Replicas {
@@ -138,6 +144,16 @@ impl Replicas {
     pub fn get_response_time(&self, now: Micros) -> Option<Micros> {
         let available = self.nodes.iter().filter(|node| node.is_available(now));
         Some(available.map(|node| node.round_trip).min()? + self.times.median)
+    }
+
+    /// Returns how far the usual response time is above its recent lowest.
+    fn update_excess_time(&mut self, now: Micros) -> Option<Micros> {
+        let time = self.get_response_time(now)?;
+        let best_time = self
+            .best_time
+            .map_or(time, |best| time.min(best + BEST_TIME_DRIFT));
+        self.best_time = Some(best_time);
+        Some(time - best_time)
     }
 
     /// Picks an available node outside `asked` that holds `manifest_version`. A stalled node is picked
@@ -288,7 +304,12 @@ impl Responders {
         linked
     }
 
-    pub fn estimate_batch_times(&self, consortium: &Consortium, now: Micros) -> BatchTimes {
+    /// Call it about every 100 ms.
+    pub fn estimate_batch_times(&mut self, consortium: &Consortium, now: Micros) -> BatchTimes {
+        let excess_times: Vec<Micros> = (self.members.values_mut())
+            .filter_map(|replicas| replicas.update_excess_time(now))
+            .collect();
+        let median_rank = excess_times.len().div_ceil(2);
         let members = &consortium.manifest.members;
         let get_time =
             |&index: &usize| self.members.get(&members[index].id)?.get_response_time(now);
@@ -317,6 +338,7 @@ impl Responders {
             usual,
             quorum: quorum.unwrap_or(usual),
             far: get_percentile(84).max(get_percentile(50) + FAR_MEMBER_MARGIN),
+            excess: select_smallest(excess_times.into_iter(), median_rank).unwrap_or_default(),
         }
     }
 }

@@ -15,7 +15,7 @@ use nilhaven_protocol::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, Now, PING_IN
 use nilhaven_protocol::tuning::Tuning;
 use rand::RngExt as _;
 
-use crate::aggregator_host::AggregatorHost;
+use crate::aggregator_host::{AggregatorHost, Front};
 use crate::faults::corrupt_frame;
 use crate::link_model::LinkModel;
 use crate::member_host::MemberHost;
@@ -256,6 +256,10 @@ impl Cluster {
             Event::Connected(_) | Event::Timeout(_) => unreachable!("these are a member node's"),
         };
         process.publish_state();
+        if let Front::Coordinator(coordinator) = &mut process.front {
+            self.checker.statistics.takeover_count +=
+                std::mem::take(&mut coordinator.takeover_count);
+        }
         if !process.has_voted && process.acceptor.get_state().is_voting {
             process.has_voted = true;
             self.checker.statistics.recovery_count += 1;

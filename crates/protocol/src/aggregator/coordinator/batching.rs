@@ -11,9 +11,10 @@ use crate::time::{MILLISECOND, Micros, Now};
 
 /// How late a tick is on an idle machine.
 const TIMER_SLACK: Micros = 2 * MILLISECOND;
-/// How long a hedge waits for a batch. It has no time to spare, but others from the same failure
-/// arrive within moments.
-const HEDGE_BATCH_DELAY: Micros = 2 * MILLISECOND;
+/// The batch interval for the queries of a failed coordinator, which have no time to spare.
+const RESCUE_BATCH_INTERVAL: Micros = 4 * MILLISECOND;
+/// How much slower than at its best the median member must answer to show a queue.
+const QUEUE_THRESHOLD: Micros = 6 * MILLISECOND;
 /// The time without a batch after which the next one goes to two nodes of each member. A stall that
 /// began meanwhile is unknown, and at such a rate the frames cost little.
 const SPARSE_BATCH_GAP: Micros = 25 * MILLISECOND;
@@ -67,15 +68,13 @@ impl Coordinator {
             return Err(Rejection::QuotaExceeded);
         }
         self.queue_handoffs(&query);
-        let prepare_at = (submit.failed_coordinators != 0).then(|| {
-            let delay = if origin == Origin::Gateway {
-                HEDGE_BATCH_DELAY
-            } else {
-                0
-            };
-            self.next_batch_at = self.next_batch_at.min(now.monotonic + delay);
-            self.plan_rescue(&mut query, origin, now.monotonic)
-        });
+        if submit.failed_coordinators & self.proposer.failed_peers != 0 && !self.is_isolated() {
+            self.next_batch_at = self
+                .next_batch_at
+                .min(self.last_batch_at + RESCUE_BATCH_INTERVAL);
+        }
+        let prepare_at = (submit.failed_coordinators != 0)
+            .then(|| self.plan_rescue(&mut query, origin, now.monotonic));
         self.proposer
             .start_query(key, node, &query.submit, prepare_at, now.monotonic);
         self.pending_cut_off = self.pending_cut_off.min(query.submit.cut_off);
@@ -114,7 +113,7 @@ impl Coordinator {
     /// Returns whether extra batch frames are affordable: neither threads nor links show a queue.
     fn has_spare_capacity(&self) -> bool {
         self.get_batch_interval() == self.get_base_interval()
-            && self.responders.common_delay < TIMER_SLACK
+            && self.responders.common_delay + self.scoring_times.excess < QUEUE_THRESHOLD
     }
 
     /// A batch is due after its interval, or after half of it if a query is about to miss k members.
@@ -147,10 +146,7 @@ impl Coordinator {
             queries.sort_by_key(|pending| pending.query.get_key());
             queries.dedup_by_key(|pending| pending.query.get_key());
 
-            let has_rescue = queries
-                .iter()
-                .any(|pending| pending.query.submit.failed_coordinators != 0);
-            let duplication_threshold = if has_rescue || gap >= interval + SPARSE_BATCH_GAP {
+            let duplication_threshold = if gap >= interval + SPARSE_BATCH_GAP {
                 0
             } else if self.has_spare_capacity() {
                 self.scoring_times.far

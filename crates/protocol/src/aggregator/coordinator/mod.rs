@@ -57,6 +57,8 @@ pub struct Coordinator {
     absences: Absences,
     proposer: Proposer,
     standby: Standby,
+    /// The number of queries taken over from failed peers.
+    pub takeover_count: u64,
     /// For each aggregator, the queries of its next handoff.
     handoffs: Vec<Vec<MemberQuery>>,
     /// The members' query quotas.
@@ -109,6 +111,7 @@ impl Coordinator {
             next_batch_id: rand::Rng::next_u64(&mut rng) >> 1,
             proposer: Proposer::new(position, rng),
             quotas: Quotas::default(),
+            takeover_count: 0,
             handoffs: vec![Vec::new(); position.aggregator_count.into()],
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),

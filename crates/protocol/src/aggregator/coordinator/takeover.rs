@@ -67,7 +67,8 @@ impl Coordinator {
                     time + needed_time < query.submit.cut_off.saturating_add(CUT_OFF_SLACK);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
-                    let _ = self.admit_query(query, Origin::Takeover { is_proposed }, now);
+                    let result = self.admit_query(query, Origin::Takeover { is_proposed }, now);
+                    self.takeover_count += u64::from(result.is_ok());
                 }
             }
         }
