@@ -201,14 +201,28 @@ impl Peers {
         })
     }
 
-    /// Returns the time in which a quorum of the aggregators that are on time answers.
-    pub fn get_quorum_round_trip(&self, now: Micros) -> Micros {
+    /// Lists the round-trip times to the aggregators that are on time.
+    fn list_working_round_trips(&self, now: Micros) -> impl Iterator<Item = Micros> {
         let silent =
             self.select_peers(|peer| !peer.is_heard_within(peer.get_suspicion_timeout(), now));
-        let round_trips = (0..)
-            .zip(self.list_round_trips(now))
-            .filter_map(|(number, round_trip)| round_trip.filter(|_| silent & (1 << number) == 0));
-        select_smallest(round_trips, self.position.get_threshold()).unwrap_or(SUSPICION_TIMEOUTS.0)
+        let round_trips = self.list_round_trips(now).enumerate();
+        round_trips.filter_map(move |(number, round_trip)| {
+            round_trip.filter(|_| silent & (1 << number) == 0)
+        })
+    }
+
+    /// Returns the time in which a quorum answers.
+    pub fn get_quorum_round_trip(&self, now: Micros) -> Micros {
+        select_smallest(
+            self.list_working_round_trips(now),
+            self.position.get_threshold(),
+        )
+        .unwrap_or_default()
+    }
+
+    /// Returns the time in which every working aggregator answers.
+    pub fn get_longest_round_trip(&self, now: Micros) -> Micros {
+        self.list_working_round_trips(now).max().unwrap_or_default()
     }
 
     /// Returns the median wall clock of the committee, if a quorum is heard.

@@ -26,6 +26,7 @@ pub(super) const QUERY_LIFETIME: Micros = 3 * QUERY_DEADLINE;
 struct Preparation {
     ballot: Ballot,
     promise_count: usize,
+    blocked_count: usize,
     /// The value with the highest ballot among the promises.
     prior: Option<Accepted>,
 }
@@ -36,6 +37,8 @@ struct Query {
     started_at: Micros,
     /// How many more prepares may override another coordinator. Two that both preempt soon stop.
     preemption_count: u8,
+    /// Whether the last prepare split the acceptors with another coordinator, so that neither won.
+    is_tied: bool,
     /// The earlier coordinators that the query's gateways consider failed.
     failed_coordinators: NodeBits,
     preparation: Option<Preparation>,
@@ -152,6 +155,7 @@ impl Proposer {
             share_senders: submit.share_senders,
             started_at: now,
             preemption_count: 2,
+            is_tied: false,
             failed_coordinators: submit.failed_coordinators,
             preparation: None,
             value: None,
@@ -184,8 +188,8 @@ impl Proposer {
                 let Some(query) = self.queries.get_mut(key) else {
                     return false;
                 };
-                let may_preempt = query.failed_coordinators & self.failed_peers != 0
-                    && query.preemption_count > 0;
+                let has_cause = query.is_tied || query.failed_coordinators & self.failed_peers != 0;
+                let may_preempt = has_cause && query.preemption_count > 0;
                 if query.preparation.is_some() || may_preempt != preempts {
                     return false;
                 }
@@ -193,6 +197,7 @@ impl Proposer {
                 query.preparation = Some(Preparation {
                     ballot,
                     promise_count: 0,
+                    blocked_count: 0,
                     prior: None,
                 });
                 true
@@ -254,6 +259,7 @@ impl Proposer {
                     continue;
                 }
                 Some(PromiseException::Blocked(ballot)) => {
+                    preparation.blocked_count += 1;
                     self.observe_ballot(ballot);
                     (attempt.is_blocked, is_complete) = (true, false);
                     continue;
@@ -370,8 +376,8 @@ impl Proposer {
     }
 
     /// Drops old queries, and queues a new prepare for those that failed to get a quorum. Returns
-    /// whether it has queued any.
-    pub fn handle_tick(&mut self, quorum_round_trip: Micros, now: Micros) -> bool {
+    /// whether it has queued any. `round_trip` is the time in which every working acceptor answers.
+    pub fn handle_tick(&mut self, round_trip: Micros, now: Micros) -> bool {
         while let Some(&(started_at, key)) = self.starts.front()
             && now >= started_at + QUERY_LIFETIME
         {
@@ -390,16 +396,17 @@ impl Proposer {
         let threshold = self.position.get_threshold();
         self.attempts.retain(|&ballot, attempt| {
             let slack = if attempt.is_blocked { 10 } else { 100 } * MILLISECOND;
-            if now < attempt.sent_at + quorum_round_trip + slack {
+            if now < attempt.sent_at + round_trip + slack {
                 return true;
             }
             for key in &attempt.keys {
                 if let Some(query) = self.queries.get_mut(key)
-                    && query
+                    && let Some(state) = query
                         .preparation
                         .take_if(|state| state.ballot == ballot && state.promise_count < threshold)
-                        .is_some()
                 {
+                    query.is_tied =
+                        state.promise_count > 0 && (1..threshold).contains(&state.blocked_count);
                     self.unprepared.push(*key);
                 }
             }

@@ -384,7 +384,7 @@ impl Coordinator {
         self.poll_collections(0..=u64::MAX, time, outbox);
         if self
             .proposer
-            .handle_tick(self.peers.get_quorum_round_trip(time), time)
+            .handle_tick(self.peers.get_longest_round_trip(time), time)
         {
             self.proposer.send_prepares(time, outbox);
         }
