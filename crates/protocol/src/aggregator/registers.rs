@@ -125,8 +125,12 @@ impl<S: DecisionStore> Registers<S> {
         }
         let ballot = prepare.ballot;
         let accepted = self.store.get(key)?;
-        let highest = self.get_highest_ballot(key, accepted.as_ref().map(|value| value.ballot));
-        let is_in_flight_elsewhere = self.promises.get(key).is_some_and(|promise| {
+        let promised = self.promises.get(key);
+        let highest = self.get_highest_ballot(
+            promised.map(|promise| promise.ballot),
+            accepted.as_ref().map(|value| value.ballot),
+        );
+        let is_in_flight_elsewhere = promised.is_some_and(|promise| {
             promise.ballot.incarnation != ballot.incarnation
                 && now < promise.promised_at + IN_FLIGHT_TIME
         });
@@ -141,8 +145,7 @@ impl<S: DecisionStore> Registers<S> {
         Ok(accepted.map(PromiseException::Accepted))
     }
 
-    fn get_highest_ballot(&self, key: &QueryKey, accepted: Option<Ballot>) -> Ballot {
-        let promised = self.promises.get(key).map(|promise| promise.ballot);
+    fn get_highest_ballot(&self, promised: Option<Ballot>, accepted: Option<Ballot>) -> Ballot {
         self.floor.max(promised.max(accepted).unwrap_or_default())
     }
 
@@ -150,6 +153,12 @@ impl<S: DecisionStore> Registers<S> {
     /// be sent once `last_sequence` is synced.
     pub fn accept(&mut self, proposal: &Proposal, votes: &mut [bool]) -> io::Result<()> {
         self.raise_epoch(proposal.ballot.epoch)?;
+        // In a loop of their own, the cache misses of these lookups overlap.
+        let promised: Vec<Option<Ballot>> = proposal
+            .entries
+            .iter()
+            .map(|entry| Some(self.promises.get(&entry.key)?.ballot))
+            .collect();
         let mut is_new = vec![false; votes.len()];
         for (index, entry) in proposal.entries.iter().enumerate() {
             if !votes[index] || self.is_expired(&entry.key) {
@@ -157,7 +166,7 @@ impl<S: DecisionStore> Registers<S> {
                 continue;
             }
             let accepted = self.store.get(&entry.key)?.map(|value| value.ballot);
-            votes[index] = proposal.ballot >= self.get_highest_ballot(&entry.key, accepted);
+            votes[index] = proposal.ballot >= self.get_highest_ballot(promised[index], accepted);
             if votes[index] {
                 self.promises.remove(&entry.key);
                 is_new[index] = accepted != Some(proposal.ballot);
