@@ -76,14 +76,20 @@ impl<F: FnMut(usize, &[[u8; 16]])> BlockCipherEncClosure for MacBatch<'_, F> {
     fn call<B: BlockCipherEncBackend<BlockSize = U16>>(mut self, backend: &B) {
         let mut chaining_value = Block::from(self.prefix);
         backend.encrypt_block_inplace(&mut chaining_value);
-        // A partial last chunk is encrypted whole: that takes as long as a few single blocks.
         let mut blocks = ParBlocks::<B>::default();
         let chunk_length = blocks.len();
         for (chunk_index, labels) in self.labels.chunks(chunk_length).enumerate() {
             for (block, label) in blocks.iter_mut().zip(labels) {
                 *block = xor_blocks(chaining_value.into(), label.0).into();
             }
-            backend.encrypt_par_blocks_inplace(&mut blocks);
+            // A whole chunk takes about as long as a quarter of its blocks one at a time.
+            if 4 * labels.len() < chunk_length {
+                for block in &mut blocks[..labels.len()] {
+                    backend.encrypt_block_inplace(block);
+                }
+            } else {
+                backend.encrypt_par_blocks_inplace(&mut blocks);
+            }
             let outputs = Block::cast_slice_to_core(&blocks[..labels.len()]);
             (self.consume_outputs)(chunk_index * chunk_length, outputs);
         }

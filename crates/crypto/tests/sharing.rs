@@ -272,3 +272,22 @@ fn field_elements_are_four_range_checked_bytes() {
         assert!(postcard::from_bytes::<FieldElement>(&bytes).is_err());
     }
 }
+
+#[test]
+fn mask_of_a_label_is_independent_of_its_batch() {
+    let rng = &mut create_rng(1);
+    let (seeds, nonce) = (MemberSeeds::generate(5, rng), Nonce::generate(rng));
+    let labels: Vec<Label> = (0..600).map(|_| Label(rng.random())).collect();
+    let compute_masks = |labels: &[Label]| {
+        let mut masks = vec![Lanes::default(); labels.len()];
+        seeds.add_masks(&DIGEST, nonce, labels, &mut masks);
+        masks
+    };
+    let expected: Vec<Lanes> = labels.chunks(1).flat_map(compute_masks).collect();
+    for label_count in [15, 16, 64, 65, 256, 257, 600] {
+        assert_eq!(
+            compute_masks(&labels[..label_count]),
+            expected[..label_count]
+        );
+    }
+}
