@@ -54,6 +54,33 @@ went with it led to these changes:
 - A peer's ballot with round 2^64 - 1 made the local round overflow: a panic in a debug build, and reused ballots in a
   release build. Corrupted frames found it. Observed rounds are now capped at 2^63.
 
+## Serving a recovery at peak load
+
+With two nodes recovering, the three sources must vote on every query. A page is one second of decisions, whatever the
+retention period. At 12,000 queries a second, reading one from a cold page cache takes 10 ms (p99 18), and it was read on
+the thread that votes, about 17 times a second for each recovering node. That thread now only copies the page's record
+locations, in 19 us (p99 74), and another thread reads and sends it. The copy is taken when the request arrives, so the
+reply is the same as one that the network delayed. If the segments expire meanwhile the page omits them, which the
+watermark's being read last already allows for.
+
+The receiver merges on its acceptor thread, which is not voting. That thread's queueing time was reported to gateways as
+overload, and no longer is during a recovery.
+
+`peak.toml` traffic, about 2.5 minutes of generated decisions on every node, and two aggregators restarted with empty disks;
+one run each on a contended machine. Ranges are over the seconds of each phase, in ms:
+
+| | healthy p99 | two down, p99 | recovering, p99 | recovering, p99.9 | lowest verdict fraction in a second of the recovery |
+|---|---|---|---|---|---|
+| pages on the voting thread (`53a2609`) | 167-174 | 173-178 | 172-181 | 178-194 | 0.9992 |
+| pages on their own thread (`e8e40fd`) | 167-172 | 174-182 | 171-186 | 176-196 | 0.9985 |
+
+I expected a visible delay in the first row, and there is none: the pages were in the page cache, and a recovery is no
+slower for queries than the outage before it. The change therefore shows no gain end to end. It is kept because an hour's
+pages come from the disk, whose latency must not reach the votes.
+
+With 55 minutes of decisions (2.3 GB), the two nodes had each copied about 30% after a minute, when the run was stopped
+without latency figures. One page is in flight at a time, so an empty disk at peak needs about 3 minutes.
+
 ## Known limits
 
 - With fewer than t nodes voting, recovery needs all n. An empty replacement stands in for a dead node, and counts as a bad disk.

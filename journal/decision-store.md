@@ -13,9 +13,12 @@ once. The sync thread does the `write` as well as the `fdatasync`, because a wri
 disk; unsynced records are read from the queue.
 
 Query IDs carry their timestamp, so the index is split by second, and expiry drops whole buckets. A
-bucket is a few sorted arrays of 8-byte slots: 38 bits of keyed hash and a record number. An insertion
-moves at most 64 KiB and nothing is ever rehashed. An unknown key reads the disk only on a hash
-collision, once in 23 million lookups at 12,000 keys a second.
+bucket holds 8-byte slots: 38 bits of keyed hash and a record number. An unknown key reads the disk only
+on a hash collision, once in 23 million lookups at 12,000 keys a second.
+
+At first (`53a2609`) slots were always in sorted arrays. That looked fast in a hot loop, but in the cluster
+each step of a binary search missed the cache: 8.5 us per query over five acceptors. New slots now go into
+a hash table (2.4 us), which is sorted into an array once eight newer buckets have a large one.
 
 Options rejected on paper, and not built:
 
@@ -28,7 +31,7 @@ Options rejected on paper, and not built:
 
 ## Measurements
 
-`cargo run --release -p nilhaven-decisions --example decision_bench`: 43.2 million queries, 10 per
+The table is of the first index. `cargo run --release -p nilhaven-decisions --example decision_bench`: 43.2 million queries, 10 per
 proposal, 1% retried, on a 32-core AMD EPYC virtual machine shared with other jobs.
 
 | | load average 37 | load average 120 to 290 |
@@ -46,8 +49,39 @@ proposal, 1% retried, on a 32-core AMD EPYC virtual machine shared with other jo
 Nearly all slow appends were waiting and not computing. I did not trace the other 39; page faults are the
 likely cause.
 
+With the hash tables, on 4 cores at load average about 20: 9.4 B of memory per query; `append` p50 5.6 and p99
+83 us, with 365 calls over 1 ms of CPU time (at most 19 ms; not traced); `get` of a stored key of any age
+up to an hour, from a cold page cache, p50 0.14, p99 0.57 and at most 2.7 ms.
+
+## 200 bytes per query at low rates
+
 A proposal costs about 365 bytes plus 44 per query. One query per proposal is 408 bytes and three are 140
-each, so the 200-byte target is missed when batches average under 2.4 queries, which is at low rates.
+each, so the 200-byte target is missed when batches average under 2.4 queries. With 500 batches a second
+that is below about 1,200 queries a second, where an hour takes at most 0.85 GB, a quarter of what the
+peak needs. **The target remains missed there.** No change to the store alone can meet it, and the one
+sound design needs a second mask PRF.
+
+The 37 nonces are 296 of the 408 bytes, which leaves them 88 bytes, or 19 bits each.
+
+| option | why not |
+|---|---|
+| shorter random nonces | A coordinator that replays one batch sees a 19-bit nonce repeat after about 900 responses. Equal masks reveal a change of score. |
+| store the acceptor's own share instead | A value that a minority accepted must be proposed to other acceptors, and an empty disk is refilled from peers. Both need the nonces, because an acceptor cannot derive its share from fewer than t others. |
+| erasure-code the nonces over the committee | Phase 1 may find a value on a single acceptor. Even a third of the nonces makes 211 bytes. |
+| the node's number as the nonce of its first answer to a batch | A restarted node does not know what it has answered. Waiting out the replay window relies on clocks, against P7. |
+| one random nonce per process, replaced before it would be used twice for a digest, and a table of nonces in each segment | About 150 bytes with 40 members, but **unsound with the present PRF**; see below. |
+
+I first took the last option for sound, since the pair of digest and nonce stays unique. But the PRF sees
+only a 128-bit hash of that pair, and nothing but the nonce, chosen after the digest, keeps a coordinator
+from searching for collisions. With two replicas' nonces known in advance, 2^64 hashes find two batches
+with equal masks, one with a real token and one with junk. The difference of the responses is the member's
+score (P3).
+
+The option becomes sound if the context has 256 bits, as two CBC-MAC blocks under separate subkeys. Stored
+values must still open, so every acceptor would keep both PRFs and both sets of key schedules, and a record
+would depend on a table elsewhere in its segment. It would still exceed 200 bytes from about 85 members,
+at one byte each. That is too much permanent risk for disk space that is already provisioned for the
+peak, so it is not built.
 
 ## The cost of a commit
 
@@ -63,7 +97,8 @@ commits, three runs at load average 78:
 Padding files with zeros, 256 KiB at a time, saves 30% by itself, because most syncs then change no
 metadata. Direct I/O would save 15% more, but each retry would then read the disk on the serving thread.
 
-The larger factor is the number of commits, which `min_sync_interval` caps. At 1,200 proposals a second
+The larger factor is the number of commits, which `min_sync_interval` capped until the
+acceptor's [rounds](acceptor-cost.md) replaced it (`fa5ea05`). At 1,200 proposals a second
 (`--paced`, three runs, load average 75 to 120):
 
 | interval | commits per second | sync thread CPU us per query | p50 ms until synced |
@@ -73,5 +108,5 @@ The larger factor is the number of commits, which `min_sync_interval` caps. At 1
 | 4 ms | 222, 215, 233 | 11.3, 10.8, 10.8 | 4.7, 4.9, 3.6 |
 
 These runs show no clear difference: the busy disk already limited commits to a few hundred a second.
-The default is for a fast disk, where it bounds commits at 500 a second for about 1 ms of mean latency.
+The default was for a fast disk, where it bounded commits at 500 a second for about 1 ms of mean latency.
 That case is not measured.

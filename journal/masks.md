@@ -30,8 +30,24 @@ A member's masks went from 1.8 to 0.3 us for 5 labels, and from 9.7 to 4.8 for 2
   search for two pairs with equal XOR would give it another response's mask.
 - Products are summed in 128 bits and reduced once per label, not once per seed.
 
-At 50 labels a batch, five acceptors together spend 8 us per query, against 270 for the OPRF, so I stopped here. The
-remaining cost is 2.6 ns per block, with one block per AES instruction where the processor allows four.
+At 50 labels a batch, five acceptors together spend 8 us per query, against 270 for the OPRF, so I stopped there at first. The
+remaining cost was 2.6 ns per block, with one block per AES instruction where the processor allows four.
+
+## Parallel blocks
+
+In the running cluster the masks cost 15 us per query and not 8, so the loop now uses the cipher's parallel blocks: 64 with
+AVX-512. The 128-bit products became two 32-bit ones, since 2^32 = 2 in the field, and the compiler vectorizes them inside
+the cipher's dispatch. The outputs are unchanged. The same benchmark, fastest sample of two runs:
+
+| design | 5 labels | 20 | 50 | 200 |
+|---|---|---|---|---|
+| one block at a time | 8.8 | 16.7 | 31.2 | 116 |
+| always whole chunks (`6798718`; from runs in which the first row was 10% slower) | 17.3 | 17.4 | 23.5 | 63.9 |
+| **whole chunks, or single blocks for under a quarter of a chunk** | 11.5 | 15.6 | 20.1 | 53.9 |
+
+A member's masks went from 4.5 to 2.4 us for 200 labels, and from 0.32 to 0.42 for 5. The smallest batches are slower, but
+they occur at low rates. In the cluster the acceptors' share fell to 9 us per query ([acceptor cost](acceptor-cost.md)).
+About a fifth of the samples in the cipher are on its first loads of a seed's key schedule, which has left the cache.
 
 ## Share conversion
 
