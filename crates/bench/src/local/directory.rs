@@ -5,7 +5,7 @@
 //! | `bench.lock` | marks the directory as one whose entries may be deleted |
 //! | `cluster/` | keys, configurations, logs and data; the data is reset at every start |
 //! | `history/` | each member's store before any node has opened it |
-//! | `old-disks/` | copies for `disk = "old"` |
+//! | `old-disks/` | copies for `disk = "old"`, and replaced data directories until the run ends |
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

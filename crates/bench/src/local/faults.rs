@@ -87,7 +87,8 @@ struct NodeDriver<'a> {
     info: &'a NodeInfo,
     client: NodeClient,
     events: Vec<&'a PlannedEvent>,
-    old_disk_path: PathBuf,
+    /// Holds the disks that are yet to be restored, and those that have been replaced.
+    spare_directory: PathBuf,
 }
 
 impl<'a> FaultDriver<'a> {
@@ -112,30 +113,15 @@ impl<'a> FaultDriver<'a> {
             else {
                 continue;
             };
-            let old_disk_path = directory.get_old_disk_path(&info.name);
-            if events.iter().any(|event| {
-                matches!(
-                    event.kind,
-                    EventKind::Kill {
-                        disk: Disk::Old,
-                        ..
-                    }
-                )
-            }) {
-                // The files of a paused process are what a crash would leave.
-                cluster.pause_node(&info.name)?;
-                let result = copy_directory(&info.data_dir, &old_disk_path);
-                cluster.resume_node(&info.name)?;
-                result?;
-                cluster.wait_until_ready(super::READY_TIMEOUT)?;
-            }
-            nodes.push(NodeDriver {
+            let node = NodeDriver {
                 cluster,
                 info,
                 client: NodeClient::new(endpoint, HttpVersion::Http2)?,
                 events,
-                old_disk_path,
-            });
+                spare_directory: directory.get_old_disk_path(&info.name),
+            };
+            node.copy_old_disks()?;
+            nodes.push(node);
         }
         Ok(Self { nodes })
     }
@@ -157,17 +143,54 @@ impl<'a> FaultDriver<'a> {
         });
         record
     }
+
+    /// Deletes the data directories that the plan replaced. Call it after the load has ended.
+    pub(super) fn remove_replaced_disks(self) -> Result<(), BenchError> {
+        let mut directories = self.nodes.iter().map(|node| &node.spare_directory);
+        directories.try_for_each(|path| remove_directory(path))
+    }
 }
 
 impl NodeDriver<'_> {
-    fn apply_events(&self, clock: RunClock) -> FaultRecord {
+    fn list_change_times_us(&self) -> BTreeSet<u64> {
         let intervals = self.events.iter().map(|event| event.interval);
-        let change_times_us: BTreeSet<u64> = intervals
+        intervals
             .flat_map(|interval| [interval.start_us, interval.end_us])
-            .collect();
+            .collect()
+    }
+
+    fn get_old_disk_path(&self, time_us: u64) -> PathBuf {
+        self.spare_directory.join(format!("old-{time_us}"))
+    }
+
+    /// Makes one copy of the data directory for each time at which it is to be replaced by an old one.
+    fn copy_old_disks(&self) -> Result<(), BenchError> {
+        let mut disk = Disk::Intact;
+        let mut times_us = self.list_change_times_us();
+        times_us.retain(|&time_us| {
+            let previous = std::mem::replace(
+                &mut disk,
+                NodeState::from_events(&self.events, time_us).disk,
+            );
+            disk == Disk::Old && previous != Disk::Old
+        });
+        if times_us.is_empty() {
+            return Ok(());
+        }
+        // The files of a paused process are what a crash would leave.
+        self.cluster.pause_node(&self.info.name)?;
+        let result = (times_us.into_iter()).try_for_each(|time_us| {
+            copy_directory(&self.info.data_dir, &self.get_old_disk_path(time_us))
+        });
+        self.cluster.resume_node(&self.info.name)?;
+        result?;
+        Ok(self.cluster.wait_until_ready(super::READY_TIMEOUT)?)
+    }
+
+    fn apply_events(&self, clock: RunClock) -> FaultRecord {
         let (mut record, mut state, mut down_since_us) =
             (FaultRecord::default(), NodeState::default(), None);
-        for time_us in change_times_us {
+        for time_us in self.list_change_times_us() {
             // An event at time 0 is applied at once, so that it is in force for the first request.
             if time_us > 0 {
                 thread::sleep(
@@ -181,7 +204,7 @@ impl NodeDriver<'_> {
             if !is_running {
                 down_since_us.get_or_insert(clock.get_time_us());
             }
-            if let Err(error) = self.change_state(state, next) {
+            if let Err(error) = self.change_state(state, next, time_us) {
                 record.failures.push(format!(
                     "node {} at {:.1} s: {error}",
                     self.info.name,
@@ -202,7 +225,12 @@ impl NodeDriver<'_> {
         record
     }
 
-    fn change_state(&self, mut current: NodeState, next: NodeState) -> Result<(), BenchError> {
+    fn change_state(
+        &self,
+        mut current: NodeState,
+        next: NodeState,
+        time_us: u64,
+    ) -> Result<(), BenchError> {
         let (cluster, name) = (self.cluster, self.info.name.as_str());
         if next.is_down {
             match (current.is_down, next.is_killed) {
@@ -213,7 +241,7 @@ impl NodeDriver<'_> {
             return if next.disk == current.disk {
                 Ok(())
             } else {
-                self.replace_disk(next.disk)
+                self.replace_disk(next.disk, time_us)
             };
         }
         if current.is_down {
@@ -234,14 +262,25 @@ impl NodeDriver<'_> {
         Ok(())
     }
 
-    fn replace_disk(&self, disk: Disk) -> Result<(), BenchError> {
+    /// Only renames directories: copying or deleting one would delay the syncs of all nodes, which share the disk.
+    fn replace_disk(&self, disk: Disk, time_us: u64) -> Result<(), BenchError> {
+        if disk == Disk::Intact {
+            return Ok(());
+        }
         let data_path = &self.info.data_dir;
-        match disk {
-            Disk::Intact => Ok(()),
-            Disk::Empty => remove_directory(data_path),
-            Disk::Old => copy_directory(&self.old_disk_path, data_path),
-        }?;
-        fs::create_dir_all(data_path).map_err(BenchError::for_file("create", data_path))
+        let replace = || {
+            fs::create_dir_all(&self.spare_directory)?;
+            fs::rename(
+                data_path,
+                self.spare_directory.join(format!("replaced-{time_us}")),
+            )?;
+            if disk == Disk::Old {
+                fs::rename(self.get_old_disk_path(time_us), data_path)
+            } else {
+                fs::create_dir(data_path)
+            }
+        };
+        replace().map_err(BenchError::for_file("replace", data_path))
     }
 
     fn send_injection(&self, injection: Injection) -> Result<(), BenchError> {

@@ -100,6 +100,7 @@ impl LocalBench {
                 fault_thread.join().expect("the fault driver panicked"),
             )
         });
+        faults.remove_replaced_disks()?;
         let (mut load, mut nodes) = observed?;
         (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
         for (name, status) in self.cluster.reap_exited_nodes() {
