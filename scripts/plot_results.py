@@ -125,7 +125,7 @@ def plot_soak(summary: Summary) -> Figure:
     percentages = [100 * (1 - entry["verdict_fraction"]) for entry in minutes]
     missed.plot(times, percentages, ".-")
     missed.axhline(0.1, color="black", linewidth=0.8)
-    missed.set_ylabel(f"queries without a verdict in {DEADLINE_MS} ms (%)")
+    missed.set_ylabel("no verdict in time (%)")
     for axes, ((key, label), role) in zip(sizes, itertools.product(SIZES, ROLES), strict=True):
         sizes_gb = [(entry[role][key] or math.nan) / 1e9 for entry in minutes]
         axes.plot(times, sizes_gb, ".-")
