@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -18,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::ServerOptions;
 use crate::body::RequestBody;
-use crate::routes::Router;
+use crate::routes::{Router, answer_request};
 
 /// Limit on the size of a request header. For HTTP/1.1 it is also the read buffer's size.
 const MAX_HEADER_BYTES: u32 = 32 * 1024;
@@ -92,10 +91,8 @@ impl<R: Router> ConnectionServer<R> {
         let service = service_fn(|request: hyper::Request<_>| {
             has_new_request.store(true, Ordering::Relaxed);
             let request = request.map(|body| RequestBody::new(body, self.body_timeout));
-            self.router
-                .clone()
-                .answer_request(request)
-                .map(Ok::<_, Infallible>)
+            let router = self.router.clone();
+            async move { Ok::<_, Infallible>(answer_request(&*router, request).await) }
         });
         let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {

@@ -10,7 +10,7 @@ use hyper::{Method, Uri};
 use nilhaven_api::NodeRole;
 
 use super::node::NodeRoutes;
-use super::{Request, Router, apply_route, parse_integer, parse_parameters, reject_method};
+use super::{Request, Router, parse_integer, parse_parameters, reject_method};
 use crate::response::{Rejection, Response, append_json};
 use crate::{AggregatorBackend, ServerOptions};
 
@@ -56,7 +56,9 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
             .insert(header::CONTENT_TYPE, content_type);
         Ok(response)
     }
+}
 
+impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/v1/decisions") => {
@@ -66,11 +68,5 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
             (_, "/v1/decisions") => Ok(reject_method("GET, HEAD")),
             _ => self.node.route_request(request).await,
         }
-    }
-}
-
-impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
-    async fn answer_request(self: Arc<Self>, request: Request) -> Response {
-        apply_route(request, |request| self.route_request(request)).await
     }
 }

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::{BoxFuture, Either};
 use hyper::Method;
 use nilhaven_api::NodeRole;
 
 use super::node::NodeRoutes;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
-use super::{Request, Router, apply_route, reject_method};
+use super::{Request, Router, reject_method};
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -29,12 +28,6 @@ impl<B: MemberBackend> MemberRouter<B> {
             verdicts: VerdictRoutes::new(backend.clone(), metrics.clone()),
             reports: ReportRoutes::new(backend, metrics),
         }
-    }
-
-    fn answer_other_request(self: Arc<Self>, request: Request) -> BoxFuture<'static, Response> {
-        Box::pin(
-            async move { apply_route(request, |request| self.route_other_request(request)).await },
-        )
     }
 
     async fn route_other_request(&self, request: Request) -> Result<Response, Rejection> {
@@ -81,21 +74,13 @@ impl<B: MemberBackend> MemberRouter<B> {
 }
 
 impl<B: MemberBackend> Router for MemberRouter<B> {
-    /// Not an `async fn`, so that a query's future holds neither the request's header nor the other handlers' state.
-    fn answer_request(
-        self: Arc<Self>,
-        request: Request,
-    ) -> impl Future<Output = Response> + 'static {
-        if request.method() != Method::POST || request.uri().path() != "/v1/verdicts" {
-            return Either::Left(self.answer_other_request(request));
+    async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
+        if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
+            self.node.authorize(&request)?;
+            self.verdicts.answer_query(request.into_body()).await
+        } else {
+            // Boxed, so that the other handlers' state does not enlarge each query's future.
+            Box::pin(self.route_other_request(request)).await
         }
-        let body = self.node.authorize(&request).map(|()| request.into_body());
-        Either::Right(async move {
-            let result = match body {
-                Ok(body) => self.verdicts.answer_query(body).await,
-                Err(rejection) => Err(rejection),
-            };
-            result.unwrap_or_else(Rejection::into_response)
-        })
     }
 }

@@ -8,7 +8,6 @@ mod reports;
 mod verdicts;
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use http_body_util::{Either, Full};
 use hyper::header::{self, HeaderValue};
@@ -25,25 +24,20 @@ pub(crate) type Request = hyper::Request<RequestBody>;
 
 /// The routes of one node type.
 pub(crate) trait Router: Send + Sync + 'static {
-    /// Answers any request, with a problem document if it fails.
-    ///
-    /// An HTTP/2 stream's task holds the future until the response, so it should be small.
-    fn answer_request(
-        self: Arc<Self>,
+    fn route_request(
+        &self,
         request: Request,
-    ) -> impl Future<Output = Response> + Send + 'static;
+    ) -> impl Future<Output = Result<Response, Rejection>> + Send;
 }
 
-/// Answers `request` with the result of `route_request`, which sees HEAD as GET.
-async fn apply_route<F: Future<Output = Result<Response, Rejection>>>(
-    mut request: Request,
-    route_request: impl FnOnce(Request) -> F,
-) -> Response {
+/// Answers any request, with a problem document if it fails.
+pub(crate) async fn answer_request(router: &impl Router, mut request: Request) -> Response {
     let is_head = request.method() == Method::HEAD;
     if is_head {
         *request.method_mut() = Method::GET;
     }
-    let mut response = route_request(request)
+    let mut response = router
+        .route_request(request)
         .await
         .unwrap_or_else(Rejection::into_response);
     if is_head {
