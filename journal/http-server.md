@@ -47,6 +47,28 @@ itself and counted in user-space instructions per HTTP/1.1 request, with callgri
 What remains above the echo is about 8 us, 2% of a query's budget. A parser of our own for HTTP and JSON
 could take part of that, and was rejected: it would be the code most exposed to untrusted input.
 
+## In the running cluster
+
+The hot loop above understates the cost three- to fourfold. A system profile of `steady.toml` at 24,000
+queries/s over HTTP/2 (no LTO, a noisy host) charged member threads these us per query, of 531:
+
+| h2, with slab and indexmap | phone numbers | `http` | hyper | serde_json | this crate | other normalization | metrics |
+|---|---|---|---|---|---|---|---|
+| 25.6 | 12.1 | 5.6 | 3.6 | 3.6 | 3.7 | 4.4 | 2.1 |
+
+That is 61 us, before this layer's share of the kernel (100), the allocator (30), tokio (31) and `memmove` (17).
+Only the first two columns were large enough to act on.
+
+| Change | Result |
+|---|---|
+| [E.164 numbers without regular expressions](identifier-normalization.md) | 12.1 us become 1.1 to 1.9. Kept |
+| [HTTP/1.1 from the load generator](load-generator.md) | at 18,000/s, h2, hyper, httparse, slab and indexmap fall from 35 to 14 us; about half of that returns in the kernel and in tokio. Kept |
+| Routing before the future is created, so that it holds no request header (commit 6ed2600) | no gain. The cache misses of this crate's symbols moved to the combinators' (4.4 + 0.0 against 2.6 + 2.2 us). `request_cost` over HTTP/2, old against new: 40, 51, 59 against 44, 60, 60 us. Reverted |
+| `tracing`'s `release_max_level_debug`, which compiles out h2's spans | h2 at 18.6 against 19.3 us, within the noise. Not kept |
+
+Left alone, each at about 2 us or less: the two histograms, the `Date` header, the token comparison, the
+idle timer, and borrowing strings from the JSON body, which would need a second request type.
+
 ## Behaviour that needed care
 
 - **Early errors.** Closing a socket with unread data resets it, so a client that is still sending would
@@ -62,3 +84,7 @@ could take part of that, and was rejected: it would be the code most exposed to 
   sequential payment references.
 - **Retracted reports** give 404 with their own code, not 200 with a state, so that a client that checks
   only the status cannot take one for live.
+- **A `confirmed_at` in the future** makes a report the newest one until that date, so more than 24 hours
+  is refused. Putting the check in `validate` would have let a clock turn the retry of a saved report into
+  a 422, and made an older backup impossible to restore. So the node looks the ID up before it refuses, and
+  skips the check under the import allowance; `nilhaven import` makes it row by row instead.

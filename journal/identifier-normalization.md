@@ -44,6 +44,22 @@ I expected the metadata to be the stall, but the patterns are. Compiling them al
 identifiers per query pays 2 to 6 µs per query, about 1% of a query's CPU, and no query waits
 measurably. A member whose traffic is mostly phone numbers can switch the feature in `Cargo.toml`.
 
+## E.164 numbers bypass the patterns
+
+That estimate was wrong. In a running cluster the phone library took 11 to 15 us per query, which is about
+50 us per number: its automata are out of the cache by the time the next number arrives.
+
+For `+` and digits, the only pattern that can change the result is the country's national prefix. The
+library does not expose it, so `e164.rs` lists the first digits of every such prefix that does not start
+with 0 (18 calling codes, decoded from the library's metadata), and sends those numbers to the library as
+before. The length and validity checks still come from the library. A test compares both parsers for every
+calling code and every three-digit prefix. A later metadata version with a longer, rarely matching prefix
+could pass that test, so read the patterns again after an update.
+
+An E.164 number now takes 0.65 us in a hot loop, and the library 1.1 to 1.9 us per query in the cluster.
+National spellings still need the patterns (15 to 25 us in a hot loop). The `regex` engine would have
+helped them too, but its stalls and memory are as above.
+
 ## IBAN library
 
 The first version used `iban_validate`. Its country table lacks Honduras, and it needed a wrapper for

@@ -33,9 +33,42 @@ per query, three alternating runs:
 
 The client's part was 11 to 48 us. These figures rank nothing: work that a lagging generator does after the measured
 interval is not counted, so the runs with the worst lag look the cheapest. They need repeating on an idle machine.
-HTTP/2 is the default for another reason. HTTP/1.1 needs one connection per query in flight, which is 12,000 at
+HTTP/2 was the first default for another reason. HTTP/1.1 needs one connection per query in flight, which is 12,000 at
 100,000 queries/s and twice that when every query waits for the deadline, against a limit of 20,000 open files on the
 test machine.
+
+**HTTP/1.1 on idle connections, and HTTP/2 for the rest.** The comparison was repeated in the real cluster, on a host so
+noisy that total CPU per query varied twofold within an hour. Each line is one pair of consecutive runs, in us per query:
+
+| rate | generator, HTTP/2 | generator, other | members, HTTP/2 | members, other | other |
+|---|---|---|---|---|---|
+| 16,000/s | 58.5 | 44.6 | 847 | 797 | HTTP/1.1 |
+| 30,000/s, overloaded | 53.8 | 41.4 | 456 at 56% verdicts | 454 at 74% | HTTP/1.1 |
+| 30,000/s, overloaded | 50.9 | 46.3 | 338 at 24% | 405 at 38% | mixed |
+| 18,000/s | 58.9 | 49.1 | 762 | 741 | mixed |
+| 18,000/s | 58.5 | 54.9 | 779 | 760 | mixed |
+| 18,000/s | 58.1 | 56.0 | 768 | 775 | mixed |
+
+I expected HTTP/2 to win by sharing packets. It does halve them, and its kernel time in the generator is 19 to 22 us
+against 27 to 30. But h2's own state costs more than that on both sides. The gain of HTTP/1.1 is small, 0 to 3% of the
+members' CPU time without overload, and was not measured above 30,000/s in the cluster. With idle backends it held at
+48,000/s (146 against 153 us for both sides).
+
+Plain HTTP/1.1 is not the default, because a burst would wait for new connections and twice the peak would exhaust the
+open-file limit. In the mixed mode a request that finds no idle connection goes over HTTP/2, and the pool grows after
+its response, so a paused node gets no new connections. In a steady run h2 then takes 0.4 us per query.
+
+**One wake-up per tick, and fewer threads.** A thread used to wake for nearly every response, and tokio's timer fired up
+to 2 ms late. Sleeping until just after the next tick, together with nice -15, took the generator from 70.8 to 61.2 us
+in `generator_cost` at 48,000/s, and its median lag from 0.67 to 0.55 ms; the two were not measured apart. In exchange a
+response waits half a tick, on average, before it is timed. Two threads instead of six took it from 71 to 50 us at
+20,000/s, but one thread at 16,000/s was 75% busy and lagged by 11 ms, so the default is one per 10,000/s. The first attempt
+of a request also no longer allocates a `FuturesUnordered`; that was not measured alone.
+
+With everything, at 18,000/s and alternating with the old generator: 54.9 and 56.0 us against 74.9 and 74.7, and a p99.9
+lag of 9.5 and 7.7 ms against 20.0 and 18.6. The goal was 30 us. The kernel alone takes 27 to 30 us for a request, a
+response and their acknowledgements, because loopback charges the receiver's TCP work to the sender. The generator's own
+code, Zipf sampling included, is under 4 us. Hand-written HTTP/2 framing might reach 30, but would move cost to the members.
 
 **Lag is part of the latency, and is reported.** Timers have a resolution of 1 ms, which adds about that much to every
 latency, and lets requests of one tick share a write.
@@ -46,6 +79,22 @@ A report's visibility is measured by querying its identifier every 200 ms until 
 probe. On a starved machine where nearly every query was refused, no probe succeeded, so each report allowed 28 of
 them: up to 3,400 per second at 120 reports/s, in a run of 800 queries/s. The measurement fed the overload. A probe
 without a verdict is now followed by a pause of 2 s, which allows 3 per report.
+
+## Long runs
+
+The checker needs the whole history, so memory grows with the run: `checker_cost` took 2.8 GB for 25 million answers,
+and `soak.toml` has 22 million. Checking in windows would bound it, and has not been built. What a long run could not
+tolerate was pauses that grow with it, which would look like a trend in the cluster. So each thread reserves its records
+before it starts, instead of doubling a vector of hundreds of megabytes, and proposals are kept in a B-tree, not in a hash
+table that the monitor's thread must resize. Both were found by reading, not measured. Five minutes with 60 s of
+retention, at 6 members and 200 queries/s, checked 63,280 answers with none unconfirmed.
+
+## Replacing a disk
+
+`disk = "old"` and `"empty"` first copied and deleted directories at the time of the kill. All nodes share one disk, so
+172 MB and about 800 syncs took other processes' `fdatasync` from 1 ms to a mean of 7 ms, and 530 queries of unaffected
+members were lost at 6,000 queries/s. That measured the harness. The copies are now made before the run and the
+deletions after it, and the fault itself is two renames. The node restarts from the same bytes.
 
 ## Loading the history
 
