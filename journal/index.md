@@ -66,6 +66,35 @@ but 192 slots per page vary too much in occupancy for 32 bytes per entry; I did 
 Prefetching in a loop of its own (52215bc) replaced a ring that interleaved prefetches with probes:
 75 and 46 ns against 78 and 116 at 50 million. That is within this machine's noise, but it is simpler.
 
+## Cold caches, and both buckets in one page
+
+A node looks up 20 to 250 tokens after other work has emptied its caches, which the figures above miss. The control loop,
+in nanoseconds per lookup of two lines in batches of 24 and 192, by the distance between the two:
+
+| table | anywhere | within 2 MiB | 256 KiB | 32 KiB | 4 KiB | one line only |
+|---|---|---|---|---|---|---|
+| 24 MB | 37, 19 | 37, 19 | 36, 19 | 36, 18 | 33, 17 | 31, 16 |
+| 1.3 GB | 96, 55 | 93, 55 | 88, 54 | 78, 40 | 59, 33 | 59, 32 |
+| 10 GB | 143, 85 | 133, 81 | 130, 79 | 108, 62 | 86, 46 | 88, 46 |
+
+So the cost is the page walk, and a second line in the same 4 KiB page is free. A filter that reads one line for a miss would
+gain nothing over that, and would make a match slower than a miss. The objection above, that pages fill unevenly, is met as in
+vacuum filters: three keys in four have both buckets in one page, and the fourth may move anywhere. Memory per entry is the same.
+
+Two smaller changes came with it (49637e9): the 64 tables' addresses lie side by side instead of behind a pointer each,
+and 128 lookups are prefetched together instead of 32. Nanoseconds per token, with the versions running side by side, two
+processes each; `index_bench` reads 32 MB between cold batches:
+
+| 50 million entries | cold, batches of 20 | cold, batches of 250 | warm, batches of 64 |
+|---|---|---|---|
+| before | 912, 915 | 256, 326 | 94, 146 |
+| the two smaller changes | 697, 871 | 187, 282 | 83, 150 |
+| and buckets in one page | 570, 604 | 144, 236 | 77, 104 |
+
+At 1 and 12 million entries, processes of one version differed by up to a factor of three, and no gain could be shown. In a cluster
+with 500,000 identifiers the index took 2% of the member threads' time before and after. At 1 million, cold batches cost 260 to 500
+and 140 to 200 ns, so with cold caches the time is much flatter than with warm ones. 400 million were not measured again.
+
 ## Resizing
 
 I first copied a shard in one step, reasoning that only the writer waits. But the writer is the store's

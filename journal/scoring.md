@@ -30,6 +30,14 @@ each of tens of thousands of batches a second, charged to the nodes. Sleeping 1 
 with one batch at a time and +0.09 ms with four, which includes waiting for a core. Single delays still
 err by up to 1 ms either way.
 
+Wake pacing (wake-ups.md) can delay a response further. That is not compensated, since a real scorer's result would wait too.
+
+## Built-in scorers need no task
+
+A node scores and masks a batch in the call that receives it, and spawns a task only for a scoring service or to hold the finished
+response for an injected delay. Benchmarks always inject one, so they show no gain beyond noise: the responder's own code took 0.07
+cores before and 0.04 to 0.06 after, at 12,000 queries/s.
+
 ## What a member's model receives
 
 | option | verdict |

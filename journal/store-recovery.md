@@ -82,3 +82,17 @@ So leases outlast a failover only while syncs take less than about 200 ms.
 Flipping one byte of a data directory never gave a wrong state in 2,000 cases. It did abort the process when it hit
 certain fields of a `fjall` keyspace manifest, until the store verified those itself (`security-review.md`). Quarantining after a crash during
 start-up was rejected: a kill at the wrong moment would discard a good disk.
+
+## A leader that can send but not receive
+
+Its heartbeats timed out after 1 s and were sent again, which reset the followers' election timers of 0.92 to 1.2 s. It then
+led until its links' idle timeout. From `measure_store one-way` and `failover`:
+
+| option | write outage | oldest lease | outage of an ordinary failover with syncs of 500 ms |
+|---|---|---|---|
+| before | 8.1 to 8.3 s | 3.7 s | 3.8 to 4.4 s |
+| `openraft`'s `quorum_loss_probe_interval` of 1.2 s | 1.2 to 1.3 s | 1.9 s | 5.2 s; two runs of three did not end in 36 s |
+| heartbeats time out after 3 s, like appends (kept) | 1.0 to 1.4 s | 2.0 s | not measured |
+
+The library's option also silences a new leader whose followers are still syncing its vote. The longer timeout silences only a
+leader that gets no response, and an ordinary failover still takes 0.8 to 1.0 s.

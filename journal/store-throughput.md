@@ -69,6 +69,24 @@ The profile is flat, so the cost is the number of wake-ups. Measured at the same
 These changes were not measured one by one. In both designs a healthy lease request waits for the next heartbeat round
 instead of causing its own.
 
+## Cost at a low report rate
+
+`measure_store steady` sends 120 reports/s to 40 groups of three. The aim was to halve its CPU time, and **it was missed**.
+The variants ran side by side, once each:
+
+| variant | cores | wake-ups/s |
+|---|---|---|
+| no reports | 0.21 | 1,306 |
+| as it is | 0.77 | 5,065 |
+| most requests that carry only a commit index omitted (6b090a6) | 0.72 | 4,877 |
+| and transactions applied on the store thread | 0.65 | 4,188 |
+| and the log synced there too | 0.63 | not counted |
+
+I expected heartbeats and leases to dominate, but commits are 70%: 4.6 ms each over three nodes. The profile is flat, because
+each commit runs through Raft, TLS, the engine and the file system with cold caches. None of the variants was kept. The first
+delays a report on followers by up to 300 ms, and the others let a slow disk stop heartbeats, for 17% together. Only fewer
+commits would halve the cost, and at 3 reports/s that means holding each acknowledgement for about half a second.
+
 ## Bulk state
 
 The log and the state are separate `fjall` databases. A log sync then never flushes state writes, and a snapshot or a

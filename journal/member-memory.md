@@ -1,0 +1,40 @@
+# A member node's memory under constant load
+
+## Problem
+
+In a 4-minute run of `peak.toml`, every member node's resident memory still grew by 20 kB/s. A node there tokenizes
+about 230 identifiers and stores 3 reports a second. The two were traced apart, at higher rates, on a shared 32-core
+virtual machine, with `MIMALLOC_ALLOW_THP=0` so that memory does not move in steps of 2 MiB.
+
+## Most of it is the token cache filling
+
+Four members with one gateway each, 4,600 identifiers/s per gateway, and no reports. Megabytes per member (three nodes):
+
+| `token_cache_capacity` | 1 s | 6 s | 12 s | 20 s | 28 s |
+|---|---|---|---|---|---|
+| 65,536 (the default) | 88.6 | 93.7 | 98.6 | 97.4 | 97.2 |
+| 1,024 | 87.3 | 87.7 | 88.2 | 88.0 | 88.2 |
+
+The cache takes 9 to 10 MB and then stops, and nothing else on the query path grows. By arithmetic it fills in 5 minutes
+at an average node of `peak.toml`, and in 13 at the smallest member's. Its size stays, because hits save curve arithmetic.
+
+## The rest is memtables
+
+`measure_store memory` grew by 840 B per report and node, or 2.5 kB/s at peak, in a straight line for 42,000 reports. A
+report enters three memtables: log, records and index changes. Each is flushed at 16 MiB, which takes hours.
+
+Smaller memtables would slow imports, and `fjall` fixes the size when a keyspace is created. Instead each node flushes
+every two minutes, if a database holds at least 256 KiB. Megabytes for three nodes, at 100 reports/s:
+
+| reports | 3,000 | 6,000 | 9,000 | 21,000 | 42,000 | 54,000 | 72,000 |
+|---|---|---|---|---|---|---|---|
+| no periodic flush | 27.7 | 35.3 | 42.7 | 73.6 | 127.7 | | |
+| every 120 s, or 12,000 reports | 27.5 | 36.1 | 43.5 | 73.5 | 75 | 81 | 118 |
+| every 3.5 s, or 400 reports as at peak | 25.9 | 30.5 | 31.6 | | | | |
+
+The last row is the one that resembles a real run: 5,400 reports are 30 minutes. Its slope falls to 180 B per report and
+node, part of which is the index and the block cache (at most `cache_bytes`). A flushed memtable is freed only at the next
+flush, when `fjall` drops old versions, so the level is that of two intervals. The second row's rise after 54,000 reports
+came with the fourth and fifth flushes. The first compactions are the likely cause; it was not traced.
+
+One flush a second, as 120 nodes on one disk cause, left another process's `fdatasync` at p99 1.5 ms against 1.2.

@@ -1,0 +1,42 @@
+# Restarts of member nodes
+
+## Problem
+
+On separate machines, a node that loaded a large index was a slow gateway for seconds (scale-runs.md). On one machine, a run
+of `faults.toml` lost 3,300 queries around its restarts of ten nodes (failure-detection.md).
+
+The reproduction is `faults.toml` cut to its two member faults, in 11 s at 6,000 queries/s, on a shared 32-core virtual
+machine. Beside it ran a system profile, and a probe that slept for 5 ms and called `fdatasync` in a loop.
+
+## Causes
+
+**Page faults, not the product's syncs.** For 0.5 to 0.8 s the ten new processes took 5 to 12 cores, and a third or more of
+that was the kernel clearing pages. The host backs guest memory on first touch, so clearing one huge page takes 6 ms (32 s for
+10 GB), and this kernel does not preempt it. Any thread that is queued on that core waits, whatever its priority. That would
+explain why niceness did nothing on separate machines. The late queries belong to many members, mostly not the restarted ones.
+
+**The harness.** It installs an old disk by deleting and copying directories, 172 MB in about 800 synced files, on the disk
+that the aggregators use. In one run the probe's syncs then rose from 1 ms to a mean of 7 and a maximum of 33, and 530
+queries were lost. That happens at the kill, and is no cost of the product.
+
+## Changes
+
+| change | measured |
+|---|---|
+| The index loads on one thread per 4 million entries, and leaves one core free | 20 million entries on two cores: another thread's wake-ups were late by 0.3 to 0.4 ms at p99 instead of 4.6 (first load; a second load on memory that the host had already backed showed no delay either way). The load takes 3.9 to 5.3 s instead of 2.1 to 3.1 |
+| A received index is loaded once; the receiver used to load it, drop it and load it again | with the row above, the CPU time of ten starts fell from 5.1 to 3.9 s (empty disks) and from 3.7 to 2.9 s (old disks) |
+| Two buffered snapshot chunks instead of eight | not measured by itself |
+| A node waits up to a second for its store before it listens | not measured by itself |
+
+| queries lost in the second of the restart | empty disks | old disks |
+|---|---|---|
+| before, one run | 231 | 351 |
+| the first two changes, two runs | about 140; 4 | about 145; 114 |
+| all four, one run | 334 | 0 |
+
+These runs differ more by the state of the host than by the code, so **the loss on one machine is not shown to be fixed**. In the
+worst one the load generator itself lagged by 40 ms. What remains is mostly the allocator's huge pages: a node touches 26 MB with
+them and 8 MB without (test-clusters.md). The runs on separate machines were not repeated.
+
+A killed process frees its memory before it closes its sockets. That was left alone: a power loss closes nothing either, so
+clients need their hedge in any case.
