@@ -39,7 +39,7 @@ impl Key {
 
     /// Returns the key's two candidate buckets in its shard, whose size is a whole number of pages.
     ///
-    /// Three keys in four have both in one page, which saves a page table walk. The fourth may move
+    /// Half of the keys have both in one page, which saves a page table walk. The others may move
     /// to any other page, which evens out the pages' loads (journal/index.md).
     pub fn select_buckets(self, bucket_count: usize) -> [usize; 2] {
         let scale = |hash: u32, range: usize| ((u64::from(hash) * range as u64) >> 32) as usize;
@@ -48,7 +48,7 @@ impl Key {
         let in_same_page = first ^ (1 + scale(low, BUCKETS_PER_PAGE - 1));
         [
             first,
-            select_unpredictable(high % 4 == 0, scale(low, bucket_count), in_same_page),
+            select_unpredictable(high % 2 == 0, scale(low, bucket_count), in_same_page),
         ]
     }
 
