@@ -223,3 +223,24 @@ impl Table {
 fn count_buckets(entry_count: usize, load_percent: usize) -> usize {
     (entry_count * 100).div_ceil(SLOTS_PER_BUCKET * load_percent)
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_crypto::Token;
+
+    use super::*;
+    use crate::Features;
+
+    /// An insertion that fails earlier stalls the writer while the whole shard is copied.
+    #[test]
+    fn table_fills_to_its_maximum_load() {
+        let table = Table::with_buckets(20_000 * BUCKETS_PER_PAGE);
+        let entry_count = table.buckets.len() * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT / 100;
+        let features = Some(Features::from_report(0, 0, None, 0));
+        for number in 0..entry_count as u128 {
+            let entry = Entry::new(Key::from_token(&Token(number.to_le_bytes())), features);
+            assert!(table.apply_entry(entry, drop).is_ok(), "entry {number}");
+        }
+        assert_eq!(table.count_entries(), entry_count);
+    }
+}
