@@ -24,7 +24,7 @@ const START_TIME: Micros = 3 * SECOND;
 /// How long traffic flows before it is measured.
 const WARM_UP_TIME: Micros = SECOND;
 
-/// What happens a quarter into the measured interval.
+/// What happens one query deadline into the measured interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// Nothing.
@@ -113,8 +113,8 @@ pub fn run_load(load: &Load, seed: u64) -> Result<LoadResult, Violation> {
     let mut run = Run::start(load, seed);
     run.offer_queries(load.rate, WARM_UP_TIME, false);
     run.cluster.checker.statistics = Statistics::default();
-    run.offer_queries(load.rate, load.duration / 4, true);
-    let mut remaining = load.duration - load.duration / 4;
+    run.offer_queries(load.rate, QUERY_DEADLINE.min(load.duration), true);
+    let mut remaining = load.duration.saturating_sub(QUERY_DEADLINE);
     match load.failure {
         Failure::None => {}
         Failure::KillAggregators(count) => run.kill_aggregators(count),

@@ -29,7 +29,8 @@ struct Peer {
     heard_at: Micros,
     /// When the last frame arrived while the peer was not isolated.
     working_at: Micros,
-    /// The longest recent gap between frames; it decays by 1/256 with each heartbeat.
+    /// The longest recent gap between frames; it decays by 1/1024 with each heartbeat. One gap at most
+    /// doubles it, so that a single pause does not slow detection for seconds.
     longest_gap: Micros,
     round_trip: RoundTripEstimator,
     is_voting: bool,
@@ -91,7 +92,10 @@ impl Peers {
             return;
         };
         if !peer.is_idle && peer.is_heard_within(SUSPICION_TIMEOUTS.1, now) {
-            peer.longest_gap = peer.longest_gap.max(now.saturating_sub(peer.heard_at));
+            let gap = now
+                .saturating_sub(peer.heard_at)
+                .min(2 * peer.longest_gap.max(SUSPICION_TIMEOUTS.0));
+            peer.longest_gap = peer.longest_gap.max(gap);
         }
         peer.heard_at = now;
         if !peer.is_isolated {
@@ -103,7 +107,7 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(usize::from(sender)) else {
             return;
         };
-        peer.longest_gap -= peer.longest_gap / 256;
+        peer.longest_gap -= peer.longest_gap / 1024;
         if let Some(round_trip) = heartbeat.echo.and_then(|echo| now.checked_sub(echo)) {
             peer.round_trip.add_sample(round_trip);
         }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::evaluation::{Evaluation, Partials};
 use super::links::{AggregatorNode, KeyState, LinkHealth, Links};
 use super::responder::FreshWindow;
-use super::submission::{Outcome, Submission};
+use super::submission::{OPENING_MARGINS, Outcome, Submission};
 use crate::consortium::Versions;
 use crate::message::{
     AggregatorMessage, Allowance, Evaluate, MemberMessage, Outbox, Ping, Rejection, Submit,
@@ -441,7 +441,7 @@ impl Gateway {
         {
             // A client's shorter deadline says nothing about the margin.
             if now >= submission.received_at + GATEWAY_TIMEOUT {
-                self.links.opening_margin.add_sample(Micros::MAX);
+                self.links.opening_margin.add_sample(OPENING_MARGINS.1);
             }
             self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
         }

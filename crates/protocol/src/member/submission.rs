@@ -12,7 +12,7 @@ use crate::tally::Tally;
 use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, wrap_milliseconds};
 
 /// The bounds of the time that a cut-off leaves beyond the calculated opening. More costs responders.
-const OPENING_MARGINS: (Micros, Micros) = (8 * MILLISECOND, 50 * MILLISECOND);
+pub(super) const OPENING_MARGINS: (Micros, Micros) = (8 * MILLISECOND, 50 * MILLISECOND);
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
 const MAX_BALLOTS_PER_ACCEPTOR: usize = 16;
 
@@ -143,7 +143,11 @@ impl Submission {
         // Another coordinator's accept has another clock.
         let elapsed =
             Some(Micros::from(elapsed_ms) * MILLISECOND).filter(|&time| time < GATEWAY_TIMEOUT)?;
-        Some(elapsed.saturating_sub(self.opening_time))
+        Some(
+            elapsed
+                .saturating_sub(self.opening_time)
+                .min(OPENING_MARGINS.1),
+        )
     }
 
     /// Takes one acceptor's shares. Returns the outcome once a quorum has voted in one ballot, which
