@@ -79,7 +79,7 @@ in nanoseconds per lookup of two lines in batches of 24 and 192, by the distance
 
 So the cost is the page walk, and a second line in the same 4 KiB page is free. A filter that reads one line for a miss would
 gain nothing over that, and would make a match slower than a miss. The objection above, that pages fill unevenly, is met as in
-vacuum filters: three keys in four have both buckets in one page, and the fourth may move anywhere. Memory per entry is the same.
+vacuum filters: some keys have both buckets in one page, and the others may move anywhere. Memory per entry is the same.
 
 Two smaller changes came with it (49637e9): the 64 tables' addresses lie side by side instead of behind a pointer each,
 and 128 lookups are prefetched together instead of 32. Nanoseconds per token, with the versions running side by side, two
@@ -89,9 +89,18 @@ processes each; `index_bench` reads 32 MB between cold batches:
 |---|---|---|---|
 | before | 912, 915 | 256, 326 | 94, 146 |
 | the two smaller changes | 697, 871 | 187, 282 | 83, 150 |
-| and buckets in one page | 570, 604 | 144, 236 | 77, 104 |
+| and three keys in four within one page | 570, 604 | 144, 236 | 77, 104 |
 
-At 1 and 12 million entries, processes of one version differed by up to a factor of three, and no gain could be shown. In a cluster
+Three in four were too many. While 30 million entries grew by a tenth, nine insertions found no slot, and each copied a whole
+shard: the slowest batch of 1,000 took 138 ms instead of 25. With **half** of the keys in one page, none failed, the longest search
+examined 331 buckets of the 2,048 allowed, and a test now fills a table to 93%. Three processes each, at a quieter time:
+
+| 50 million entries | cold, batches of 20 | cold, batches of 250 | warm, batches of 64 |
+|---|---|---|---|
+| before | 232, 336, 563 | 128, 147, 137 | 49, 88, 77 |
+| half of the keys within one page (kept) | 145, 149, 170 | 85, 119, 90 | 41, 74, 39 |
+
+The remaining figures are with three in four. At 1 and 12 million entries, processes of one version differed by up to a factor of three, and no gain could be shown. In a cluster
 with 500,000 identifiers the index took 2% of the member threads' time before and after. At 1 million, cold batches cost 260 to 500
 and 140 to 200 ns, so with cold caches the time is much flatter than with warm ones. 400 million were not measured again.
 
