@@ -49,7 +49,7 @@ could take part of that, and was rejected: it would be the code most exposed to 
 
 ## In the running cluster
 
-The hot loop above understates the cost three- to fourfold. A system profile of `steady.toml` at 24,000
+The hot loop above understates the cost. A system profile of `steady.toml` at 24,000
 queries/s over HTTP/2 (no LTO, a noisy host) charged member threads these us per query, of 531:
 
 | h2, with slab and indexmap | phone numbers | `http` | hyper | serde_json | this crate | other normalization | metrics |

@@ -49,7 +49,7 @@ noisy that total CPU per query varied twofold within an hour. Each line is one p
 | 18,000/s | 58.5 | 54.9 | 779 | 760 | mixed |
 | 18,000/s | 58.1 | 56.0 | 768 | 775 | mixed |
 
-I expected HTTP/2 to win by sharing packets. It does halve them, and its kernel time in the generator is 19 to 22 us
+I expected HTTP/2 to win by sharing packets. It does send 2 to 3 fewer per query, and its kernel time in the generator is 19 to 22 us
 against 27 to 30. But h2's own state costs more than that on both sides. The gain of HTTP/1.1 is small, 0 to 3% of the
 members' CPU time without overload, and was not measured above 30,000/s in the cluster. With idle backends it held at
 48,000/s (146 against 153 us for both sides).
