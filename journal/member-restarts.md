@@ -15,9 +15,9 @@ that was the kernel clearing pages. The host backs guest memory on first touch, 
 10 GB), and this kernel does not preempt it. Any thread that is queued on that core waits, whatever its priority. That would
 explain why niceness did nothing on separate machines. The late queries belong to many members, mostly not the restarted ones.
 
-**The harness.** It installs an old disk by deleting and copying directories, 172 MB in about 800 synced files, on the disk
+**The harness.** It installed an old disk by deleting and copying directories, 172 MB in about 800 synced files, on the disk
 that the aggregators use. In one run the probe's syncs then rose from 1 ms to a mean of 7 and a maximum of 33, and 530
-queries were lost. That happens at the kill, and is no cost of the product.
+queries were lost. That happened at the kill, and was no cost of the product. Since 6dc679c it only renames directories.
 
 ## Changes
 
