@@ -28,6 +28,8 @@ const HEDGE_BURST_PER_MEMBER: usize = 2;
 const HEDGE_MARGIN: Micros = 14 * MILLISECOND;
 /// How much longer than usual a batch that has k responders waits for an overdue member.
 const OVERDUE_ALLOWANCE: Micros = 20 * MILLISECOND;
+/// Until this long before the cut-off it waits in any case, since its queries are still early.
+const SPARE_TIME: Micros = 65 * MILLISECOND;
 /// Queries whose cut-offs are this close are closed together, and share one proposal.
 const CLOSING_WINDOW: Micros = 6 * MILLISECOND;
 
@@ -203,7 +205,8 @@ impl Collection {
         let hedge_deadline = if self.lacks_responders {
             Micros::MAX
         } else {
-            self.created_at + context.usual_time + OVERDUE_ALLOWANCE
+            let usual_end = self.created_at + context.usual_time;
+            (usual_end + OVERDUE_ALLOWANCE).max(last_cut_off.saturating_sub(SPARE_TIME))
         };
         let Responders {
             members: all_replicas,

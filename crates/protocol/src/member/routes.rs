@@ -12,7 +12,6 @@ use crate::tuning::Tuning;
 const PREFERENCE_LIMIT: Micros = 105 * MILLISECOND;
 
 /// A coordinator, with the times that a query through it is expected to take.
-
 pub(super) struct Route {
     pub coordinator: AggregatorNode,
     pub is_suspect: bool,

@@ -130,12 +130,29 @@ impl Coordinator {
         if !self.is_batch_due(now.monotonic) {
             return;
         }
+        let is_sparse =
+            now.monotonic >= self.last_batch_at + self.get_batch_interval() + SPARSE_BATCH_GAP;
+        let duplication_threshold = if is_sparse {
+            0
+        } else if self.has_spare_capacity() {
+            self.scoring_times.far
+        } else {
+            Micros::MAX
+        };
+        self.send_batches(duplication_threshold, now, outbox);
+    }
+
+    /// Sends the pending queries. Members whose response time is at least `duplication_threshold` are
+    /// asked at two nodes.
+    pub(super) fn send_batches(
+        &mut self,
+        duplication_threshold: Micros,
+        now: Now,
+        outbox: &mut Outbox,
+    ) {
         self.pending_cut_off = Micros::MAX;
-        let gap = now
-            .monotonic
-            .saturating_sub(std::mem::replace(&mut self.last_batch_at, now.monotonic));
-        let interval = self.get_batch_interval();
-        self.next_batch_at = now.monotonic + interval;
+        self.last_batch_at = now.monotonic;
+        self.next_batch_at = now.monotonic + self.get_batch_interval();
         let unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         let first_batch_id = self.next_batch_id;
         for (manifest_version, mut queries) in std::mem::take(&mut self.pending) {
@@ -146,13 +163,6 @@ impl Coordinator {
             queries.sort_by_key(|pending| pending.query.get_key());
             queries.dedup_by_key(|pending| pending.query.get_key());
 
-            let duplication_threshold = if gap >= interval + SPARSE_BATCH_GAP {
-                0
-            } else if self.has_spare_capacity() {
-                self.scoring_times.far
-            } else {
-                Micros::MAX
-            };
             let batch_id = self.next_batch_id;
             self.next_batch_id += 1;
             let collection = Collection::new(

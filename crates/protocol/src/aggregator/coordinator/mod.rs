@@ -376,10 +376,9 @@ impl Coordinator {
         for accept in self.proposer.recent_accepts.poll_replays(time) {
             outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));
         }
-        self.take_over_queries(now);
-        if !self.pending.is_empty() {
+        self.take_over_queries(now, outbox);
+        if !self.proposer.is_idle() {
             self.next_tick_at = time + MILLISECOND;
-            self.send_due_batches(now, outbox);
         }
         self.poll_collections(0..=u64::MAX, time, outbox);
         if self

@@ -46,13 +46,14 @@ impl Coordinator {
     }
 
     /// Starts a second attempt at the queries of failed peers that can still finish in time.
-    pub(super) fn take_over_queries(&mut self, now: Now) {
+    pub(super) fn take_over_queries(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
         self.standby.remove_expired(time);
         let failed = self.proposer.failed_peers;
         if failed == 0 || self.is_isolated() {
             return;
         }
+        let earlier_count = self.takeover_count;
         for peer in list_nodes(failed) {
             let working_at = self.peers.get_working_time(peer);
             for Orphan { query, is_proposed } in self.standby.take_orphans(peer, failed, working_at)
@@ -71,6 +72,9 @@ impl Coordinator {
                     self.takeover_count += u64::from(result.is_ok());
                 }
             }
+        }
+        if self.takeover_count > earlier_count {
+            self.send_batches(0, now, outbox);
         }
     }
 

@@ -1,5 +1,7 @@
 //! The gateway: a member node's side of OPRF requests and queries.
 
+mod queries;
+
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
@@ -17,10 +19,9 @@ use super::responder::FreshWindow;
 use super::submission::{OPENING_MARGINS, Outcome, Submission};
 use crate::consortium::Versions;
 use crate::message::{
-    AggregatorMessage, Allowance, Evaluate, MemberMessage, Outbox, Ping, Rejection, Submit,
-    Successors,
+    AggregatorMessage, Allowance, Evaluate, MemberMessage, Outbox, Ping, Rejection,
 };
-use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryId, QueryKey};
+use crate::query::{Fingerprint, QueryId};
 use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, Now, PING_INTERVAL};
 use crate::tuning::Tuning;
 
@@ -239,19 +240,7 @@ impl Gateway {
             }
             AggregatorMessage::Shares(all_shares) => {
                 for shares in &all_shares {
-                    for ticket in self.list_tickets(shares.query_id) {
-                        if let Some(submission) = self.submissions.get_mut(&ticket)
-                            && let Some(outcome) =
-                                submission.add_shares(sender, shares, &self.versions)
-                        {
-                            if let Some(time) =
-                                submission.measure_excess_time(shares, &self.links, now)
-                            {
-                                self.links.opening_margin.add_sample(time);
-                            }
-                            self.finish_query(ticket, outcome);
-                        }
-                    }
+                    self.handle_shares(sender, shares, now);
                 }
             }
             AggregatorMessage::Rejected {
@@ -263,32 +252,6 @@ impl Gateway {
                 }
             }
             AggregatorMessage::Batch(_) => {}
-        }
-    }
-
-    fn list_tickets(&self, query_id: QueryId) -> SmallVec<[Ticket; 2]> {
-        let tickets = self.tickets_by_query.get(&query_id);
-        tickets.cloned().unwrap_or_default()
-    }
-
-    fn handle_rejection(
-        &mut self,
-        ticket: Ticket,
-        sender: AggregatorNode,
-        rejection: Rejection,
-        now: Micros,
-        outbox: &mut Outbox,
-    ) {
-        let submission = self.submissions.get_mut(&ticket);
-        if submission
-            .and_then(|state| state.coordinator.take_if(|node| *node == sender))
-            .is_none()
-        {
-            return;
-        }
-        match rejection {
-            Rejection::Unavailable => self.update_coordinator(ticket, now, outbox),
-            _ => self.finish_query(ticket, Outcome::Rejected(rejection)),
         }
     }
 
@@ -324,69 +287,6 @@ impl Gateway {
         }
     }
 
-    /// Returns the outcome of a query ID that is too old or too new to submit.
-    pub fn check_query_id(&self, query_id: QueryId, now: Now) -> Result<(), Outcome> {
-        let unix_ms = self.get_committee_unix_ms(now);
-        let retention_ms = u64::from(self.versions.get_newest().manifest.retention_s) * 1000;
-        match query_id.get_timestamp_ms() {
-            timestamp_ms if timestamp_ms + retention_ms < unix_ms => {
-                Err(Outcome::Rejected(Rejection::Expired))
-            }
-            timestamp_ms if timestamp_ms > unix_ms.saturating_add(MAX_FUTURE_MS) => {
-                Err(Outcome::FutureId)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Seals the tokens of `query` and submits it.
-    pub fn start_query(&mut self, query: &Query<'_>, now: Micros, outbox: &mut Outbox) -> Ticket {
-        let Query {
-            query_id,
-            fingerprint,
-            tokens,
-            ..
-        } = *query;
-
-        let version = self.versions.get_active(now);
-        let manifest_version = version.consortium.manifest.version;
-        self.links.refresh_routes(now);
-        let key = QueryKey {
-            query_id,
-            member: self.member,
-        };
-        let labels = key.derive_labels(&fingerprint, manifest_version, tokens.len());
-        let seal_token = |(label, token)| version.secrets.sealing_key.seal(label, token);
-        let submission = Submission {
-            message: Submit {
-                query_id,
-                fingerprint,
-                manifest_version,
-                sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
-                cut_off: 0,
-                expires_at: 0,
-                failed_coordinators: 0,
-                successors: Successors::new(),
-                share_senders: 0,
-            },
-            committee: key.select_committee(&self.versions.get_newest().manifest),
-            received_at: query.received_at,
-            timeout_at: query.timeout_at,
-            coordinator: None,
-            tried: 0,
-            opening_time: 0,
-            shares: Vec::new(),
-        };
-        let ticket = self.rng.next_u64();
-        self.submissions.insert(ticket, submission);
-        self.tickets_by_query
-            .entry(query_id)
-            .or_default()
-            .push(ticket);
-        self.update_coordinator(ticket, now, outbox);
-        ticket
-    }
-
     /// Hedges every operation that depends on a suspect node.
     fn avoid_failed_nodes(&mut self, now: Micros, outbox: &mut Outbox) {
         for ticket in sort_tickets(&self.evaluations) {
@@ -395,20 +295,6 @@ impl Gateway {
         for ticket in sort_tickets(&self.submissions) {
             self.update_coordinator(ticket, now, outbox);
         }
-    }
-
-    fn update_coordinator(&mut self, ticket: Ticket, now: Micros, outbox: &mut Outbox) {
-        if let Some(submission) = self.submissions.get_mut(&ticket)
-            && !submission.update_coordinator(&self.links, now, outbox)
-        {
-            self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable));
-        }
-    }
-
-    fn finish_query(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.cancel_operation(ticket);
-        self.completions
-            .push((ticket, Completion::Decided(outcome)));
     }
 
     /// Forgets the operation.
