@@ -23,7 +23,7 @@ two mimalloc baselines below differ by 1.7%, so differences under 2% mean nothin
 
 | variant | CPU per query, us, each run | change | code, MiB | RSS of 125 nodes, GB |
 |---|---|---|---|---|
-| baseline: thin LTO, 16 codegen units, `opt-level` 3 | 1315, 1270, 1287, 1283, 1267 | | 19.3 | 6.14 |
+| baseline: thin LTO, 16 codegen units outside the cryptography, `opt-level` 3 | 1315, 1270, 1287, 1283, 1267 | | 19.3 | 6.14 |
 | profile-guided optimization (PGO) | 1224, 1176, 1183, 1195, 1105 | -8.4% | 16.2 | 5.93 |
 | PGO, with split functions and hot sections grouped | 1209, 1160, 1188, 1194, 1119 | -8.6% | 16.2, of which 1.0 hot | 5.77 |
 | one codegen unit | 1262, 1236, 1236, 1271, 1207 | -3.3% | 16.4 | 5.87 |
@@ -37,6 +37,8 @@ two mimalloc baselines below differ by 1.7%, so differences under 2% mean nothin
   and delays differ from the benchmark's. The script took 274 s while other builds ran. It is not the default because
   `cargo build` cannot run a cluster, and a committed profile goes stale with every change of the code or the compiler.
   The script's second training run, for the other HTTP version, was added after this measurement.
+- **One codegen unit** is now the default. It beat the baseline in all five repetitions. A clean build takes 126 s on 32 idle
+  cores; beside five other builds it took 401 s against 324 s, and 10% less CPU time.
 - **Function splitting** (`-Cllvm-args=-enable-split-machine-functions`, `-z keep-text-section-prefix`) adds nothing
   measurable to PGO, and is an unstable LLVM option. Rejected.
 - **Static, fixed-address linking** gains, but gives up address randomization of the executable in a process that holds
