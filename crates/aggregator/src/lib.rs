@@ -5,7 +5,6 @@ mod audit;
 mod backend;
 mod node;
 mod oprf_server;
-mod write_pacing;
 
 use std::sync::Arc;
 

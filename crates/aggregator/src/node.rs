@@ -1,7 +1,7 @@
 //! Routes an aggregator node's frames and timers to its state machines.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use nilhaven_config::AggregatorConfig;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
@@ -19,7 +19,6 @@ use tokio::sync::Notify;
 
 use crate::acceptor_thread::AcceptorThread;
 use crate::oprf_server::OprfServer;
-use crate::write_pacing::WritePacing;
 
 /// A running aggregator node.
 pub struct Node {
@@ -31,7 +30,8 @@ pub struct Node {
     pub oprf_server: OprfServer,
     /// [`Coordinator::get_queue_time`] at the last tick.
     pub queue_time: AtomicU32,
-    write_pacing: WritePacing,
+    /// [`Coordinator::get_write_interval_ms`] at the last tick.
+    write_interval_ms: AtomicU64,
     /// Notified when the coordinator needs its next tick sooner than it last said.
     tick_rescheduled: Notify,
 }
@@ -64,7 +64,7 @@ impl Node {
         let (acceptor, acceptor_inputs) = AcceptorThread::new();
         let coordinator = Coordinator::new(
             position,
-            tuning.clone(),
+            tuning,
             versions.clone(),
             rand::random(),
             read_monotonic(),
@@ -75,7 +75,7 @@ impl Node {
             manifests,
             coordinator: Mutex::new(coordinator),
             acceptor,
-            write_pacing: WritePacing::new(tuning.max_write_interval_ms),
+            write_interval_ms: AtomicU64::new(0),
             oprf_server: OprfServer::new(identity.key_share, aggregator, versions.clone()),
             queue_time: AtomicU32::new(0),
             tick_rescheduled: Notify::new(),
@@ -197,7 +197,7 @@ impl Node {
 
     /// Sends `frame` to another node, or drops it if the link is down or full.
     pub fn send_frame(&self, frame: OutgoingFrame) {
-        let interval_ms = self.write_pacing.count_frame(frame.urgency);
+        let interval_ms = frame.urgency.get_interval_count() * self.write_interval_ms.load(Relaxed);
         self.network
             .get_endpoint()
             .send_paced(frame.destination, frame.bytes, interval_ms);
@@ -208,8 +208,10 @@ impl Node {
             self.update_coordinator(|coordinator, outbox| {
                 coordinator.handle_tick(read_clocks(), outbox);
                 self.queue_time.store(coordinator.get_queue_time(), Relaxed);
+                self.write_interval_ms
+                    .store(coordinator.get_write_interval_ms(), Relaxed);
             });
-            self.write_pacing.update_interval(read_monotonic());
+
             let next_tick = convert_to_instant(self.coordinator.lock().get_next_tick());
             // Either end of the wait leads to a tick.
             let _ = tokio::time::timeout_at(next_tick, self.tick_rescheduled.notified()).await;

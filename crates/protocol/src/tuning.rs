@@ -68,7 +68,7 @@ impl Default for Tuning {
             preferred_coordinator_count: None,
             successor_count: MAX_SUCCESSORS as u8,
             adaptive_intervals: true,
-            max_write_interval_ms: 4,
+            max_write_interval_ms: 6,
         }
     }
 }

@@ -14,7 +14,7 @@ pub use outbox::*;
 pub use peer_link::*;
 
 /// The ALPN name of this wire format. Nodes with different names do not connect.
-pub const WIRE_PROTOCOL: &str = "nilhaven-query/1";
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/2";
 
 /// The longest frame to or from a member node, other than a manifest. It holds the shares of the
 /// largest accept, at under 100 bytes for each query. Decoding can take 50 times a frame's size.

@@ -16,6 +16,17 @@ pub enum Urgency {
     Spare,
 }
 
+impl Urgency {
+    /// Returns how many write intervals a frame may wait.
+    pub fn get_interval_count(self) -> u64 {
+        match self {
+            Self::Immediate => 0,
+            Self::Paced => 1,
+            Self::Spare => 5,
+        }
+    }
+}
+
 /// One encoded message.
 #[derive(Debug)]
 pub struct OutgoingFrame {

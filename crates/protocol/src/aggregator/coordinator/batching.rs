@@ -92,12 +92,14 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Larger batches cost less per query, so the interval grows with the queueing time, by up to
-    /// `batch_interval_ms`, and with the number of members.
+    /// Larger batches cost less per query, so the interval grows with the query rate or the
+    /// queueing time, by up to `batch_interval_ms`, and with the number of members.
     fn get_batch_interval(&self) -> Micros {
         let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
         let extension = if self.tuning.adaptive_intervals {
-            (2 * queue_time).min(self.get_base_interval())
+            (2 * queue_time)
+                .max(self.load_meter.get_batch_extension())
+                .min(self.get_base_interval())
         } else {
             0
         };

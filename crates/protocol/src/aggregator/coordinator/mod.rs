@@ -15,6 +15,7 @@ use self::takeover::Origin;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
+use super::load_meter::LoadMeter;
 use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
 use super::proposer::Proposer;
@@ -55,6 +56,7 @@ pub struct Coordinator {
     peers: Peers,
     responders: Responders,
     absences: Absences,
+    load_meter: LoadMeter,
     proposer: Proposer,
     standby: Standby,
     /// The number of queries taken over from failed peers.
@@ -107,6 +109,7 @@ impl Coordinator {
             peers: Peers::new(position, now),
             responders: Responders::new(usize::from(position.aggregator + position.committee)),
             absences: Absences::default(),
+            load_meter: LoadMeter::default(),
             // Random, so that a response to an earlier process's batch matches none of this one's.
             next_batch_id: rand::Rng::next_u64(&mut rng) >> 1,
             proposer: Proposer::new(position, rng),
@@ -150,6 +153,13 @@ impl Coordinator {
     /// Returns how long work currently waits for one of the node's threads.
     pub fn get_queue_time(&self) -> u32 {
         self.tick_wait.max(self.acceptor_wait) as u32
+    }
+
+    /// Returns the current interval between paced writes to one member node.
+    pub fn get_write_interval_ms(&self) -> u64 {
+        self.load_meter
+            .get_write_interval_ms()
+            .min(self.tuning.max_write_interval_ms.into())
     }
 
     /// Returns whether the node can coordinate a query.
@@ -300,6 +310,9 @@ impl Coordinator {
 
     /// Learns ballots, quota use and absences from a message on its way to the local acceptor.
     pub fn observe_acceptor_message(&mut self, sender: u8, message: &AcceptorMessage, now: Micros) {
+        if let AcceptorMessage::Prepare(prepare) = message {
+            self.load_meter.add_queries(prepare.keys.len());
+        }
         match message {
             AcceptorMessage::Prepare(prepare) if sender != self.position.aggregator => {
                 self.peers.observe_frame(sender, now);
@@ -335,6 +348,7 @@ impl Coordinator {
     /// Sends heartbeats and due batches, hedges, and closes batches at their cut-off.
     pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
+        self.load_meter.handle_tick(time);
         self.tick_wait = smooth_queue_time(self.tick_wait, time.saturating_sub(self.next_tick_at));
         if time >= self.next_tick_at + PAUSE_THRESHOLD
             && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
