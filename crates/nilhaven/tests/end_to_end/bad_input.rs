@@ -172,7 +172,7 @@ fn invalid_peers_are_logged_and_refused() {
         ),
         (
             vec![0xff; 40].into(),
-            "frame is not a nilhaven-query/1 message",
+            "frame is not a nilhaven-query/2 message",
         ),
     ] {
         let log_path = &cluster.file.find_node("a0").unwrap().log;

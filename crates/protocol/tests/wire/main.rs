@@ -40,11 +40,11 @@ fn decode_on_permitted_link(frame: &[u8]) -> Result<Message, MessageError> {
 fn every_message_has_its_pinned_bytes() {
     let encode_line = |message: &Message| hex::encode(message.encode()) + "\n";
     let lines: String = list_messages().iter().map(encode_line).collect();
-    let fixture = include_str!("../fixtures/v1-frames.hex");
-    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/1");
+    let fixture = include_str!("../fixtures/v2-frames.hex");
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/2");
     assert!(
         lines == fixture,
-        "the frames differ from v1-frames.hex:\n{lines}"
+        "the frames differ from v2-frames.hex:\n{lines}"
     );
     for (line, message) in fixture.lines().zip(list_messages()) {
         assert_eq!(
