@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use nilhaven_config::AggregatorConfig;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, NodeId};
 use nilhaven_node::clock::{convert_to_instant, read_clocks, read_monotonic};
-use nilhaven_node::{Manifests, Network, claim_data_directory};
+use nilhaven_node::{Manifests, Network, claim_data_directory, set_query_rate};
 use nilhaven_protocol::aggregator::{Coordinator, Position};
 use nilhaven_protocol::member::AggregatorNode;
 use nilhaven_protocol::message::{
@@ -208,6 +208,7 @@ impl Node {
             self.update_coordinator(|coordinator, outbox| {
                 coordinator.handle_tick(read_clocks(), outbox);
                 self.queue_time.store(coordinator.get_queue_time(), Relaxed);
+                set_query_rate(coordinator.get_query_rate());
                 self.write_interval_ms
                     .store(coordinator.get_write_interval_ms(), Relaxed);
             });

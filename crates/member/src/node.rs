@@ -8,7 +8,7 @@ use nilhaven_config::MemberConfig;
 use nilhaven_crypto::FingerprintKey;
 use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NodeId};
 use nilhaven_node::clock::read_clocks;
-use nilhaven_node::{Manifests, Network, claim_data_directory};
+use nilhaven_node::{Manifests, Network, claim_data_directory, set_query_rate};
 use nilhaven_protocol::member::{AggregatorNode, Gateway};
 use nilhaven_protocol::message::{AggregatorMessage, Message};
 use nilhaven_protocol::time::{PING_INTERVAL, QUERY_DEADLINE};
@@ -160,6 +160,7 @@ impl Node {
                 return self.responder.handle_batch(sender.into(), batch);
             }
             AggregatorMessage::Status(ref status) => {
+                set_query_rate(status.query_rate);
                 let peer = NodeId::from(sender);
                 self.manifests.observe_version(
                     &self.exchange.network,

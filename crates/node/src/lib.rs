@@ -14,4 +14,4 @@ pub use bulk_pool::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 pub use data_owner::claim_data_directory;
 pub use manifests::Manifests;
 pub use network::Network;
-pub use wake_pacing::{estimate_thread_delay, get_busy_time};
+pub use wake_pacing::{estimate_thread_delay, get_busy_time, set_query_rate};

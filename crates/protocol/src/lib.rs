@@ -9,6 +9,7 @@ pub mod cohort_rule;
 pub mod consortium;
 pub mod decision_store;
 mod hedge_budget;
+pub mod load;
 pub mod member;
 pub mod member_set;
 pub mod message;

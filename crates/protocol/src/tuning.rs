@@ -45,7 +45,7 @@ pub struct Tuning {
     /// How many other aggregators, at most 2, get a copy of each query, and finish it if its coordinator
     /// fails (journal/takeover.md).
     pub successor_count: u8,
-    /// Whether batch and wake intervals grow while threads wait for a core.
+    /// Whether batch and wake intervals grow at a high query rate, and while threads wait for a core.
     pub adaptive_intervals: bool,
     /// The most that a busy aggregator node waits between two writes to one member node, so that
     /// replies share packets. The wait grows with the node's load.
@@ -60,8 +60,8 @@ impl Default for Tuning {
             fixed_cut_off: false,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
-            member_wake_interval_us: 2_000,
-            aggregator_wake_interval_us: 1_000,
+            member_wake_interval_us: 1_200,
+            aggregator_wake_interval_us: 600,
 
             queue_target_ms: 12,
             spare_share_senders: 0,

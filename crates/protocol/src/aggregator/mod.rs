@@ -7,7 +7,7 @@ mod absences;
 mod acceptor;
 mod collection;
 mod coordinator;
-mod load_meter;
+
 mod peers;
 mod position;
 mod proposer;

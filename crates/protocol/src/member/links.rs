@@ -372,6 +372,7 @@ mod tests {
                 scoring_time: 0,
                 quorum_scoring_time: 0,
                 queue_time: 0,
+                query_rate: Default::default(),
                 sync_time,
                 neighbour_outage: None,
                 has_unseen_neighbour: false,

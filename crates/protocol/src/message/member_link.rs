@@ -7,6 +7,7 @@ use nilhaven_crypto::{Label, MAX_AGGREGATORS};
 use serde::{Deserialize, Serialize};
 
 use super::{MessageError, packed, require};
+use crate::load::QueryRate;
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
 use crate::value::Ballot;
@@ -129,6 +130,8 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
+    /// The recent query rate of the sender's committee.
+    pub query_rate: QueryRate,
     /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
     pub sync_time: u32,
     /// The age of the longest ongoing outage among the receiver's neighbours.

@@ -163,6 +163,7 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         scoring_time: 40_000,
         quorum_scoring_time: 30_000,
         queue_time: 500,
+        query_rate: nilhaven_protocol::load::QueryRate(12_000),
         sync_time: 60_000,
         neighbour_outage: Some(3_000_000),
         has_unseen_neighbour: true,

@@ -98,7 +98,7 @@ impl Coordinator {
         let queue_time = Micros::from(self.get_queue_time()).saturating_sub(TIMER_SLACK);
         let extension = if self.tuning.adaptive_intervals {
             (2 * queue_time)
-                .max(self.load_meter.get_batch_extension())
+                .max(self.load_meter.rate.get_batch_extension())
                 .min(self.get_base_interval())
         } else {
             0

@@ -15,7 +15,7 @@ use self::takeover::Origin;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
-use super::load_meter::LoadMeter;
+
 use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
 use super::proposer::Proposer;
@@ -23,6 +23,7 @@ use super::quotas::{Quotas, Resource};
 use super::responders::{BatchTimes, Responders};
 use super::standby::Standby;
 use crate::consortium::Versions;
+use crate::load::{LoadMeter, QueryRate};
 use crate::message::{
     AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, MemberQuery, NodeBits,
     Outbox,
@@ -155,9 +156,15 @@ impl Coordinator {
         self.tick_wait.max(self.acceptor_wait) as u32
     }
 
+    /// Returns the committee's recent query rate.
+    pub fn get_query_rate(&self) -> QueryRate {
+        self.load_meter.rate
+    }
+
     /// Returns the current interval between paced writes to one member node.
     pub fn get_write_interval_ms(&self) -> u64 {
         self.load_meter
+            .rate
             .get_write_interval_ms()
             .min(self.tuning.max_write_interval_ms.into())
     }
