@@ -30,7 +30,7 @@ to reach a gateway and the second attempt about 75 ms, so a query older than 60 
 | option | estimated loss | cost | outcome |
 |---|---|---|---|
 | gateways hedge on the peers' word | 65 ms of traffic | none in normal operation | chosen |
-| a peer takes over from the prepares, which would carry the tokens | 45 ms | larger prepares | not built |
+| a peer takes over from the prepares, which would carry the tokens | 45 ms | larger prepares | built later, in another form (takeover.md) |
 | members send their scores to a standby too | 25 ms | 50% more batch frames | not built |
 
 None reaches 99.99% on `faults.toml`, which allows 150 lost queries in all. Its two kills of member nodes alone make about
