@@ -2,6 +2,7 @@
 //!
 //! Each thread has its own runtime and its own members, so threads share nothing but the schedule.
 
+mod assignment;
 mod queries;
 mod read_back;
 mod reports;
@@ -16,12 +17,11 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio_util::task::TaskTracker;
 
+use self::assignment::{Assignment, assign_requests};
 pub use self::read_back::read_back_reports;
 use crate::client::{HttpVersion, MemberClient};
 use crate::{BenchError, Deployment, LoadRecord, QueryIds, RunClock};
 
-/// Requests per second for one thread. It keeps the thread under half busy, and gives each wake-up ten requests.
-const RATE_PER_THREAD: f64 = 10_000.0;
 /// Capacity for responses to hedges, retries and probes, relative to the scheduled queries.
 const RECORD_CAPACITY_FACTOR: f64 = 1.25;
 /// Retries and retractions that would start later than this after the measured interval are not sent.
@@ -59,8 +59,7 @@ struct Worker {
     clock: RunClock,
     query_ids: QueryIds,
     reference_unix_day: u32,
-    /// Whether this thread sends each member's requests.
-    owns_member: Vec<bool>,
+    assignment: Assignment,
     /// Clients of all members, since a probe comes from another member than its report.
     clients: Vec<MemberClient>,
     tasks: TaskTracker,
@@ -78,13 +77,13 @@ pub fn run_load(
     options: LoadOptions,
 ) -> Result<LoadRecord, BenchError> {
     let mut workers = Vec::new();
-    for owns_member in assign_members(traffic, options) {
+    for assignment in assign_requests(traffic, options) {
         workers.push(Arc::new(Worker {
             traffic: traffic.clone(),
             clock,
             query_ids,
             reference_unix_day,
-            owns_member,
+            assignment,
             clients: create_clients(traffic, deployment, options.http_version)?,
             tasks: TaskTracker::new(),
             record: Mutex::default(),
@@ -117,30 +116,9 @@ fn create_clients(
         .collect()
 }
 
-/// Returns, for each thread of this shard, whether it owns each member.
-fn assign_members(traffic: &Traffic, options: LoadOptions) -> Vec<Vec<bool>> {
-    let shards = traffic.partition_members(options.shard_count, |_| true);
-    let is_in_shard = |member: u16| shards[usize::from(member)] == Some(options.shard_index);
-    let thread_count = options.thread_count.unwrap_or_else(|| {
-        let shard_rate = traffic.estimate_peak_rate() / options.shard_count as f64;
-        let core_count = thread::available_parallelism().map_or(1, usize::from);
-        ((shard_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, core_count)
-    });
-    let threads = traffic.partition_members(thread_count, is_in_shard);
-    (0..thread_count)
-        .map(|index| {
-            threads
-                .iter()
-                .map(|&thread| thread == Some(index))
-                .collect()
-        })
-        .collect()
-}
-
 fn run_worker(worker: Arc<Worker>) -> Result<LoadRecord, BenchError> {
     // Growing the records would copy them, which stalls the thread for longer the longer a run is.
-    let query_count =
-        (worker.traffic).estimate_query_count(|member| worker.owns_member[usize::from(member)]);
+    let query_count = worker.assignment.estimate_query_count(&worker.traffic);
     let capacity = (query_count * RECORD_CAPACITY_FACTOR) as usize;
     worker.record.lock().queries.reserve(capacity);
     runtime::raise_thread_priority();

@@ -40,7 +40,7 @@ impl Worker {
         let arrivals = self
             .traffic
             .iter_arrivals(stream)
-            .filter(|arrival| self.owns_member[usize::from(arrival.member)]);
+            .filter(|arrival| self.assignment.includes_query(arrival));
         let schedule = arrivals.map(|arrival| (arrival.time_us, arrival));
         self.spawn_on_schedule(schedule, |arrival| self.clone().run_query(arrival))
             .await;

@@ -62,7 +62,7 @@ struct ReportTask<'a> {
 impl Worker {
     pub(super) async fn schedule_reports(self: Arc<Self>) {
         let reports = self.traffic.reports.iter().zip(0..);
-        let owned = reports.filter(|(report, _)| self.owns_member[usize::from(report.member)]);
+        let owned = reports.filter(|(report, _)| self.assignment.includes_reports(report.member));
         let schedule = owned.map(|(report, index)| (report.time_us, index));
         self.spawn_on_schedule(schedule, |index| self.clone().run_report(index))
             .await;
