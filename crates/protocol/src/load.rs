@@ -40,6 +40,15 @@ impl QueryRate {
         self.get_excess_over(EXTENSION_RATE) / RATE_PER_BATCH_MS * MILLISECOND
     }
 
+    /// Returns the lowest rate with the same wake extension, which is all that a member node needs.
+    /// An exact rate would tell it how many queries the tokens of a small batch belong to.
+    pub fn round_for_members(self) -> Self {
+        match self.get_excess_over(EXTENSION_RATE) {
+            excess if excess < RATE_PER_WAKE_TENTH => Self(0),
+            excess => Self(self.0 - (excess % RATE_PER_WAKE_TENTH) as u32),
+        }
+    }
+
     /// Returns what the rate adds to a wake interval of `base_interval`.
     pub fn get_wake_extension(self, base_interval: Micros) -> Micros {
         self.get_excess_over(EXTENSION_RATE) / RATE_PER_WAKE_TENTH * base_interval / 10
@@ -71,6 +80,20 @@ impl LoadMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rounded_rate_reveals_only_the_wake_extension() {
+        let get_extension = |rate: QueryRate| rate.get_wake_extension(MILLISECOND);
+        for queries_per_s in 1..60_000 {
+            let rates = [queries_per_s - 1, queries_per_s].map(QueryRate);
+            let (extensions, rounded) = (
+                rates.map(get_extension),
+                rates.map(QueryRate::round_for_members),
+            );
+            assert_eq!(rounded.map(get_extension), extensions);
+            assert_eq!(rounded[0] == rounded[1], extensions[0] == extensions[1]);
+        }
+    }
 
     #[test]
     fn intervals_follow_the_query_rate_up_and_down() {

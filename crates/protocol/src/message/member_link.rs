@@ -130,7 +130,7 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
-    /// The recent query rate of the sender's committee.
+    /// The recent query rate of the sender's committee; see [`QueryRate::round_for_members`].
     pub query_rate: QueryRate,
     /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
     pub sync_time: u32,
@@ -281,25 +281,29 @@ impl MemberMessage {
 
 impl AggregatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
-        if let Self::Shares(all_shares) = self {
-            return require(
+        match self {
+            Self::Status(status) => require(
+                status.peer_round_trips.len() <= MAX_AGGREGATORS.into(),
+                "a status has more than 9 round trips",
+            ),
+            Self::Shares(all_shares) => require(
                 all_shares
                     .iter()
                     .all(|query| query.shares.len() <= MAX_IDENTIFIERS),
                 "a query has more than 8 shares",
-            );
+            ),
+            Self::Batch(batch) => {
+                require(
+                    batch.labels.len() == batch.sealed_tokens.len()
+                        && batch.labels.len() <= MAX_BATCH_TOKENS,
+                    "a batch needs one label for each of at most 8192 tokens",
+                )?;
+                require(
+                    batch.labels.is_sorted_by(|left, right| left < right),
+                    "a batch's labels must be strictly ascending",
+                )
+            }
+            Self::Evaluated { .. } | Self::Rejected { .. } => Ok(()),
         }
-        let Self::Batch(batch) = self else {
-            return Ok(());
-        };
-        require(
-            batch.labels.len() == batch.sealed_tokens.len()
-                && batch.labels.len() <= MAX_BATCH_TOKENS,
-            "a batch needs one label for each of at most 8192 tokens",
-        )?;
-        require(
-            batch.labels.is_sorted_by(|left, right| left < right),
-            "a batch's labels must be strictly ascending",
-        )
     }
 }

@@ -103,7 +103,7 @@ impl Coordinator {
             scoring_time: narrow(self.scoring_times.usual),
             quorum_scoring_time: narrow(self.scoring_times.quorum),
             queue_time: self.get_queue_time(),
-            query_rate: self.get_query_rate(),
+            query_rate: self.get_query_rate().round_for_members(),
             sync_time: narrow(self.peers.acceptor.sync_time),
             neighbour_outage: self
                 .absences
