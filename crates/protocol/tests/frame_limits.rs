@@ -5,8 +5,8 @@ use std::sync::Arc;
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::message::{
-    Accept, AcceptorMessage, AggregatorMessage, MAX_BATCH_TOKENS, ManifestMessage, Message,
-    MessageError, QueryShares,
+    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS,
+    ManifestMessage, Message, MessageError, QueryShares, RecoveryRequest,
 };
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId, QueryKey};
 use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal};
@@ -109,5 +109,24 @@ fn only_a_manifest_may_exceed_the_limit_of_a_member_link() {
             receiver,
             ManifestMessage::Signed(vec![0; 2 << 20].into())
         ));
+    }
+}
+
+#[test]
+fn an_empty_handoff_and_a_repeated_bucket_are_refused() {
+    let handoff = CoordinatorMessage::Handoff(Handoff {
+        sent_at: 0,
+        queries: Vec::new(),
+    });
+    assert!(is_over_limit(AGGREGATOR, AGGREGATOR, handoff));
+    for (buckets, expected) in [([1, 2], false), ([1, 1], true), ([2, 1], true)] {
+        let request = AcceptorMessage::RecoveryRequest {
+            request_id: 0,
+            request: RecoveryRequest::ReadValues {
+                buckets: buckets.into(),
+                from: None,
+            },
+        };
+        assert_eq!(is_over_limit(AGGREGATOR, AGGREGATOR, request), expected);
     }
 }

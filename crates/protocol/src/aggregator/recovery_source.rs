@@ -8,12 +8,15 @@ use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
 use crate::query::QueryKey;
+use crate::value::Proposal;
 
 /// A page ends with the bucket that takes it to this many values. Live frames wait behind a page on
 /// its link, so a busy second is a page of its own.
 const TARGET_PAGE_VALUES: usize = 2_048;
 /// A bucket is split only above this size, since each of its pages reads all of it.
 const MAX_PAGE_VALUES: usize = 65_536;
+/// Half of the largest frame. A value that shares its nonces with no other takes up to 8 KiB.
+const MAX_PAGE_BYTES: usize = 8 << 20;
 
 /// The result of a [`RecoveryRequest`].
 pub(super) enum Answer {
@@ -85,7 +88,8 @@ fn snapshot_page(
     from: Option<QueryKey>,
 ) -> PageSnapshot {
     let (mut snapshots, mut value_count, mut resume_from) = (Vec::new(), 0, None);
-    for &bucket in buckets {
+    let first_bucket = from.map_or(0, |key| key.get_bucket());
+    for &bucket in buckets.iter().filter(|&&bucket| bucket >= first_bucket) {
         if value_count >= TARGET_PAGE_VALUES {
             resume_from = Some(QueryKey::create_first_in_bucket(bucket));
             break;
@@ -118,20 +122,13 @@ impl PendingPage {
         for bucket in buckets {
             proposals.extend((bucket.read_values)()?);
         }
-        let entries = proposals.iter().flat_map(|proposal| &proposal.entries);
-        let keys = entries.map(|entry| entry.key);
-        let mut keys: Vec<QueryKey> = keys.filter(|&key| Some(key) >= from).collect();
-        if keys.len() > MAX_PAGE_VALUES {
-            resume_from = Some(*keys.select_nth_unstable(MAX_PAGE_VALUES).1);
-        }
-        proposals.retain_mut(|proposal| {
-            proposal.entries.retain(|entry| {
-                Some(entry.key) >= from
-                    && resume_from.is_none_or(|next| entry.key < next)
-                    && (self.is_requested)(&entry.key)
-            });
-            !proposal.entries.is_empty()
+        retain_keys(&mut proposals, |key| {
+            Some(*key) >= from && (self.is_requested)(key)
         });
+        while let Some(split_key) = find_split_key(&proposals) {
+            resume_from = Some(split_key);
+            retain_keys(&mut proposals, |key| *key < split_key);
+        }
         let reply = AcceptorMessage::RecoveryReply {
             request_id: self.request_id,
             incarnation: self.incarnation,
@@ -142,5 +139,126 @@ impl PendingPage {
         };
         outbox.send(self.requester, reply);
         Ok(())
+    }
+}
+
+fn retain_keys(proposals: &mut Vec<Proposal>, is_retained: impl Fn(&QueryKey) -> bool) {
+    proposals.retain_mut(|proposal| {
+        proposal.entries.retain(|entry| is_retained(&entry.key));
+        !proposal.entries.is_empty()
+    });
+}
+
+/// Returns the first key to leave for a later page, if `proposals` exceed a limit of one page.
+fn find_split_key(proposals: &[Proposal]) -> Option<QueryKey> {
+    let entries = proposals.iter().flat_map(|proposal| &proposal.entries);
+    let mut keys: Vec<QueryKey> = entries.map(|entry| entry.key).collect();
+    let count_bytes = || postcard::serialized_size(proposals).expect("values are serializable");
+    let retained_count = if keys.len() > MAX_PAGE_VALUES {
+        MAX_PAGE_VALUES
+    } else if keys.len() > 1 && count_bytes() > MAX_PAGE_BYTES {
+        keys.len() / 2
+    } else {
+        return None;
+    };
+    Some(*keys.select_nth_unstable(retained_count).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nilhaven_crypto::sharing::{FieldElement, Nonce};
+    use nilhaven_manifest::MemberId;
+
+    use super::*;
+    use crate::decision_store::MemoryStore;
+    use crate::message::Message;
+    use crate::query::{Fingerprint, QueryId};
+    use crate::value::{Ballot, Basis, Entry, Scoring};
+
+    const NODE: NodeId = NodeId::Aggregator {
+        aggregator: 0,
+        committee: 0,
+    };
+
+    fn create_key(bucket: u64, number: u128) -> QueryKey {
+        let first_id = u128::from_be_bytes(QueryKey::create_first_in_bucket(bucket).query_id.0);
+        QueryKey {
+            query_id: QueryId((first_id + number).to_be_bytes()),
+            member: MemberId(0),
+        }
+    }
+
+    /// The store returns each value with its own copy of the nonces of 1,000 members.
+    fn create_store(keys: &[QueryKey]) -> MemoryStore {
+        let create_entry = |&key| Entry {
+            key,
+            fingerprint: Fingerprint([0; 16]),
+            masked_sums: vec![FieldElement::ONE].into(),
+        };
+        let proposal = Proposal {
+            ballot: Ballot::default(),
+            basis: Arc::new(Basis {
+                manifest_version: 1,
+                scoring: Some(Scoring {
+                    digest: [0; 32],
+                    answered: (0..1_000).collect(),
+                    nonces: vec![Nonce::default(); 1_000],
+                }),
+            }),
+            entries: keys.iter().map(create_entry).collect(),
+        };
+        let mut store = MemoryStore::default();
+        store.append(&proposal).unwrap();
+        store
+    }
+
+    #[test]
+    fn large_values_arrive_once_each_in_pages_that_fit_a_frame() {
+        let expected: Vec<QueryKey> = [(1, 3_000), (2, 10)]
+            .into_iter()
+            .flat_map(|(bucket, count)| (0..count).map(move |number| create_key(bucket, number)))
+            .collect();
+        let store = create_store(&expected);
+        let (mut received, mut from) = (Vec::new(), None);
+        loop {
+            let page = PendingPage {
+                snapshot: snapshot_page(&store, &[1, 2], from),
+                is_requested: Box::new(|_| true),
+                requester: NODE,
+                request_id: 0,
+                incarnation: 0,
+            };
+            let mut outbox = Outbox::default();
+            page.read_and_send(&mut outbox).unwrap();
+            let frame = &outbox.frames[0].bytes;
+            assert!(frame.len() < 2 * MAX_PAGE_BYTES, "{} bytes", frame.len());
+            let Ok(Message::Acceptor(AcceptorMessage::RecoveryReply {
+                reply:
+                    RecoveryReply::Values {
+                        proposals,
+                        resume_from,
+                    },
+                ..
+            })) = Message::decode(NODE, NODE, frame)
+            else {
+                panic!("expected a page of values");
+            };
+            let entries = proposals.iter().flat_map(|proposal| &proposal.entries);
+            received.extend(entries.map(|entry| entry.key));
+            from = resume_from;
+            if from.is_none() {
+                break;
+            }
+        }
+        assert_eq!(received, expected);
+    }
+
+    #[test]
+    fn buckets_before_the_first_key_are_not_read() {
+        let store = create_store(&[1, 2, 3].map(|bucket| create_key(bucket, 5)));
+        let snapshot = snapshot_page(&store, &[1, 2, 3], Some(create_key(3, 1)));
+        assert_eq!(snapshot.buckets.len(), 1);
     }
 }

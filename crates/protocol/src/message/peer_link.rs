@@ -239,6 +239,7 @@ impl CoordinatorMessage {
             Self::Heartbeat(_) => return Ok(()),
             Self::Promise(promise) => promise,
             Self::Handoff(handoff) => {
+                require(!handoff.queries.is_empty(), "a handoff needs a query")?;
                 return handoff.queries.iter().try_for_each(|query| {
                     require(
                         query.node < MAX_MEMBER_NODES,
@@ -292,6 +293,13 @@ impl AcceptorMessage {
                 )?;
                 validate_proposal(&accept.proposal)
             }
+            Self::RecoveryRequest {
+                request: RecoveryRequest::ReadValues { buckets, .. },
+                ..
+            } => require(
+                buckets.is_sorted_by(|left, right| left < right),
+                "a request's buckets must be strictly ascending",
+            ),
             Self::RecoveryReply {
                 reply: RecoveryReply::Values { proposals, .. },
                 ..
