@@ -4,7 +4,7 @@
 //! A repeated accept has the same ballot and values, so to an acceptor it is a duplicated frame. It
 //! saves the retry hop 3 and a round of phase 1, whichever coordinator the retry goes to.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use nilhaven_manifest::MemberId;
 
@@ -19,9 +19,10 @@ const REPLAY_INTERVAL: Micros = 20 * MILLISECOND;
 /// The repetitions after one failure, which outlast the queries that were in flight.
 const REPLAY_COUNT: u8 = 6;
 
-struct FailedGateway {
-    member: MemberId,
-    node: u8,
+/// One member's recently disconnected nodes. They share a schedule, so a member whose nodes keep
+/// reconnecting cannot multiply the acceptors' work, which no quota covers.
+struct FailedGateways {
+    nodes: NodeBits,
     /// The member's other nodes.
     siblings: NodeBits,
     next_replay_at: Micros,
@@ -33,7 +34,7 @@ struct FailedGateway {
 pub(super) struct RecentAccepts {
     /// Each with the time of sending, oldest first.
     accepts: VecDeque<(Micros, Accept)>,
-    failed_gateways: Vec<FailedGateway>,
+    failed_gateways: BTreeMap<MemberId, FailedGateways>,
 }
 
 impl RecentAccepts {
@@ -55,43 +56,45 @@ impl RecentAccepts {
         siblings: NodeBits,
         now: Micros,
     ) {
-        self.failed_gateways
-            .retain(|failed| (failed.member, failed.node) != (member, node));
-        self.failed_gateways.push(FailedGateway {
-            member,
-            node,
-            siblings,
-            next_replay_at: now + REPLAY_INTERVAL / 2,
-            remaining_count: if siblings == 0 { 0 } else { REPLAY_COUNT },
-        });
+        let failed = self
+            .failed_gateways
+            .entry(member)
+            .or_insert(FailedGateways {
+                nodes: 0,
+                siblings,
+                next_replay_at: now + REPLAY_INTERVAL / 2,
+                remaining_count: 0,
+            });
+        failed.nodes |= 1 << node;
+        failed.siblings = siblings;
+        failed.remaining_count = if siblings == 0 { 0 } else { REPLAY_COUNT };
     }
 
     /// Returns the accepts that are due.
     pub fn poll_replays(&mut self, now: Micros) -> Vec<Accept> {
         self.remove_expired(now);
         self.failed_gateways
-            .retain(|failed| failed.remaining_count > 0);
+            .retain(|_, failed| failed.remaining_count > 0);
         let mut replays = Vec::new();
-        for failed in &mut self.failed_gateways {
+        for (&member, failed) in &mut self.failed_gateways {
             if now >= failed.next_replay_at {
                 failed.next_replay_at = now + REPLAY_INTERVAL;
                 failed.remaining_count -= 1;
                 let accepts = self.accepts.iter();
-                replays.extend(accepts.filter_map(|(_, accept)| failed.create_replay(accept)));
+                replays
+                    .extend(accepts.filter_map(|(_, accept)| failed.create_replay(member, accept)));
             }
         }
         replays
     }
 }
 
-impl FailedGateway {
-    /// Returns the part of `accept` that this gateway waited for, addressed to its siblings.
-    fn create_replay(&self, accept: &Accept) -> Option<Accept> {
+impl FailedGateways {
+    /// Returns the part of `accept` that these nodes of `member` waited for, addressed to their siblings.
+    fn create_replay(&self, member: MemberId, accept: &Accept) -> Option<Accept> {
         let entries = accept.proposal.entries.iter().zip(&accept.gateways);
         let entries: Vec<_> = entries
-            .filter(|(entry, gateways)| {
-                entry.key.member == self.member && *gateways & (1 << self.node) != 0
-            })
+            .filter(|(entry, gateways)| entry.key.member == member && *gateways & self.nodes != 0)
             .map(|(entry, _)| entry.clone())
             .collect();
         (!entries.is_empty()).then(|| Accept {
@@ -105,5 +108,59 @@ impl FailedGateway {
             is_new: false,
             ..*accept
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::query::{Fingerprint, QueryId, QueryKey};
+    use crate::value::{Ballot, Basis, Entry};
+
+    /// Has one entry of member 0 and one of member 1, for which all their nodes wait.
+    fn create_accept() -> Accept {
+        let create_entry = |member| Entry {
+            key: QueryKey {
+                query_id: QueryId([1; 16]),
+                member: MemberId(member),
+            },
+            fingerprint: Fingerprint([2; 16]),
+            masked_sums: Default::default(),
+        };
+        Accept {
+            proposal: Proposal {
+                ballot: Ballot::default(),
+                basis: Arc::new(Basis {
+                    manifest_version: 1,
+                    scoring: None,
+                }),
+                entries: [0, 1].map(create_entry).into(),
+            },
+            gateways: vec![NodeBits::MAX; 2],
+            share_senders: vec![1; 2],
+            zero_seed: [3; 32],
+            is_new: true,
+            proposed_at_ms: 0,
+        }
+    }
+
+    #[test]
+    fn reconnecting_nodes_get_one_replay_per_interval_of_their_own_entries() {
+        let (accept, mut recent) = (create_accept(), RecentAccepts::default());
+        recent.add_accept(accept.clone(), 0);
+        let mut replays = Vec::new();
+        for now in (0..2 * ACCEPT_LIFETIME).step_by(REPLAY_INTERVAL as usize / 2) {
+            replays.extend(recent.poll_replays(now));
+            for node in 1..16 {
+                recent.handle_disconnect(MemberId(0), node, 0b1, now);
+            }
+        }
+        assert_eq!(replays.len() as u64, ACCEPT_LIFETIME / REPLAY_INTERVAL);
+        for replay in replays {
+            assert_eq!(replay.proposal.entries, accept.proposal.entries[..1]);
+            assert_eq!((replay.gateways, replay.is_new), (vec![0b1], false));
+        }
     }
 }
