@@ -165,17 +165,21 @@ impl Coordinator {
             queries.sort_by_key(|pending| pending.query.get_key());
             queries.dedup_by_key(|pending| pending.query.get_key());
 
-            let batch_id = self.next_batch_id;
-            self.next_batch_id += 1;
-            let collection = Collection::new(
-                batch_id,
-                version.clone(),
-                queries,
-                duplication_threshold,
-                unix_ms,
-                now.monotonic,
-            );
-            self.collections.insert(batch_id, collection);
+            // A takeover admits more queries at once than a member accepts in one batch.
+            while !queries.is_empty() {
+                let remainder = queries.split_off(queries.len().min(MAX_BATCH_QUERIES));
+                let batch_id = self.next_batch_id;
+                self.next_batch_id += 1;
+                let collection = Collection::new(
+                    batch_id,
+                    version.clone(),
+                    std::mem::replace(&mut queries, remainder),
+                    duplication_threshold,
+                    unix_ms,
+                    now.monotonic,
+                );
+                self.collections.insert(batch_id, collection);
+            }
         }
         self.proposer.send_prepares(now.monotonic, outbox);
         self.send_handoffs(now.monotonic, outbox);
