@@ -1,12 +1,17 @@
 //! Refuses queries at the gateway while the exchange is overloaded, before they cost any work.
 
+use super::surge::SurgeDetector;
 use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, smooth_queue_time};
 
 /// How often the limit changes. A change shows in latencies only after about this long.
 const ADJUSTMENT_INTERVAL: Micros = 120 * MILLISECOND;
 /// How long congestion must last before anything is refused. Shorter episodes come from scheduling
-/// or from a node's failure, and pass by themselves.
-const CONGESTION_TIME: Micros = 150 * MILLISECOND;
+/// or from a node's failure or start, and pass by themselves.
+const CONGESTION_TIME: Micros = 360 * MILLISECOND;
+/// The same while queries surge or are already being refused, which makes an overload likely.
+const SHORT_CONGESTION_TIME: Micros = 35 * MILLISECOND;
+/// A gap between queries after which earlier evidence of congestion is void.
+const GAP_TIME: Micros = 150 * MILLISECOND;
 /// How long congestion must be absent before the limit grows quickly.
 const CALM_TIME: Micros = 700 * MILLISECOND;
 /// A latency that the cut-off rules out, unless work waits in queues.
@@ -20,7 +25,8 @@ const MAX_LIMIT: usize = 8_192;
 ///
 /// There is congestion if threads wait for longer than the target, or for over a sixth of it while
 /// queries finish overdue: a query passes a dozen queues. Overdue queries alone are no evidence,
-/// since refusing queries does not help against a slow link or disk.
+/// since refusing queries does not help against a slow link or disk. During a surge, half of the
+/// target is congestion.
 ///
 /// Every gateway meets the same aggregators' queues, so their limits converge: each gets an equal
 /// share, and one that needs less than that is not refused.
@@ -28,6 +34,7 @@ const MAX_LIMIT: usize = 8_192;
 pub struct Admission {
     queue_target: Micros,
     queue_time: Micros,
+    surge: SurgeDetector,
     in_flight_count: usize,
     limit: usize,
     /// The most queries in flight since the last adjustment.
@@ -44,6 +51,7 @@ impl Admission {
         Self {
             queue_target,
             queue_time: 0,
+            surge: SurgeDetector::default(),
             in_flight_count: 0,
             limit: MAX_LIMIT,
             peak_count: 0,
@@ -58,16 +66,24 @@ impl Admission {
     /// this node or at the aggregators. Each admission needs one call of [`Self::release`].
     pub fn try_admit(&mut self, queue_time: Micros, now: Micros) -> bool {
         self.queue_time = smooth_queue_time(self.queue_time, queue_time);
-        let threshold = self.queue_target / if now < self.overdue_until { 6 } else { 1 };
-        // A gap without queries is no evidence of congestion.
-        let is_first_after_gap =
-            now >= self.congested_at.max(self.uncongested_at) + CONGESTION_TIME;
+        self.surge.add_arrival(now);
+        let threshold = if now < self.overdue_until {
+            self.queue_target / 6
+        } else if self.surge.is_surging() {
+            self.queue_target / 2
+        } else {
+            self.queue_target
+        };
+
+        let is_first_after_gap = now >= self.congested_at.max(self.uncongested_at) + GAP_TIME;
         if self.queue_time <= threshold || is_first_after_gap {
             self.uncongested_at = now;
         } else {
             self.congested_at = now;
         }
-        if now >= self.adjusted_at + ADJUSTMENT_INTERVAL {
+        let is_first_cut =
+            self.limit > 2 * self.peak_count.max(MIN_LIMIT) && self.is_overloaded(now);
+        if is_first_cut || now >= self.adjusted_at + ADJUSTMENT_INTERVAL {
             self.adjust_limit(now);
         }
         let is_admitted = self.in_flight_count < self.limit;
@@ -84,15 +100,22 @@ impl Admission {
         }
     }
 
+    fn is_limiting(&self) -> bool {
+        self.peak_count >= self.limit
+    }
+
+    fn is_overloaded(&self, now: Micros) -> bool {
+        let is_likely = self.is_limiting() || self.surge.is_surging();
+        now >= self.uncongested_at
+            + if is_likely {
+                SHORT_CONGESTION_TIME
+            } else {
+                CONGESTION_TIME
+            }
+    }
+
     fn adjust_limit(&mut self, now: Micros) {
-        // A gateway that already refuses queries needs less evidence.
-        let is_limiting = self.peak_count >= self.limit;
-        let congestion_time = if is_limiting {
-            CONGESTION_TIME / 4
-        } else {
-            CONGESTION_TIME
-        };
-        let limit = if now >= self.uncongested_at + congestion_time {
+        let limit = if self.is_overloaded(now) {
             let percent = if self.queue_time > self.queue_target / 2 {
                 75
             } else {
@@ -102,7 +125,8 @@ impl Admission {
         } else if now >= self.congested_at + CALM_TIME {
             self.limit + self.limit / 4 + 1
         } else {
-            self.limit + usize::from(is_limiting && now >= self.congested_at + ADJUSTMENT_INTERVAL)
+            self.limit
+                + usize::from(self.is_limiting() && now >= self.congested_at + ADJUSTMENT_INTERVAL)
         };
         self.limit = limit.clamp(MIN_LIMIT, MAX_LIMIT);
         self.peak_count = self.in_flight_count;
@@ -184,6 +208,36 @@ mod tests {
             assert!(refusals.len() > 100, "{} refusals", refusals.len());
             assert!((EPISODE.start..EPISODE.start + SECOND / 2).contains(&refusals[0]));
             assert!(refusals[refusals.len() - 1] < EPISODE.end + 2 * SECOND);
+        }
+    }
+
+    #[test]
+    fn congestion_of_a_quarter_second_refuses_only_after_a_surge() {
+        for (queries_per_ms, expected) in [(1, false), (3, true)] {
+            let mut admission = Admission::new(TARGET);
+            let mut in_flight = VecDeque::new();
+            let mut first_refusal = None;
+            for now in (SECOND..EPISODE.start + SECOND / 4).step_by(MILLISECOND as usize) {
+                while let Some(received_at) =
+                    in_flight.pop_front_if(|time| now >= *time + 100 * MILLISECOND)
+                {
+                    admission.release(received_at, now);
+                }
+                let (query_count, queue_time) = if EPISODE.contains(&now) {
+                    (queries_per_ms, 2 * TARGET)
+                } else {
+                    (1, 0)
+                };
+                for _ in 0..query_count {
+                    if admission.try_admit(queue_time, now) {
+                        in_flight.push_back(now);
+                    } else {
+                        first_refusal.get_or_insert(now);
+                    }
+                }
+            }
+            assert_eq!(first_refusal.is_some(), expected);
+            assert!(first_refusal < Some(EPISODE.start + 50 * MILLISECOND));
         }
     }
 }

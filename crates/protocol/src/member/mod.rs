@@ -10,6 +10,7 @@ mod margin;
 mod responder;
 mod routes;
 mod submission;
+mod surge;
 
 pub use admission::Admission;
 pub use evaluation::Partials;
