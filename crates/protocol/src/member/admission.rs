@@ -25,8 +25,7 @@ const MAX_LIMIT: usize = 8_192;
 ///
 /// There is congestion if threads wait for longer than the target, or for over a sixth of it while
 /// queries finish overdue: a query passes a dozen queues. Overdue queries alone are no evidence,
-/// since refusing queries does not help against a slow link or disk. During a surge, half of the
-/// target is congestion.
+/// since refusing queries does not help against a slow link or disk.
 ///
 /// Every gateway meets the same aggregators' queues, so their limits converge: each gets an equal
 /// share, and one that needs less than that is not refused.
@@ -67,13 +66,7 @@ impl Admission {
     pub fn try_admit(&mut self, queue_time: Micros, now: Micros) -> bool {
         self.queue_time = smooth_queue_time(self.queue_time, queue_time);
         self.surge.add_arrival(now);
-        let threshold = if now < self.overdue_until {
-            self.queue_target / 6
-        } else if self.surge.is_surging() {
-            self.queue_target / 2
-        } else {
-            self.queue_target
-        };
+        let threshold = self.queue_target / if now < self.overdue_until { 6 } else { 1 };
 
         let is_first_after_gap = now >= self.congested_at.max(self.uncongested_at) + GAP_TIME;
         if self.queue_time <= threshold || is_first_after_gap {

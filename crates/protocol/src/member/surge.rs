@@ -3,7 +3,7 @@
 use crate::time::{Micros, SECOND};
 
 /// The time constant of the usual rate.
-const MEMORY: f64 = 2.0 * SECOND as f64;
+const MEMORY: f64 = 0.7 * SECOND as f64;
 /// The multiple of the usual rate that is no surge.
 const TOLERANCE: f64 = 1.25;
 /// The queries beyond that multiple that show a surge. Poisson arrivals reach it 0.1% of the time.
