@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 from promise_check.cluster import SCORER_TABLE, Cluster, Node, configure_scorers
 from promise_check.history import RECORD_TYPES, load_history, save_history
-from promise_check.scan import scan_node
+from promise_check.scan import compute_marker, scan_node
+
+OWN_SUBJECT = f"pc012abc-m00-{compute_marker(0)}-1"
 
 
 def test_history_file_round_trips(builder, tmp_path):
@@ -34,10 +36,11 @@ def test_configure_replaces_scorer_and_its_subtables(tmp_path):
 @pytest.mark.parametrize(
     ("data", "log", "message_count"),
     [
-        ("pc012abc-m00-1", "", 0),
-        ("pc012abc-m00-1 pc012abc-m01-2", "", 1),
-        ("pc012abc-m00-1", "pc012abc-m00-1", 1),
+        (OWN_SUBJECT, "", 0),
+        (f"{OWN_SUBJECT} {compute_marker(1)}", "", 1),
+        (OWN_SUBJECT, OWN_SUBJECT, 1),
         ("", "", 1),
+        (OWN_SUBJECT, None, 1),
     ],
 )
 def test_scan_expects_only_own_identifiers_on_disk(tmp_path, data, log, message_count):
@@ -45,5 +48,6 @@ def test_scan_expects_only_own_identifiers_on_disk(tmp_path, data, log, message_
     cluster = Cluster(tmp_path, [[node]], [], None)
     for path, text in ((node.data_directory / "file", data), (cluster.get_log_path(node), log)):
         path.parent.mkdir()
-        path.write_text(text)
+        if text is not None:
+            path.write_text(text)
     assert len(scan_node(cluster, node)) == message_count

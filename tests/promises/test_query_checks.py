@@ -2,7 +2,7 @@
 
 import pytest
 from promise_check.check_sets import find_isolated_members
-from promise_check.history import NO_RESPONSE, Downtime, Phase, Stall
+from promise_check.history import NO_RESPONSE, NOT_CONNECTED, Downtime, Phase, Stall
 
 REFUSAL = {"status": "not_enough_members", "final": True, "cause": "too_few_responders"}
 
@@ -67,6 +67,43 @@ def test_late_answer_needs_downtime_or_client_stall(builder, downtimes, stalls, 
 def test_closed_connection_at_running_node_fails(builder):
     builder.add_query(20, NO_RESPONSE, {})
     assert builder.list_broken_rules() == {"late"}
+
+
+@pytest.mark.parametrize(
+    ("downtimes", "expected"),
+    [
+        ([], {"connection_failed"}),
+        ([Downtime("node", 10, 19)], set()),
+        ([Downtime("node", 10, 14)], {"connection_failed"}),
+    ],
+)
+def test_running_node_must_accept_connections(builder, downtimes, expected):
+    builder.add_query(20, NOT_CONNECTED, {})
+    builder.history.downtimes = downtimes
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("time_s", "status", "has_wrong_clocks", "expected"),
+    [
+        (30, 410, False, {"valid_id_rejected"}),
+        (30, 422, False, {"valid_id_rejected"}),
+        (30, 410, True, set()),
+        (30, 422, True, set()),
+        (3620, 410, False, set()),
+    ],
+)
+def test_rejected_id_needs_age_or_wrong_clocks(builder, time_s, status, has_wrong_clocks, expected):
+    builder.add_verdict(20, 0, key="id")
+    code = "query_expired" if status == 410 else "query_id_in_future"
+    builder.add_query(time_s, status, {"code": code}, key="id")
+    builder.history.phases = [Phase("earlier", 0, True), Phase("later", 25, has_wrong_clocks)]
+    assert builder.list_broken_rules() == expected
+
+
+def test_answer_to_other_query_id_fails(builder):
+    builder.add_verdict(20, 0, query_id="other")
+    assert builder.list_broken_rules() == {"wrong_query_id"}
 
 
 def test_retry_must_return_same_bytes(builder):

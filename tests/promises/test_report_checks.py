@@ -94,9 +94,19 @@ def test_receipts_must_agree(builder, writes, rule):
         (404, {"code": "report_retracted"}, {"wrong_read"}),
     ],
 )
-def test_read_must_return_saved_report(builder, status, document, expected):
+@pytest.mark.parametrize("time_s", [20.2, 30])
+def test_read_must_return_saved_report(builder, time_s, status, document, expected):
     builder.add_write(20, "created")
-    builder.add_exchange("read", 2, "report", [], 30, status, document)
+    builder.add_exchange("read", 2, "report", [], time_s, status, document)
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(("time_s", "expected"), [(21.05, set()), (21.2, {"wrong_read"})])
+def test_read_must_reflect_acknowledged_retraction(builder, time_s, expected):
+    builder.add_write(20, "created")
+    builder.add_write(21, "retracted", None)
+    document = {"state": "live", "identifiers": [{"value": "subject"}]}
+    builder.add_exchange("read", 2, "report", [], time_s, 200, document)
     assert builder.list_broken_rules() == expected
 
 

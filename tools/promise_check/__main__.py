@@ -7,8 +7,10 @@ import sys
 from pathlib import Path
 
 from .checker import check_history, print_findings
+from .client import Client
 from .cluster import configure_scorers, load_cluster
 from .history import Downtime, History, Phase, load_history, save_history
+from .padding import pad_log
 from .runs import run_local, run_remote
 from .scan import scan_node
 from .scenarios import SCENARIO_NAMES
@@ -22,7 +24,9 @@ def parse_options() -> argparse.Namespace:
     record = commands.add_parser("record", help="record a history from a running cluster")
     check = commands.add_parser("check", help="check a recorded history")
     scan = commands.add_parser("scan", help="search one host's files for leaked identifiers")
-    for command in (local, configure, record, scan):
+    pad = commands.add_parser("pad", help="make a member's store purge its Raft log")
+    pad.add_argument("--member", type=int, required=True, help="the member's index")
+    for command in (local, configure, record, scan, pad):
         command.add_argument("--dir", type=Path, required=True, help="the cluster directory")
     for command in (local, record, check):
         command.add_argument("--history", type=Path, required=True, help="a .jsonl.gz file")
@@ -37,14 +41,16 @@ def parse_options() -> argparse.Namespace:
     local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES, default=SCENARIO_NAMES)
     local.add_argument("cluster_options", nargs="*", help="options of `cluster up`, after --")
     record.add_argument("--duration-s", type=float, required=True)
-    check.add_argument("--faults", type=Path, help="JSON list of name, start_s, end_s and stopped")
+    check.add_argument("--faults", type=Path, help="a JSON list; see docs/promise-check.md")
     scan.add_argument("--host", required=True)
     return parser.parse_args()
 
 
 def add_faults(history: History, path: Path) -> None:
     for fault in json.loads(path.read_text()):
-        history.phases.append(Phase(fault["name"], fault["start_s"]))
+        if "name" in fault:
+            has_wrong_clocks = fault.get("has_wrong_clocks", False)
+            history.phases.append(Phase(fault["name"], fault["start_s"], has_wrong_clocks))
         for node in fault.get("stopped", []):
             history.downtimes.append(Downtime(node, fault["start_s"], fault["end_s"]))
 
@@ -53,6 +59,10 @@ def main() -> int:
     options = parse_options()
     if options.command == "configure":
         configure_scorers(options.dir)
+        return 0
+    if options.command == "pad":
+        cluster = load_cluster(options.dir)
+        asyncio.run(pad_log(Client(cluster.ca_file), cluster.members[options.member]))
         return 0
     if options.command == "scan":
         cluster = load_cluster(options.dir)

@@ -7,11 +7,15 @@ from typing import Any
 from .client import IDLE_TIMEOUT_S
 from .cluster import MAX_LEVEL
 from .findings import Findings
-from .history import NO_RESPONSE, NOT_CONNECTED, Exchange, History, Setup
+from .history import NO_RESPONSE, NOT_CONNECTED, PAYMENT_PREFIX, Exchange, History, Setup
 
 DEADLINE_S = 0.2
 # A client stall counts only from here on, where it can delay reading a timely response.
 EARLIEST_EXCUSED_S = 0.19
+# How long a started node may take to listen.
+START_TIMEOUT_S = 5.0
+# Covers the client's clock error, and the connection attempt before an ID's first request.
+CLOCK_TOLERANCE_S = 2.0
 VERDICTS = ("clear", "suspicious", "known_fraud")
 UNAVAILABLE = {(NO_RESPONSE, "no_response"), (NOT_CONNECTED, "not_connected")}
 WRITE_ERRORS = UNAVAILABLE | {(503, "not_saved"), (503, "not_ready"), (429, "quota_exceeded")}
@@ -50,6 +54,8 @@ def classify_sums(setup: Setup, score_sum: int, flagged_by: int) -> str:
 def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
     """Checks the body of a query response with status 200."""
     document = exchange.parse_body()
+    if not exchange.key.startswith(PAYMENT_PREFIX) and document.get("query_id") != exchange.key:
+        return "wrong_query_id"
     if document.get("min_responders") != setup.min_responders:
         return "wrong_min_responders"
     if document["status"] != "verdict":
@@ -79,12 +85,7 @@ def check_latencies(history: History, findings: Findings) -> None:
         if exchange.operation != "query" or (latency_s <= DEADLINE_S and not is_lost):
             continue
         start_s = exchange.sent_s - (IDLE_TIMEOUT_S if is_lost else 0)
-        if any(
-            downtime.node == exchange.node
-            and downtime.start_s <= exchange.received_s
-            and start_s <= downtime.end_s
-            for downtime in history.downtimes
-        ):
+        if history.is_stopped(exchange.node, start_s, exchange.received_s):
             findings.counts["late_at_stopped_node"] += 1
             continue
         excused_from_s = exchange.sent_s + EARLIEST_EXCUSED_S
@@ -98,6 +99,28 @@ def check_latencies(history: History, findings: Findings) -> None:
             findings.add_violation("P1", "late", exchange.sent_s, evidence)
         else:
             findings.counts["late_by_client_stall"] += 1
+
+
+def check_connections(history: History, findings: Findings) -> None:
+    for exchange in history.exchanges:
+        if exchange.status == NOT_CONNECTED and not history.is_stopped(
+            exchange.node, exchange.sent_s - START_TIMEOUT_S, exchange.sent_s
+        ):
+            findings.add_violation("P1", "connection_failed", exchange.sent_s, exchange.node)
+
+
+def check_rejected_ids(history: History, findings: Findings) -> None:
+    """With right clocks, no query ID is in the future, and none expires before the retention."""
+    created_s: dict[str, float] = {}
+    for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent_s):
+        if exchange.operation != "query":
+            continue
+        age_s = exchange.received_s - created_s.setdefault(exchange.key, exchange.sent_s)
+        is_retained = age_s < history.setup.retention_s - CLOCK_TOLERANCE_S
+        if exchange.status == 422 or (exchange.status == 410 and is_retained):
+            times_s = exchange.sent_s, exchange.received_s
+            if not any(history.find_phase(time_s).has_wrong_clocks for time_s in times_s):
+                findings.add_violation("P2", "valid_id_rejected", exchange.sent_s, exchange)
 
 
 def check_responses(history: History, findings: Findings) -> None:

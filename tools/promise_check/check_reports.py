@@ -5,7 +5,7 @@ from math import inf
 
 from .findings import Findings
 from .history import Exchange, Export, History
-from .report_model import SAVED_OUTCOMES, VISIBILITY_S, Content, Report
+from .report_model import SAVED_OUTCOMES, Content, Report
 
 # Later than every event, and earlier than those that never happened.
 END_OF_RUN_S = sys.float_info.max
@@ -14,12 +14,15 @@ END_OF_RUN_S = sys.float_info.max
 def is_state_allowed(
     report: Report, content: Content | None, is_retracted: bool, start_s: float, end_s: float
 ) -> bool:
-    """Whether a read may find `content`, a retraction, or nothing."""
+    """Whether a read may find `content`, a retraction, or nothing.
+
+    Unlike a verdict, a read reflects every earlier acknowledgement.
+    """
     if content is not None:
-        return report.may_be_live(content, start_s, end_s)
+        return report.may_be_live(content, start_s, end_s, visibility_s=0)
     if is_retracted:
         return report.retraction_sent_s <= end_s
-    return start_s < min([report.retracted_s, *report.saved_s.values()]) + VISIBILITY_S
+    return start_s < min([report.retracted_s, *report.saved_s.values()])
 
 
 def find_broken_rule(report: Report, exchange: Exchange) -> str | None:

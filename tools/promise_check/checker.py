@@ -1,9 +1,14 @@
 """Runs every check on a history, and prints the result."""
 
-from bisect import bisect_right
 from collections import Counter
 
-from .check_queries import check_latencies, check_responses, collect_answers
+from .check_queries import (
+    check_connections,
+    check_latencies,
+    check_rejected_ids,
+    check_responses,
+    collect_answers,
+)
 from .check_reports import check_reports
 from .check_sums import check_sums
 from .findings import Findings, Violation
@@ -19,6 +24,8 @@ def check_history(history: History) -> Findings:
         findings.add_violation(failure.promise, "run_failed", failure.time_s, failure.message)
     check_responses(history, findings)
     check_latencies(history, findings)
+    check_connections(history, findings)
+    check_rejected_ids(history, findings)
     reports = list_reports(history)
     check_reports(history, reports, findings)
     check_sums(history, collect_answers(history, findings), reports, findings)
@@ -27,26 +34,30 @@ def check_history(history: History) -> Findings:
     return findings
 
 
-def print_findings(history: History, findings: Findings) -> None:
-    phases = sorted(history.phases, key=lambda phase: phase.start_s)
-    starts_s = [phase.start_s for phase in phases]
-
-    def get_phase_name(time_s: float) -> str:
-        index = bisect_right(starts_s, time_s) - 1
-        return phases[index].name if index >= 0 else "whole run"
-
-    outcomes: dict[str, Counter[str]] = {phase.name: Counter() for phase in phases}
-    for exchange in history.exchanges:
+def print_phases(history: History) -> None:
+    """Prints each phase's query outcomes, its slowest acknowledged save and its failed saves."""
+    outcomes: dict[str, Counter[str]] = {}
+    for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent_s):
+        counts = outcomes.setdefault(history.find_phase(exchange.sent_s).name, Counter())
         if exchange.operation == "query":
-            name = get_phase_name(exchange.sent_s)
-            outcomes.setdefault(name, Counter())[exchange.get_outcome()] += 1
+            counts[exchange.get_outcome()] += 1
+        elif exchange.operation == "save" and exchange.status == 503:
+            counts["failed_saves"] += 1
+        elif exchange.operation == "save" and exchange.status in (200, 201):
+            latency_ms = round((exchange.received_s - exchange.sent_s) * 1000)
+            counts["slowest_save_ms"] = max(counts["slowest_save_ms"], latency_ms)
     for name, counts in outcomes.items():
-        print(f"{name}:", *(f"{outcome}={count}" for outcome, count in counts.most_common()))
+        print(f"{name}:", *(f"{outcome}={count}" for outcome, count in sorted(counts.items())))
+
+
+def print_findings(history: History, findings: Findings) -> None:
+    print_phases(history)
     print(*(f"{name}={count}" for name, count in sorted(findings.counts.items())))
 
     groups: dict[str, list[Violation]] = {}
     for violation in findings.violations:
-        name = f"{violation.promise} {violation.rule} in {get_phase_name(violation.time_s)}"
+        phase = history.find_phase(violation.time_s)
+        name = f"{violation.promise} {violation.rule} in {phase.name}"
         groups.setdefault(name, []).append(violation)
     for name, violations in groups.items():
         print(f"VIOLATION {name}: {len(violations)}")

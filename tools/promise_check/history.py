@@ -12,6 +12,7 @@ from typing import Any
 FORMAT_VERSION = 1
 NO_RESPONSE = 0
 NOT_CONNECTED = -1
+PAYMENT_PREFIX = "payment@"
 
 
 @dataclass
@@ -105,10 +106,11 @@ class Stall:
 
 @dataclass
 class Phase:
-    """The start of a named part of the run."""
+    """The start of a named part of the run, which lasts until the next one."""
 
     name: str
     start_s: float
+    has_wrong_clocks: bool = False
 
 
 @dataclass
@@ -141,6 +143,17 @@ class History:
     stalls: list[Stall] = field(default_factory=list)
     phases: list[Phase] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
+
+    def find_phase(self, time_s: float) -> Phase:
+        started = (phase for phase in self.phases if phase.start_s <= time_s)
+        return max(started, key=lambda phase: phase.start_s, default=Phase("whole run", 0))
+
+    def is_stopped(self, node: str, start_s: float, end_s: float) -> bool:
+        """Whether `node` was not running at some time between `start_s` and `end_s`."""
+        return any(
+            downtime.node == node and downtime.start_s <= end_s and start_s <= downtime.end_s
+            for downtime in self.downtimes
+        )
 
     def group_exchanges(self, *operations: str) -> list[list[Exchange]]:
         """Groups the exchanges of `operations` that reached a node by member and key."""

@@ -7,11 +7,10 @@ from typing import Any
 
 from .client import Client, Response, read_clock
 from .cluster import Cluster, Node
-from .history import Exchange, Failure, History, Phase, Setup, Stall
+from .history import PAYMENT_PREFIX, Exchange, Failure, History, Phase, Setup, Stall
 
 QUERY_TIMEOUT_S = 2.0
 STALL_TICK_S = 0.002
-PAYMENT_PREFIX = "payment@"
 
 
 def encode_identifiers(identifiers: list[str]) -> list[dict[str, str]]:

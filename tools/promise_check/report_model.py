@@ -40,11 +40,13 @@ class Report:
         is_visible = self.saved_s.get(content, inf) + VISIBILITY_S <= start_s
         return is_visible and end_s < self.retraction_sent_s
 
-    def may_be_live(self, content: Content, start_s: float, end_s: float) -> bool:
-        """Whether some read between `start_s` and `end_s` is allowed to see `content`."""
+    def may_be_live(
+        self, content: Content, start_s: float, end_s: float, visibility_s: float = VISIBILITY_S
+    ) -> bool:
+        """Whether a read between `start_s` and `end_s`, `visibility_s` stale, may see `content`."""
         has_lost = content in self.rejected or (self.saved_s and content not in self.saved_s)
         is_sent = self.sent_s.get(content, inf) <= end_s
-        return is_sent and not has_lost and start_s < self.retracted_s + VISIBILITY_S
+        return is_sent and not has_lost and start_s < self.retracted_s + visibility_s
 
 
 def list_reports(history: History) -> list[Report]:

@@ -1,23 +1,36 @@
 """Searches nodes' files for other organizations' plaintext identifiers (P3)."""
 
-import re
+import hashlib
 from pathlib import Path
 
 from .cluster import Cluster, Node
 
-SUBJECT_PATTERN = re.compile(rb"pc[0-9a-f]{6}-m(\d\d)-\d")
+MAX_MEMBER_COUNT = 18
+
+
+def compute_marker(member: int) -> str:
+    """Returns the text that every subject identifier of `member` contains.
+
+    The store compresses its files with LZ4, which replaces repeated text but keeps its first
+    occurrence. Markers are therefore random letters, which no other text repeats.
+    """
+    digest = hashlib.sha256(str(member).encode()).digest()
+    return "".join(chr(ord("G") + byte % 20) for byte in digest[:12])
 
 
 def find_owners(path: Path) -> set[int]:
     try:
-        return {int(owner) for owner in SUBJECT_PATTERN.findall(path.read_bytes())}
+        data = path.read_bytes()
     except FileNotFoundError:  # A running node deletes files when it compacts them.
         return set()
+    return {member for member in range(MAX_MEMBER_COUNT) if compute_marker(member).encode() in data}
 
 
 def scan_node(cluster: Cluster, node: Node) -> list[str]:
     """Returns a message for each leak. Logs may hold no identifier, not even the node's own."""
     messages = []
+    if not cluster.get_log_path(node).exists():
+        messages.append(f"the scan is inconclusive: {cluster.get_log_path(node)} is missing")
     if owners := find_owners(cluster.get_log_path(node)):
         messages.append(f"the log of {node.name} holds identifiers of members {owners}")
     paths = [path for path in node.data_directory.rglob("*") if path.is_file()]

@@ -3,12 +3,16 @@
 import asyncio
 import json
 import random
+import re
 import signal
 from collections.abc import Awaitable, Callable
 
 from .cluster import Node
+from .padding import pad_log
 from .processes import Processes
 from .recorder import Recorder
+
+SNAPSHOT_PATTERN = re.compile(r"^nilhaven_store_snapshots_received_total [1-9]", re.MULTILINE)
 
 
 class Scenarios:
@@ -80,6 +84,33 @@ class Scenarios:
         self._processes.pause_nodes(nodes)
         await asyncio.sleep(8)
         self._processes.resume_nodes(nodes)
+
+    async def pause_coordinators(self) -> None:
+        """Resumes coordinators before, during and after the takeover of their queries."""
+        for pause_s in (0.02, 0.04, 0.06, 0.09, 0.13, 0.25) * 4:
+            count = self._random.randint(1, len(self._aggregators) // 2)
+            nodes = self._random.sample(self._aggregators, count)
+            self._processes.pause_nodes(nodes)
+            await asyncio.sleep(pause_s)
+            self._processes.resume_nodes(nodes)
+            await asyncio.sleep(0.5)
+
+    async def install_snapshots(self) -> None:
+        """Replaces two disks of member 0 after its log was purged, so both need a snapshot."""
+        client = self._recorder.client
+        old, empty, *others = self._members[0]
+        await self._processes.back_up_disks([old])
+        await pad_log(client, others)
+        await asyncio.sleep(3)
+        await self._processes.kill_nodes([old, empty])
+        await self._processes.restore_disk(old)
+        await self._processes.erase_disk(empty)
+        self._processes.start_nodes([old, empty])
+        await client.wait_until_ready([old, empty])
+        for node in (old, empty):
+            if SNAPSHOT_PATTERN.search(await client.get_text(node, "/metrics")) is None:
+                self._recorder.record_failure("P6", f"inconclusive: {node.name} got no snapshot")
+        await self._restart_nodes(others[: len(self._members[0]) // 2], 6)
 
     async def partition_minorities(self) -> None:
         for direction in ("partition_inbound", "partition_outbound"):

@@ -17,10 +17,11 @@ from typing import Any
 
 from .client import read_clock
 from .cluster import Node
-from .history import Exchange
+from .history import NO_RESPONSE, PAYMENT_PREFIX, Exchange
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
-from .recorder import PAYMENT_PREFIX, Recorder
+from .recorder import Recorder
 from .report_model import VISIBILITY_S
+from .scan import compute_marker
 
 MAX_QUERY_IDENTIFIERS = 8
 # The fresh lane covers reports from up to 7 s before an outage.
@@ -59,7 +60,7 @@ class Workload:
         return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
 
     def _create_subject(self, member: int) -> str:
-        self.subjects.append(self._create_name(f"m{member:02}"))
+        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}"))
         return self.subjects[-1]
 
     def _spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
@@ -77,11 +78,12 @@ class Workload:
             await asyncio.wait_for(self._stop_event.wait(), self._random.uniform(0, max_delay_s))
 
     async def _retry_write(self, member: int, subject: str, operation: Operation) -> None:
-        """Repeats a write at random nodes, and has `subject` queried as soon as it must show."""
+        """Repeats a write at random nodes, reads it at once, and has `subject` queried when due."""
         while True:
             exchange = await operation(self.select_node(member))
             if 200 <= exchange.status < 500 and exchange.status != 429:
                 self._changed_subjects.append((exchange.received_s + VISIBILITY_S, subject))
+                await self._recorder.read_report(self.select_node(member), exchange.key)
                 return
             if self._stop_event.is_set():
                 return
@@ -139,7 +141,9 @@ class Workload:
             exchange = await self._recorder.send_query(self.select_node(member), key, identifiers)
             if exchange.is_final() or exchange.status == 409:
                 return
-            await self._sleep_randomly(RETRY_DELAY_S)
+            # A prompt retry meets the accepts that coordinators repeat for a failed gateway.
+            if exchange.status != NO_RESPONSE:
+                await self._sleep_randomly(RETRY_DELAY_S)
 
     async def _run_query_case(self) -> None:
         cases = {"plain": 60, "payment": 5, "race": 10, "conflict": 5, "repeat": 20}
