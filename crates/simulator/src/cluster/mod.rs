@@ -329,11 +329,11 @@ impl Cluster {
             outcomes = host.take_outcomes(now, &mut outbox);
             for ticket in host.new_tickets.drain(..) {
                 if let Some(timeout) = host.gateway.get_timeout(ticket) {
-                    self.network.schedule_event(
-                        sender,
-                        timeout.saturating_sub(now),
-                        Event::Timeout(ticket),
-                    );
+                    // The deadline is checked even if the gateway asks for a later timeout.
+                    let deadline = host.requests[&ticket].1 + GATEWAY_TIMEOUT;
+                    let delay = timeout.min(deadline).saturating_sub(now);
+                    self.network
+                        .schedule_event(sender, delay, Event::Timeout(ticket));
                 }
             }
         }
