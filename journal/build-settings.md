@@ -80,4 +80,5 @@ depends on the kernel; `FilePmdMapped` in `/proc/PID/smaps` tells.
 | Linux 6.18 without `CONFIG_READ_ONLY_THP_FOR_FS` | none: `MADV_COLLAPSE` fails with `EINVAL` |
 
 All figures above are therefore without huge code pages, and their gain is still unmeasured. The debug line "no huge pages
-for code" with `ENOMEM` appears on both kernels, even where they work: the range includes the unmapped gap between two segments.
+for code" with `ENOMEM` appeared on both kernels, even where they worked: the range included the unmapped gap between two segments.
+The request is now made for one page at a time, and the line appears only if every page fails.
