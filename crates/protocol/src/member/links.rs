@@ -356,7 +356,6 @@ mod tests {
             threshold: 3,
             ..Links::default()
         };
-        links.tuning.spare_share_senders = 1;
         for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
                 echo: Some(0),
@@ -384,8 +383,12 @@ mod tests {
             links.insert(node, 0);
             links.handle_status(node, status, 10_000);
         }
-        let route = links.list_routes(0, 0, 1, 10_000).next().unwrap().0;
-        assert_eq!(route.share_senders & 0b11101, 0b11100);
-        assert_eq!(route.opening_time, 10_000);
+        for (spare_count, expected_senders) in [(0, 0b11100), (1, 0b11110)] {
+            links.tuning.spare_share_senders = spare_count;
+            links.refresh(10_000);
+            let route = links.list_routes(0, 0, 1, 10_000).next().unwrap().0;
+            assert_eq!(route.share_senders, expected_senders);
+            assert_eq!(route.opening_time, 10_000);
+        }
     }
 }
