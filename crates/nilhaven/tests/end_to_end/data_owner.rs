@@ -1,6 +1,11 @@
 //! A node that is given another group's data directory.
 
-use crate::harness::{TestCluster, build_command, run_failing};
+use std::path::Path;
+
+use nilhaven_manifest::{MemberId, NodeId, SignedManifest};
+use nilhaven_node::claim_data_directory;
+
+use crate::harness::{TestCluster, TestDirectory, build_command, list_files, run_failing};
 
 #[test]
 fn node_refuses_the_data_directory_of_another_member_or_role() {
@@ -27,4 +32,30 @@ fn node_refuses_the_data_directory_of_another_member_or_role() {
         cluster.restart_nodes(&[name, other]);
     }
     cluster.wait_for_flags("m00-0", "mule", 6, 1);
+}
+
+#[test]
+fn version_1_owner_markers_are_read() {
+    let genesis = include_bytes!("../../../manifest/tests/fixtures/v1-genesis.json");
+    let genesis = SignedManifest::from_bytes(genesis).unwrap();
+    let member = NodeId::Member {
+        member: MemberId(2),
+        node: 1,
+    };
+    let aggregator = NodeId::Aggregator {
+        aggregator: 1,
+        committee: 0,
+    };
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/owner-v1");
+    for (role, owner, other) in [
+        ("member", member, aggregator),
+        ("aggregator", aggregator, member),
+    ] {
+        let directory = TestDirectory::create();
+        for path in list_files(&fixtures.join(role)) {
+            std::fs::copy(&path, directory.join(path.file_name().unwrap())).unwrap();
+        }
+        assert!(claim_data_directory(&directory, other, genesis.manifest()).is_err());
+        claim_data_directory(&directory, owner, genesis.manifest()).unwrap();
+    }
 }
