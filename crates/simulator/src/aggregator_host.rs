@@ -18,7 +18,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::disk::{Disk, SimulatedStore};
-
 use crate::{DiskFault, Frame, Mode, SimulationRng};
 
 /// The tick interval without a coordinator.

@@ -13,6 +13,7 @@ use nilhaven_scoring::ScoringInjection;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
 
+use crate::cluster::LOAD_NODES_PER_MEMBER;
 use crate::{
     Cluster, Delays, DiskFault, Mode, Request, Scenario, SimulationRng, Statistics, Violation,
 };
@@ -154,10 +155,10 @@ impl Run {
         let (mut aggregators, mut gateways): (Vec<_>, Vec<_>) = (cluster.list_nodes().into_iter())
             .partition(|node| matches!(node, NodeId::Aggregator { .. }));
         aggregators.shuffle(&mut rng);
-        let mut members: Vec<_> = gateways.chunks(3).collect();
+        let mut members: Vec<_> = gateways.chunks(LOAD_NODES_PER_MEMBER).collect();
         members.shuffle(&mut rng);
         gateways = members.concat();
-        for node in gateways.drain(..3 * load.absent_member_count) {
+        for node in gateways.drain(..LOAD_NODES_PER_MEMBER * load.absent_member_count) {
             cluster.crash_node(node, DiskFault::UnsyncedLost);
         }
         cluster.run_for(START_TIME);
@@ -187,7 +188,7 @@ impl Run {
 
     fn kill_gateways(&mut self, count: usize) {
         for index in (0..count).rev() {
-            let killed = self.gateways.remove(3 * index);
+            let killed = self.gateways.remove(LOAD_NODES_PER_MEMBER * index);
             self.kill_node(killed);
             // The clients never get the refusals that closing its links has caused.
             self.cluster.outcomes.clear();

@@ -141,21 +141,13 @@ fn start_request(
 #[cfg(test)]
 mod tests {
     use http::Method;
-    use nilhaven_workload::Target;
-    use tokio::net::TcpListener;
 
     use super::*;
-    use crate::NodeEndpoint;
+    use crate::client::bind_test_node;
 
     #[tokio::test]
     async fn connection_that_closed_while_idle_does_not_fail_the_next_request() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = NodeEndpoint {
-            target: Target::MemberNode { member: 0, node: 0 },
-            url: format!("http://{}", listener.local_addr().unwrap()),
-            api_token: "token".into(),
-            ca_certificates: Arc::default(),
-        };
+        let (listener, origin) = bind_test_node().await;
         // Closes each connection after one response.
         tokio::spawn(async move {
             loop {
@@ -169,10 +161,7 @@ mod tests {
                 while connection.accept().await.is_some() {}
             }
         });
-        let (origin, multiplexer) = (
-            Origin::new(&endpoint, b"h2").unwrap(),
-            Multiplexer::default(),
-        );
+        let multiplexer = Multiplexer::default();
         let request = Request::new(Method::GET, "/", "");
 
         for _ in 0..2 {

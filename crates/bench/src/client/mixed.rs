@@ -101,12 +101,11 @@ impl MixedConnections {
 #[cfg(test)]
 mod tests {
     use http::Method;
-    use nilhaven_workload::Target;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::{TcpListener, TcpStream};
+    use tokio::net::TcpStream;
 
     use super::*;
-    use crate::NodeEndpoint;
+    use crate::client::bind_test_node;
 
     const HTTP1_STATUS: u16 = 201;
     const HTTP2_STATUS: u16 = 202;
@@ -133,19 +132,13 @@ mod tests {
 
     #[tokio::test]
     async fn http2_carries_the_requests_that_find_no_open_idle_connection() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = NodeEndpoint {
-            target: Target::MemberNode { member: 0, node: 0 },
-            url: format!("http://{}", listener.local_addr().unwrap()),
-            api_token: "token".into(),
-            ca_certificates: Arc::default(),
-        };
+        let (listener, origin) = bind_test_node().await;
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 tokio::spawn(serve_connection(stream));
             }
         });
-        let origin = Arc::new(Origin::new(&endpoint, b"h2").unwrap());
+        let origin = Arc::new(origin);
         let connections = MixedConnections {
             connection_permits: Arc::new(Semaphore::new(1)),
             ..Default::default()

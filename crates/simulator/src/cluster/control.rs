@@ -169,13 +169,11 @@ impl Cluster {
 
     /// Closes the links of `node` to other organizations, and opens them again.
     pub fn reset_links(&mut self, node: NodeId) {
-        let peers = self
-            .aggregators
-            .keys()
-            .copied()
-            .filter(|&peer| peer != node);
-        for peer in Vec::from_iter(peers.filter(|_| self.aggregators.contains_key(&node))) {
-            self.disconnect_coordinator(peer, node);
+        if self.aggregators.contains_key(&node) {
+            let peers = self.aggregators.keys().copied();
+            for peer in Vec::from_iter(peers.filter(|&peer| peer != node)) {
+                self.disconnect_coordinator(peer, node);
+            }
         }
         for (member, aggregator) in self.list_member_links(node) {
             self.disconnect_coordinator(aggregator.into(), member);

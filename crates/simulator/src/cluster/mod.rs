@@ -24,6 +24,8 @@ use crate::{Checker, Delays, Fixture, Frame, Mode, Request, START_UNIX_MS, Scena
 
 /// The number of nodes of each member in [`Mode::System`].
 pub(crate) const NODES_PER_MEMBER: u8 = 2;
+/// The same in [`Mode::Load`].
+pub(crate) const LOAD_NODES_PER_MEMBER: usize = 3;
 
 /// What a node has in either role.
 struct Machine {
@@ -95,7 +97,7 @@ impl Cluster {
         let node_count = match scenario.mode {
             Mode::Registers => 0,
             Mode::System => NODES_PER_MEMBER,
-            Mode::Load(_) => 3,
+            Mode::Load(_) => LOAD_NODES_PER_MEMBER as u8,
         };
         for member in (0..fixture.member_secrets.len() as u16).map(MemberId) {
             nodes.extend((0..node_count).map(|node| NodeId::Member { member, node }));
