@@ -212,7 +212,6 @@ impl Node {
                 self.write_interval_ms
                     .store(coordinator.get_write_interval_ms(), Relaxed);
             });
-
             let next_tick = convert_to_instant(self.coordinator.lock().get_next_tick());
             // Either end of the wait leads to a tick.
             let _ = tokio::time::timeout_at(next_tick, self.tick_rescheduled.notified()).await;

@@ -17,14 +17,14 @@ use rand::{Rng, RngExt, TryCryptoRng, TryRng};
 /// Batch compression asserts that a product of nonzero factors is nonzero, which always holds.
 const BRANCHES_PER_COMPRESSION: usize = 1;
 
-fn mark<T: ?Sized>(value: &mut T, state: MemState) {
+fn set_memory_state<T: ?Sized>(value: &mut T, state: MemState) {
     let length = size_of_val(value);
     mark_memory(std::ptr::from_mut(value).cast(), length, state)
         .expect("this program must run under Valgrind's Memcheck");
 }
 
 fn mark_secret<T>(mut value: T) -> T {
-    mark(&mut value, MemState::Undefined);
+    set_memory_state(&mut value, MemState::Undefined);
     value
 }
 
@@ -44,7 +44,7 @@ impl TryRng for SecretRng {
 
     fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
         rand::rng().fill_bytes(bytes);
-        mark(bytes, MemState::Undefined);
+        set_memory_state(bytes, MemState::Undefined);
         Ok(())
     }
 }
@@ -73,13 +73,13 @@ fn check_request(client: &Client, shares: &[KeyShare], verification: Verificatio
     let (blinds, mut elements) = assert_secret_uses("blind", BRANCHES_PER_COMPRESSION, || {
         client.blind(&inputs, verification, &mut SecretRng)
     });
-    mark(&mut elements[..], MemState::Defined);
+    set_memory_state(&mut elements[..], MemState::Defined);
     let evaluations = [0, 2, 3].map(|aggregator| {
         let share = mark_secret(shares[usize::from(aggregator)].clone());
         let mut evaluation = assert_secret_uses("evaluate", BRANCHES_PER_COMPRESSION, || {
             share.evaluate(&elements).unwrap()
         });
-        mark(&mut evaluation[..], MemState::Defined);
+        set_memory_state(&mut evaluation[..], MemState::Defined);
         (aggregator, evaluation)
     });
     let partials: [(u8, &[Element]); 3] = evaluations

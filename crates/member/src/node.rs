@@ -200,7 +200,7 @@ impl Node {
         }
     }
 
-    /// Gives the links and the store a moment to come up. Until the node listens, clients fail over to its
+    /// Waits up to [`START_TIMEOUT`] for the links and the store. Until the node listens, clients fail over to its
     /// siblings at once; a listening node would refuse queries without links, and be slow while it starts.
     pub async fn wait_for_start(&self) {
         let deadline = Instant::now() + START_TIMEOUT;

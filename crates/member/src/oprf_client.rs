@@ -11,7 +11,6 @@ use nilhaven_node::{INLINE_ELEMENT_LIMIT, run_in_bulk_pool};
 use nilhaven_protocol::member::{AggregatorNode, Completion, KeyChecks, KeyState};
 use nilhaven_protocol::message::{Allowance, Outbox, Rejection};
 use nilhaven_protocol::time::Micros;
-
 use parking_lot::Mutex;
 
 use crate::exchange::Exchange;

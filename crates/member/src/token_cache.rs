@@ -57,7 +57,7 @@ pub struct PendingToken {
 }
 
 impl PendingToken {
-    /// Returns whether the lookup created the request. Its caller must then see to one call of
+    /// Returns whether the lookup created the request. Its caller must then arrange one call of
     /// [`TokenCache::take_request`].
     pub fn is_first_of_request(&self) -> bool {
         self.index == 0 && !self.is_joined

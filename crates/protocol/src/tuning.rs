@@ -35,12 +35,13 @@ pub struct Tuning {
     pub aggregator_wake_interval_us: u16,
     /// The wait for a thread above which gateways refuse part of their queries as `overloaded`.
     pub queue_target_ms: u16,
-    /// How many acceptors beyond a quorum send their shares promptly. A busy acceptor lets the others'
-    /// shares wait for up to five write intervals (journal/wake-ups.md).
+    /// How many acceptors beyond a quorum send their shares promptly. The others' shares may wait for
+    /// five write intervals, and so does a query that needs one. It is 0 because prompt shares cost
+    /// packets; raise it if acceptors are often late and CPU time is plentiful (journal/wake-ups.md).
     pub spare_share_senders: u8,
     /// How many aggregators of a committee coordinate while they are healthy and near enough. With 2,
-    /// batches are fewer, but queries are slower and a failure loses more. By default all coordinate
-    /// (journal/failure-detection.md).
+    /// batches are fewer, but queries are slower and a failure loses more, so by default all coordinate.
+    /// Lower it if batch frames exhaust the members' CPU time (journal/failure-detection.md).
     pub preferred_coordinator_count: Option<u8>,
     /// How many other aggregators, at most 2, get a copy of each query, and finish it if its coordinator
     /// fails (journal/takeover.md).
@@ -48,7 +49,7 @@ pub struct Tuning {
     /// Whether batch and wake intervals grow at a high query rate, and while threads wait for a core.
     pub adaptive_intervals: bool,
     /// The most that a busy aggregator node waits between two writes to one member node, so that
-    /// replies share packets. The wait grows with the node's load.
+    /// replies share packets. The wait grows with the committee's query rate.
     pub max_write_interval_ms: u8,
 }
 
@@ -62,7 +63,6 @@ impl Default for Tuning {
             token_cache_capacity: 65_536,
             member_wake_interval_us: 1_200,
             aggregator_wake_interval_us: 600,
-
             queue_target_ms: 12,
             spare_share_senders: 0,
             preferred_coordinator_count: None,

@@ -123,7 +123,9 @@ impl Replica {
             tokio::select! {
                 Ok(()) = vote_syncs.changed() => {
                     self.raft.runtime_config().elect(false);
-                    resume_at = vote_syncs.borrow_and_update().map(|duration| Instant::now() + duration.mul_f64(rand::random_range(DEFERRAL_IN_SYNCS)));
+                    resume_at = vote_syncs.borrow_and_update().map(|duration| {
+                        Instant::now() + duration.mul_f64(rand::random_range(DEFERRAL_IN_SYNCS))
+                    });
                 }
                 () = tokio::time::sleep_until(resume_at.unwrap_or_else(Instant::now)), if resume_at.is_some() => {
                     self.raft.runtime_config().elect(true);

@@ -143,7 +143,6 @@ impl Endpoint {
             bind_listener(address).map_err(|cause| StartError::Listen { address, cause })
         });
         let listener = listener.transpose()?;
-
         let shared = Arc::new(Shared {
             local,
             local_address: listener

@@ -101,7 +101,7 @@ impl<S: DecisionStore> Acceptor<S> {
         self.versions = versions;
     }
 
-    /// Handles a message that has passed [`Message::decode`]. A request for values gives a page
+    /// Handles a message that has passed [`crate::message::Message::decode`]. A request for values gives a page
     /// that the caller must read and send.
     pub fn handle_message(
         &mut self,
@@ -197,7 +197,6 @@ impl<S: DecisionStore> Acceptor<S> {
         self.registers.accept(&accept.proposal, &mut votes)?;
 
         let aggregator = self.position.aggregator;
-
         let indices: Vec<usize> = (0..entries.len()).filter(|&index| votes[index]).collect();
         let all_shares = checked.compute_shares(aggregator, &indices);
         let mut deliveries: Vec<(NodeId, Urgency, &QueryShares)> =

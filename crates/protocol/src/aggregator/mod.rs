@@ -7,7 +7,6 @@ mod absences;
 mod acceptor;
 mod collection;
 mod coordinator;
-
 mod peers;
 mod position;
 mod proposer;

@@ -304,7 +304,7 @@ impl Responders {
         linked
     }
 
-    /// Call it about every 100 ms.
+    /// Returns the current estimates. [`BEST_TIME_DRIFT`] assumes one call about every 100 ms.
     pub fn estimate_batch_times(&mut self, consortium: &Consortium, now: Micros) -> BatchTimes {
         let excess_times: Vec<Micros> = (self.members.values_mut())
             .filter_map(|replicas| replicas.update_excess_time(now))

@@ -16,7 +16,6 @@ const ELEMENT_TIME: Micros = 100;
 const MAX_TYPICAL_ELEMENTS: usize = 32;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
-
 /// The least time past the round trip after which a request is hedged.
 const MIN_HEDGE_MARGIN: Micros = 8 * MILLISECOND;
 /// How many requests to unsuspected servers a gateway may hedge beyond its budget.
@@ -81,7 +80,6 @@ impl Evaluation {
     pub fn poll(
         &mut self,
         links: &mut Links,
-
         now: Micros,
         outbox: &mut Outbox,
     ) -> Option<Result<Partials, Rejection>> {
@@ -127,7 +125,6 @@ impl Evaluation {
                 Allowance::Live => ELEMENT_TIME * self.message.elements.len() as Micros,
                 Allowance::Import => IMPORT_QUEUE_TIME,
             };
-
             self.requests.push(Request {
                 server,
                 sent_at: now,

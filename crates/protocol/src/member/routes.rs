@@ -33,7 +33,6 @@ pub(super) fn rank_routes(
     links: &[Link],
     tuning: &Tuning,
     threshold: usize,
-
     now: Micros,
 ) -> Vec<Route> {
     let nodes: SmallVec<[(&Link, &Status); 8]> = links

@@ -16,7 +16,7 @@ pub enum CoordinatorMessage {
     Heartbeat(Heartbeat),
     /// Paxos phase 1b.
     Promise(Promise),
-    /// Copies of the queries of one batch, for their successor.
+    /// Copies of newly admitted queries, for their successor.
     Handoff(Handoff),
 }
 

@@ -16,7 +16,6 @@ use super::schema::Progress;
 use super::snapshot::{Snapshot, SnapshotData, SnapshotSource};
 use super::state::State;
 use super::transaction::Transaction;
-
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, LogId, SnapshotMeta, StoredMembership, Types};
 

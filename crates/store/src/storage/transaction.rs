@@ -7,7 +7,6 @@ use std::io;
 
 use foldhash::HashMap;
 use nilhaven_crypto::Token;
-
 use openraft::EntryPayload;
 
 use super::schema::{

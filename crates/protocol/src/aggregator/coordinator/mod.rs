@@ -15,7 +15,6 @@ use self::takeover::Origin;
 use super::absences::Absences;
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
-
 use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
 use super::position::Position;
 use super::proposer::Proposer;
@@ -258,7 +257,6 @@ impl Coordinator {
                     node,
                     submit,
                 };
-
                 if let Err(rejection) = self.admit_query(query, Origin::Gateway, now) {
                     outbox.send(
                         sender,

@@ -3,7 +3,6 @@
 //! A takeover is an ordinary second attempt under a higher ballot, so safety does not depend on it.
 
 use super::Coordinator;
-
 use crate::aggregator::standby::Orphan;
 use crate::message::{CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes};
 use crate::time::{MILLISECOND, Micros, Now};

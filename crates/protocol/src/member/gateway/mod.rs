@@ -5,7 +5,6 @@ mod queries;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_manifest::{MemberId, MemberSecrets};
@@ -63,7 +62,6 @@ pub struct Gateway {
     evaluations: HashMap<Ticket, Evaluation>,
     submissions: HashMap<Ticket, Submission>,
     tickets_by_query: HashMap<QueryId, SmallVec<[Ticket; 2]>>,
-
     is_responder_ready: bool,
     next_ping_at: Micros,
     /// Finished operations, for the owner to drain.
@@ -81,7 +79,6 @@ impl Gateway {
             evaluations: HashMap::default(),
             submissions: HashMap::default(),
             tickets_by_query: HashMap::default(),
-
             is_responder_ready: false,
             next_ping_at: 0,
             completions: Vec::new(),
@@ -98,7 +95,6 @@ impl Gateway {
     /// Replaces the manifest versions after a new one was installed.
     pub fn set_versions(&mut self, versions: Versions<MemberSecrets>) {
         self.links.threshold = versions.get_newest().get_threshold();
-
         self.versions = versions;
         self.next_ping_at = 0;
     }
