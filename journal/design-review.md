@@ -44,3 +44,41 @@ share no run of 6 lines.
 Every dependency between crates points down the table in [Architecture](../docs/architecture.md#crates), and every
 declared library is used. The script's two reports of unused libraries were wrong: `rustls-webpki` is imported as
 `webpki`, and `hex` is named only in a serde attribute.
+
+## Second review: the changes after `53a2609`
+
+The review above covered that commit. This one read every later change of the code, up to `15a7bdb`, with the same scripts,
+and compared the manual with the code. The clone detector found 5 new pairs. Dependencies still point down, and every journal
+entry and commit that a file names exists.
+
+| finding | change |
+|---|---|
+| The simulator checked a query's deadline at the timeout that the gateway reported. Before the load mode it used its own 191 ms, so a gateway that reported a later timeout had begun to pass. | The check runs at the earlier of the two. A new mutation extends the timeout by 5 ms. |
+| No test pinned the name of a data directory's owner marker. With another name, a node would take any existing directory for unowned. | Fixtures and a test. |
+| `collection.rs` had 427 lines, and both hedged requests and closed queries. The end-to-end privacy tests had 485. | Split by job. |
+| The request for huge code pages logged `ENOMEM` even where it worked. | One request for each page ([build settings](build-settings.md)). |
+| Two tests of the benchmark's client built the same listener, and the simulator's load mode had its node count in four places. | One function, and one constant. |
+| `spare_share_senders` and `preferred_coordinator_count` did not say when to change them. | Notes. |
+| An unused dependency of the fuzz targets; outdated comments; 20 blank lines left by edits, which rustfmt keeps. | Removed or rewritten. |
+| The manual had the old failure detection time and phone cost, and lacked shared OPRF requests, three workloads and two metrics. | Rewritten. |
+
+### Edits to existing tests
+
+Each was compared with its earlier form. Only the simulator's deadline had become less strict.
+
+| edit | assessment |
+|---|---|
+| `04f843e` set `spare_share_senders = 1` in the test of the senders' order. | It restored the test's precondition, and changed no assertion. That assertion ignored one acceptor; it now compares all five, with 0 and 1 spare senders. |
+| The fault driver replaces a disk by renaming directories. | The node is killed at the same time and restarts from the same bytes. The other nodes' syncs are no longer disturbed, so losses in `faults.toml` before and after `6dc679c` are not comparable. |
+| Index tests reopen the directory after a snapshot, and no longer call `Index::clear`. | The methods that they used are gone. They still assert that an invalid stream changes neither the files nor the entries. |
+| The generator's tests select HTTP/2. | That was the default that they tested. The mixed mode has its own test, and the end-to-end benchmarks use it. |
+| Sample reports are confirmed in 2025 instead of 2027. | A `confirmed_at` far in the future is now refused, which has its own tests. |
+| Two mutations name `select_outbox`, the wire fixture is of version 2, and a link reset also reaches the committee's peers. | The same rules and messages, and one more fault. |
+
+### Kept
+
+| finding | why |
+|---|---|
+| `proposer.rs` and the coordinator's `mod.rs` have about 415 lines. | Each is one state machine, and the proposer's safety argument needs its phases in view together. |
+| `StoredReport` lists its fields in both directions of its serde code. | That is the disk layout, which must not follow `ValidReport`. It replaced two conversions in `member`, and the first review's objection to nesting. |
+| The HTTP backend traits now provide the methods that benchmarks do not support. | It removed three copies of the stubs. The cost is that a node's backend which omits a method still compiles; the end-to-end tests call each. |
