@@ -18,6 +18,8 @@ const CALM_TIME: Micros = 700 * MILLISECOND;
 const OVERDUE_LATENCY: Micros = GATEWAY_TIMEOUT - MILLISECOND;
 /// How long an overdue query counts as evidence of congestion.
 const OVERDUE_MEMORY: Micros = 80 * MILLISECOND;
+/// Overdue queries are evidence only if at least one in this many recent queries was overdue.
+const OVERDUE_PERIOD: usize = 50;
 const MIN_LIMIT: usize = 4;
 const MAX_LIMIT: usize = 8_192;
 
@@ -39,6 +41,9 @@ pub struct Admission {
     /// The most queries in flight since the last adjustment.
     peak_count: usize,
     adjusted_at: Micros,
+    /// Recently ended queries, and those of them that were overdue. Each adjustment halves both.
+    released_count: usize,
+    overdue_count: usize,
     overdue_until: Micros,
     congested_at: Micros,
     uncongested_at: Micros,
@@ -55,6 +60,8 @@ impl Admission {
             limit: MAX_LIMIT,
             peak_count: 0,
             adjusted_at: 0,
+            released_count: 0,
+            overdue_count: 0,
             overdue_until: 0,
             congested_at: 0,
             uncongested_at: 0,
@@ -88,7 +95,10 @@ impl Admission {
     /// Ends a query that was received at `received_at`.
     pub fn release(&mut self, received_at: Micros, now: Micros) {
         self.in_flight_count -= 1;
-        if now >= received_at + OVERDUE_LATENCY {
+        self.released_count += 1;
+        let is_overdue = now >= received_at + OVERDUE_LATENCY;
+        self.overdue_count += usize::from(is_overdue);
+        if is_overdue && self.overdue_count * OVERDUE_PERIOD >= self.released_count {
             self.overdue_until = now + OVERDUE_MEMORY;
         }
     }
@@ -123,6 +133,8 @@ impl Admission {
         };
         self.limit = limit.clamp(MIN_LIMIT, MAX_LIMIT);
         self.peak_count = self.in_flight_count;
+        self.released_count /= 2;
+        self.overdue_count /= 2;
         self.adjusted_at = now;
     }
 }
@@ -201,6 +213,33 @@ mod tests {
             assert!(refusals.len() > 100, "{} refusals", refusals.len());
             assert!((EPISODE.start..EPISODE.start + SECOND / 2).contains(&refusals[0]));
             assert!(refusals[refusals.len() - 1] < EPISODE.end + 2 * SECOND);
+        }
+    }
+
+    #[test]
+    fn rare_overdue_queries_at_a_busy_gateway_refuse_nothing() {
+        let mut admission = Admission::new(TARGET);
+        let mut in_flight = VecDeque::new();
+        for index in 1..20_000 {
+            let now = SECOND + index * 200;
+            assert!(
+                admission.try_admit(TARGET / 2, now),
+                "query {index} was refused"
+            );
+            in_flight.push_back(now);
+            if let Some(received_at) =
+                in_flight.pop_front_if(|time| now >= *time + 150 * MILLISECOND)
+            {
+                let is_overdue = index % 200 == 0;
+                admission.release(
+                    if is_overdue {
+                        now - GATEWAY_TIMEOUT
+                    } else {
+                        received_at
+                    },
+                    now,
+                );
+            }
         }
     }
 
