@@ -40,3 +40,11 @@ them and 8 MB without (test-clusters.md). The runs on separate machines were not
 
 A killed process frees its memory before it closes its sockets. That was left alone: a power loss closes nothing either, so
 clients need their hedge in any case.
+
+## The shared disk
+
+A later comparison, at 12,000 queries/s on a machine with a quiet host, points to the disk after all. The restart of ten
+nodes from empty disks lost 1,760 queries with the cluster's directory on the disk, and 3 with it on tmpfs, one run each.
+Without admission control it lost 2,407, and without the allocator's huge pages 604 and 1,174, so neither is the cause.
+A starting node creates two databases and installs a snapshot, with many syncs, on the device that all five acceptors wait for.
+Which of those syncs matter was not traced. Aggregators in a real network share no disk with members.

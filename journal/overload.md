@@ -28,3 +28,26 @@ third before the feedback arrives.
 
 The limit is on queries in flight rather than on their rate, because a lower limit stops admissions at once, and equal
 limits are a fair share without any coordination.
+
+## Telling a surge from a disturbance
+
+One waiting time of 150 ms was wrong in both directions. A burst flooded the machine before anything was refused, and a short
+stall of the shared disk was followed by refusals. Near the highest rate admission itself was the limit: at 30,000
+queries/s, two runs gave 0.9993 and 0.9998 with it and one gave 0.99999 without.
+
+A gateway now compares its arrivals with its recent rate, in a leaky bucket. After a surge 35 ms of congestion suffice, and
+otherwise it takes 360 ms. `overload.toml`, one run each, on the machine without IFMA:
+
+| rule | late in the burst's first second | verdicts per second from its third | late then |
+|---|---|---|---|
+| 150 ms always (15a7bdb) | 9,029 of 48,000 | 23,000 to 29,000 | 0.6% |
+| surge detection, with half the queue target during a surge (696ad28) | 5,059 | 27,000 to 30,000 | 0.3% |
+| **surge detection, with the whole target** (bc3fdfa) | 4,883 | 27,000 to 31,000 | 0.4% |
+
+Half the target was wrong: after a step to 27,000/s, which the machine sustains, it refused 0.9% with no query late. The
+first second is still not clean. Every gateway admits three times its usual load until it has seen the evidence, and that work
+alone takes the machine over 100 ms.
+
+On separate machines, at 120,000 queries/s, three quarters of the misses were refusals by gateways whose threads were a third
+busy (scale-runs.md). At 6,600 queries/s some query is always overdue, and one wake-up's work takes over 2 ms. Overdue
+queries now count only if they are 2% of the recent ones (f442dca).

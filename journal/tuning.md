@@ -7,6 +7,8 @@ Each was changed alone, on `steady.toml` with 1 million identifiers, for 5 or 6 
 virtual machine without AVX-512 IFMA. Each row is one run, so the two default rows show the noise: 20 us of CPU, 6 ms
 of p50 and one responder. Wake intervals then defaulted to 1,000 us (member) and 500 us (aggregator).
 
+The defaults under "Decisions" have since changed for wake intervals and share senders; wake-ups.md has those runs.
+
 ## Each key alone, at 12,000 queries/s
 
 Every run had a verdict fraction of 1.0 and no violation.

@@ -57,7 +57,7 @@ Not built:
 
 - **Relaying** OPRF requests and shares through the nearest aggregator, whose peer links are batched anyway. It would cut
   the gateway's frames from 11 to 4, for an estimated 300 to 400 us. It adds two hops, about 17 ms, and near saturation
-  the deadline is as scarce as the cores. It is the next thing to try.
+  the deadline is as scarce as the cores. Pacing the writes, below, was built instead.
 - **Curve arithmetic on eight points at once** with IFMA, an estimated threefold gain (oprf.md). No maintained library
   has it, and the project writes no primitives.
 
@@ -69,3 +69,63 @@ run each, on a day when this machine's host was busy): `verdict_fraction` went f
 1,935 to 2,442 us. Turning pacing off as well gave 0.14. The rule also fires on a normal network under load, where more
 batches make things worse, so it was reverted; it is in the commit "Batch urgent queries sooner, and route quiet gateways
 to the nearest coordinator". Such a network needs fewer hops, not shorter waits.
+
+## Fewer packets per query
+
+At 24,000 queries/s the machine used 27.8 cores, 8.4 of them for curve arithmetic, and sent about 200,000 packets a second.
+Kernel, Tokio, TLS and allocator time came to about 45 us per packet. Much of that does not depend on the rate: 4,000
+queries/s with 1 ms of pacing already took 16 cores. On paper, at 36,000 queries/s, a relay saves 80,000 packets a second
+for 23 ms, and longer waits on the direct links save 45,000 packets and 7,000 wake-ups for 20 ms. The second needs no new
+failure handling, and it also bounds the packets of an aggregator on its own machine, so it was chosen.
+
+| change | what it does |
+|---|---|
+| merged OPRF requests (f759d7e) | the identifiers that one wake-up of a gateway reads go into one request. From 2 to 8 elements, the curve time per identifier falls by 8% (oprf.md) |
+| paced writes (d03ab3e) | a reply causes no write until an interval after its link's last one, and leaves with any other write. An idle link is not delayed |
+| spare shares | acceptors beyond the nearest quorum pace their shares five times as long. They cost few packets, and need no failure detector: they are there at most 30 ms after the missing ones |
+| a separate lock for OPRF quotas (5274d35) | aggregator threads made 15,000 `sched_yield` calls a second, presumably on the coordinator's lock. Not measured by itself |
+
+The build machine was too noisy to rank these: one unchanged binary gave verdict fractions of 0.997 and 0.52 at 24,000/s,
+twenty minutes apart. The rest of this entry is from the machine without IFMA, `steady.toml` for 5 s, one run per cell.
+The first series (f2b4975) has admission off and fixed intervals: 5 ms at members, 2 ms at aggregators, 20 ms batches.
+
+| change | CPU at 18,000/s, us | CPU at 26,000/s, us | verdict fraction there | p50 there, ms |
+|---|---|---|---|---|
+| none | 1,042 | 892 | 0.998 | 151 |
+| members 8 ms | 859 | 861 | 0.99998 | 160 |
+| aggregators 1 ms | 1,025 | 936 | 0.970 | 155 |
+| aggregators 3.5 ms | 961 | 910 | 0.9994 | 153 |
+| batches 30 ms | 973 | 863 | 0.995 | 156 |
+| no successors | 924 | 910 | 0.998 | 153 |
+| two coordinators | contended | 849 | 1.0 | 156 |
+| 4 aggregator threads instead of 8 | 885 | 881 | 0.988 | 156 |
+
+The runs without write pacing, and with twice as much, fell into a minute in which the host took an eighth of the cores.
+**Write pacing therefore has no figure of its own.**
+
+Wrong guesses:
+
+- *Pinning each member node to one core keeps its cache warm.* It cost 985 us against 893, on the build machine.
+- *`SCHED_BATCH` and a lower priority for members shorten the aggregators' waits.* Their wait for a core rose from 16.8 to
+  17.7 thread-seconds per second.
+- *One responder node for all coordinators, so that it handles several batches per wake-up.* 1,101 against 1,124 and 1,174 us
+  at 12,000/s, and no gain at 30,000. Not kept.
+- *The machine can be filled.* Verdicts start to fail when the nodes use about 25 of the 32 cores. Some 15% stays idle while
+  dozens of threads are runnable, and each wait for a core is part of a query's latency.
+
+## Intervals that follow the rate
+
+Intervals first grew only with a thread's oversleep. By the time that shows, queues already cost the latency that the longer
+interval was to spend. And the same rule held members at about 3 ms at the peak rate, where cores are plentiful.
+
+| base intervals, ms | rule | p50 and CPU at 12,000/s | verdict fraction at 30,000/s |
+|---|---|---|---|
+| 2 and 1 | 6 times the oversleep, up to threefold | 132.1, 130.4 ms; 1,312, 1,220 us | 0.917, 0.992 |
+| 2 and 1 | 10 times, up to fourfold | 134.7, 133.8 ms; 1,174, 1,124 us | 0.9993, 0.9998 |
+| 1 and 0.5 | 10 times, up to sevenfold | 128.9 ms; 1,200 us | 0.9997 |
+| 1 and 0.5 | fixed | 121.1 ms; 1,490 us | not run |
+| **1.2 and 0.6** | the query rate above 14,000/s, or 10 times the oversleep above 0.35 ms; up to sixfold | 122.4 ms; 1,640 us | 0.981, 0.911, 0.9993, with the admission rules of overload.md in development |
+
+This is a real trade-off, and the default takes the latency. At the peak rate it costs about 40% more CPU time than the
+second row, which is six cores over 125 machines, and returns 11 ms that a failover can use. `member_wake_interval_us = 2000`
+and `aggregator_wake_interval_us = 1000` go the other way. The highest rate is not shown to differ.
