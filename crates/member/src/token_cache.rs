@@ -29,6 +29,8 @@ struct Misses {
     /// The result that each identifier's token will be in, and its index there.
     pending: HashMap<NormalizedIdentifier, (SharedResult, usize)>,
     unsent: VecDeque<Request>,
+    /// The number of calls of [`TokenCache::clear`].
+    generation: u64,
 }
 
 /// Distinct identifiers to evaluate together.
@@ -38,6 +40,8 @@ pub struct Request {
     /// The latest timeout of the callers that added an identifier.
     pub timeout_at: Micros,
     result: SharedResult,
+    /// The cache's generation when the evaluation started.
+    generation: u64,
 }
 
 /// The state of one identifier.
@@ -83,7 +87,9 @@ impl TokenCache {
         if let Some(token) = self.tokens.get(identifier) {
             return Lookup::Hit(token);
         }
-        let Misses { pending, unsent } = &mut *self.misses.lock();
+        let Misses {
+            pending, unsent, ..
+        } = &mut *self.misses.lock();
         let mut is_joined = true;
         let (result, index) = pending.entry(identifier.clone()).or_insert_with(|| {
             is_joined = false;
@@ -104,12 +110,30 @@ impl TokenCache {
 
     /// Closes the oldest unsent request, which the caller must evaluate and complete.
     pub fn take_request(&self) -> Option<Request> {
-        self.misses.lock().unsent.pop_front()
+        let mut misses = self.misses.lock();
+        Some(Request {
+            generation: misses.generation,
+            ..misses.unsent.pop_front()?
+        })
     }
 
     /// Caches the tokens of `request`, and passes `result` to the callers that wait.
-    pub fn complete_request(&self, request: Request, result: Result<Vec<Token>, Rejection>) {
+    ///
+    /// Tokens whose evaluation started before a [`Self::clear`] may be wrong too. They are discarded,
+    /// and the request is returned for the caller to evaluate and complete again.
+    #[must_use]
+    pub fn complete_request(
+        &self,
+        request: Request,
+        result: Result<Vec<Token>, Rejection>,
+    ) -> Option<Request> {
         let mut misses = self.misses.lock();
+        if result.is_ok() && request.generation != misses.generation {
+            return Some(Request {
+                generation: misses.generation,
+                ..request
+            });
+        }
         for (index, identifier) in request.identifiers.into_iter().enumerate() {
             misses.pending.remove(&identifier);
             if let Ok(tokens) = &result {
@@ -120,9 +144,13 @@ impl TokenCache {
             .result
             .set(result)
             .expect("completion consumes the request");
+        None
     }
 
+    /// Discards the cached tokens, and those of the requests that are being evaluated.
     pub fn clear(&self) {
+        let mut misses = self.misses.lock();
+        misses.generation += 1;
         self.tokens.clear();
     }
 }
@@ -158,7 +186,8 @@ mod tests {
         assert_eq!((request.identifiers.len(), request.timeout_at), (2, 30));
         assert!(cache.take_request().is_none());
 
-        cache.complete_request(request, Ok(vec![Token([7; 16]), Token([8; 16])]));
+        let tokens = vec![Token([7; 16]), Token([8; 16])];
+        assert!(cache.complete_request(request, Ok(tokens)).is_none());
         for (pending, expected) in pending.iter().zip([7, 8, 7]) {
             assert_eq!(pending.wait_for_token().await, Ok(Token([expected; 16])));
         }
@@ -166,6 +195,22 @@ mod tests {
             look_up_device(&cache, 1, 0),
             Lookup::Hit(Token([8, ..]))
         ));
+    }
+
+    #[tokio::test]
+    async fn tokens_evaluated_before_a_clear_reach_no_caller_and_are_not_cached() {
+        let (cache, wrong, right) = (TokenCache::new(100), Token([1; 16]), Token([2; 16]));
+        let first = expect_miss(look_up_device(&cache, 0, 0));
+        let request = cache.take_request().unwrap();
+        cache.clear();
+        let request = cache.complete_request(request, Ok(vec![wrong])).unwrap();
+        let second = expect_miss(look_up_device(&cache, 0, 0));
+
+        assert!(cache.complete_request(request, Ok(vec![right])).is_none());
+        for pending in [first, second] {
+            assert_eq!(pending.wait_for_token().await, Ok(right));
+        }
+        assert!(matches!(look_up_device(&cache, 0, 0), Lookup::Hit(token) if token == right));
     }
 
     #[test]
@@ -186,7 +231,8 @@ mod tests {
         let first = expect_miss(look_up_device(&cache, 0, 0));
         let request = cache.take_request().unwrap();
         let second = expect_miss(look_up_device(&cache, 0, 0));
-        cache.complete_request(request, Err(Rejection::QuotaExceeded));
+        let failure = Err(Rejection::QuotaExceeded);
+        assert!(cache.complete_request(request, failure).is_none());
         assert_eq!((first.is_joined, second.is_joined), (false, true));
         for pending in [first, second] {
             assert_eq!(

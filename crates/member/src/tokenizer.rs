@@ -129,16 +129,18 @@ impl Tokenizer {
         let (client, cache) = (Arc::clone(&self.client), Arc::clone(&source.cache));
         let verification = (source.select_verification)();
         tokio::spawn(async move {
-            let request = cache.take_request().expect("each request has one task");
-            let options = RequestOptions {
-                verification,
-                allowance: Allowance::Live,
-                timeout_at: request.timeout_at,
-            };
-            let result = client
-                .evaluate(request.identifiers[..].into(), options)
-                .await;
-            cache.complete_request(request, result);
+            let mut unfinished = Some(cache.take_request().expect("each request has one task"));
+            while let Some(request) = unfinished {
+                let options = RequestOptions {
+                    verification,
+                    allowance: Allowance::Live,
+                    timeout_at: request.timeout_at,
+                };
+                let result = client
+                    .evaluate(request.identifiers[..].into(), options)
+                    .await;
+                unfinished = cache.complete_request(request, result);
+            }
         });
     }
 }
