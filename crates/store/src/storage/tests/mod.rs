@@ -153,6 +153,12 @@ async fn flush_frees_the_memtables_and_keeps_the_reports() {
     tokio::time::timeout(Duration::from_secs(60), wait_for_flush)
         .await
         .unwrap();
+    drop((state, storage));
+    // The log's writer task closes its database once it runs.
+    tokio::task::yield_now().await;
+
+    let storage = open_storage(directory.path(), &options).await.unwrap();
+    let state = storage.machine.get_current().state;
     assert_eq!(
         state
             .read_reports(None, usize::MAX, usize::MAX)
