@@ -73,3 +73,59 @@ the tests open. With the manifests no longer excluded, 1,500 random byte flips i
   which the store notices only if the two keyspaces then disagree.
 - **An accept's `Debug` output** includes its zero seed. Nothing prints it.
 - Not read: the console's JavaScript, the gRPC scorer's client, the importer, and the index's lock-free tables.
+
+## Second review: `53a2609` to `86698c9`
+
+Again by a model that wrote none of the code, and from reading. It covered takeovers, repeated accepts, merged OPRF requests,
+acceptor rounds, recovery pages, the packed encodings, and the changes to the store, the index and phone numbers. Each fix
+has a test. No attack was run against a cluster.
+
+### Found and fixed
+
+| finding | who could cause it | fix |
+|---|---|---|
+| Excluding a faulty OPRF server cleared the token cache, but requests that already held its evaluation finished afterwards. Their wrong tokens were cached with no expiry, so that gateway answered `clear` for those identifiers until eviction. | a server whose key share goes bad while it runs | The cache has a generation. A request that started in an earlier one is evaluated again. |
+| Statuses carried the exact query rate of the last 100 ms, and a member can ping at will. With the token counts of its batches, a responder learned how many queries they held, and so at low rates which tokens belong together. | any member | The rate is rounded down to the steps of the wake interval, its only use: 0 below 14,260 a second. No interval changes. |
+| A takeover admitted all orphans and then sent one batch. Above 8,192 tokens every member refuses it and closes its link to the successor, just after the first coordinator has failed. Only the gateways' path checked the size, after each query. | a failure with over 1,024 queries of 8 identifiers in flight, or 3,600 of 2.3 | Batches are split where they are built. |
+| A recovery page was limited to 65,536 values, but not in bytes. A value that was proposed alone carries 8 bytes for each member, so with 40 members about 40,000 such values in one second of IDs exceed a frame. The page was dropped, and no aggregator could recover until that second expired. | a client that reuses one timestamp in its query IDs, or 1,000 members at a low rate | A page is halved until it is under 8 MiB. |
+| A request for values could repeat a bucket, or list those before its first key, and none of them counted toward the page. The source read them all into memory. | one aggregator | Buckets must ascend, and earlier ones are skipped. |
+| Each disconnected node had its own schedule of repeated accepts, which every reconnection restarted. 15 nodes could have each accept repeated about 150 times, at no cost in quota. | one member | A member's nodes share one schedule: at most ten repetitions. |
+| Empty handoffs did not count toward a successor's limit, and a status could hold a million round trips. | one aggregator | Both are refused. |
+
+### Checked and found sound
+
+- **Takeovers and ties.** Each takes a new ballot and runs phase 1, and a query leaves the proposer with its one accept, so P2
+  does not depend on any suspicion. Members use a fresh nonce for the second batch, and acceptors derive the set again (P3, P5).
+  A handoff gives an aggregator nothing that it could not do as a coordinator. A member cannot send one, and the first
+  coordinator has charged the query to its quota.
+- **Repeated accepts and shares from all acceptors.** A repetition has the same ballot, zero seed and labels, so it gives the
+  same shares. An acceptor votes on it by the usual rule, and holds the shares until its last write is synced. The zero
+  sharing makes every coefficient but the sum uniform, so n shares say no more than t.
+- **Recovery pages.** A snapshot is a list of immutable records. A bucket reads as empty only below a synced watermark, which
+  the last round then reports. That round also detects a source that reopened its disk while a page was being read.
+- **The decision index.** Replacing a superseded slot is safe for two keys with one hash in one record, since each has a slot.
+- **Masks and encodings.** The unreduced product stays below 2^64, and 126 folded terms below 2^41. Only byte arrays are cast
+  from the wire; field elements are range-checked first. The stored types and their fixtures are unchanged.
+- **Phone numbers.** I extracted every `nationalPrefixForParsing` from the metadata of `rlibphonenumber` 2.2.22. The fast path
+  declines every match in a calling code's main region, and for a number with `+` the parser uses no other region's pattern,
+  whatever the default region.
+- **The index.** Bucket positions are not stored. A received snapshot is no longer loaded first, but each file is compared with
+  its checksum before the catalog is written.
+- **`fjall` 3.1.14.** A flush that `rotate_memtable` requests syncs the journal first, like any other. The flush test now reopens
+  the store.
+- **`openraft` 0.10.2.** A heartbeat's acknowledgement counts from when it was requested, so the longer timeout cannot extend a
+  read lease. The library never cuts a heartbeat short, which the replacement of a leader that cannot receive relies on.
+
+### Left as it is
+
+- **A cheating OPRF server evades sampling.** The first review's fix assumed that a checked request looks like any other, but
+  it has one more element. A request of one element is never checked. Padding every request would cost three more evaluations
+  each. Sending the check element afterwards is as sound and hides the choice, but needs a rule for a server that then stays
+  silent. The same aggregator can already replace a token as a coordinator, so I corrected the threat model instead.
+- **The closing time in shares** tells a querier when the slowest member answered. The arrival of the shares nearly did, and P5
+  holds for known sets.
+- **One aggregator's query rate** sets a member's wake interval, up to six times the configured one.
+- **A promise has no size limit.** With about 2,000 already decided keys in one prepare and 1,000 members, it exceeds a frame, and
+  those retries time out.
+- **`Keyspace::rotate_memtable` is hidden from `fjall`'s documentation**, so a minor release may change it. The flush test would fail.
+- **`subtle`'s inline barrier** also applies to `rustls`, `hpke` and `ed25519-dalek`. Only the OPRF's compiled code was checked.

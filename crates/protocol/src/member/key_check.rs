@@ -2,7 +2,8 @@
 //!
 //! A wrong share would give wrong tokens, and so turn every verdict into `clear`. The manifest's
 //! verification share predicts a canary's evaluation. A server can recognize a canary by its timing,
-//! so a random sample of the queries' own requests is verified too.
+//! so a random sample of the queries' own requests is verified too. That detects faults, but not a
+//! server that selects requests by their size (docs/threat-model.md).
 
 use std::collections::BTreeMap;
 
