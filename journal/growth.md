@@ -7,11 +7,11 @@ figure here is extrapolated from those runs or from a component's benchmark, and
 
 The manifest allows 1,024 members, and the packed sum has room for 16,383, so no format changes. Every query still goes to
 every member, so the cost of the fan-out grows 25 times from 40 members, and the OPRF's does not grow at all.
-Assume 12,000 queries/s of 2.3 identifiers, 3 nodes per member, one committee and 10 ms batches.
+Assume 12,000 queries/s of 2.3 identifiers, 3 nodes per member, one committee and 30 ms batches, the default at that size.
 
 | order | what breaks | estimate | remedy |
 |---|---|---|---|
-| 1 | A coordinator's socket operations | 100 batches/s x 1,000 members is 100,000 writes and as many reads a second on one machine, beside 6,000 pings. 200 members already exceeded a virtual machine's packet rate | A budget for hedges. Then a relay: the coordinator sends a batch to each of a few nodes of its own organization, which each serve a slice of the members and return partial sums |
+| 1 | A coordinator's socket operations | 33 batches/s x 1,000 members is 33,000 writes and as many reads a second on one machine, beside 6,000 pings. 200 members already miss the deadline on virtual machines, even with a budget for hedges | A relay: the coordinator sends a batch to each of a few nodes of its own organization, which each serve a slice of the members and return partial sums |
 | 2 | The deadline's slack | With 2% of members stalled at any time, some member is always late, so nearly every batch waits for its cut-off. The median moves to about 180 ms, and an extra 20 ms anywhere is a refusal | Close a batch once a stated share of the cohorts has answered |
 | 3 | Traffic | A token is 32 B to each member and 8 B back: 92 KB per query, or 8.8 Gbit/s. Two coordinators would send 3.5 Gbit/s each. A member still receives only 7 Mbit/s | More committees divide it. Deriving a batch's labels from one seed would halve it, but acceptors rely on labels that are bound to the query ID |
 | 4 | Decision records | A proposal lists an 8-byte nonce for each member that answered: 8 KB. At 30 queries per proposal that is 310 B per query, over the 200 B target; at low rates, far more | Longer batches, or reused nonces with a wider PRF input ([decision store](decision-store.md#200-bytes-per-query-at-low-rates)) |

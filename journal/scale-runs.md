@@ -1,7 +1,7 @@
 # Runs on separate machines
 
-Every run is listed, in order. Each is a single run, so differences of a few hundredths of a percent are noise. The
-checker recomputed every final answer.
+Every run is listed, in order; the [second series](#second-series-with-takeover-hedge-budgets-and-write-pacing) has the newer code. Each is a single run
+on shared hosts, so differences of a few tenths of a percent can be noise. The checker recomputed every final answer.
 
 ## The machines
 
@@ -157,3 +157,105 @@ outgoing packets swung between 43,000 and 115,000 a second, although 25 batches 
 not confirmed: once the tunnel queues, every member looks late at once, the coordinator hedges each to two more nodes, gateways
 hedge their OPRF requests, and that lengthens the queue. Admission control watches threads and does not see a queue in the
 network. A budget for hedges is the change to try. On one machine, without tunnels, 200 members meet the target.
+
+## Second series: with takeover, hedge budgets and write pacing
+
+The sites, round trips and machine sizes are those above, on new machines. The nodes are 15a7bdb unless noted. No run had a
+violation or an unanswered query. This time every machine recorded its steal time, its threads' load and its refusals once a second.
+
+**The shared hosts decide as much as the code.** In any minute a few machines lost 0.5 to 1.7 cores to steal, and which ones
+changed. Each aggregator's tunnel thread was 55 to 93% busy at every rate from 12,000 queries/s up, while the nodes' own threads
+were 14 to 61% busy. Hardly any machine paused as a whole: a 10 ms timer overslept by 20 ms in at most three machine-seconds of the runs inspected.
+
+### The consortium
+
+a0, the nearest aggregator of the largest site, loses power 3 to 5 s into the burst and starts again 15 s later. "Short"
+runs are 20 s at 17,000 queries/s with all members up, and a0 is down for the last 11 s. "Steal" is the highest mean of an aggregator, in cores.
+
+| run | nodes and settings | aggregator threads | steal | verdicts in time | p50, p99.9 ms | responders | worst second around the power loss |
+|---|---|---|---|---|---|---|---|
+| 12 | 2342203 | 8 | 1.3 | 97.275% | 152, 226 | 30.4 | 2,227 |
+| 13, short | 2342203, pacing 3 and 2 ms | 4 | 0.7 | 97.116% | 164, 207 | 31.2 | 4,042 |
+| 14, short | the same, with CUBIC instead of BBR | 4 | 1.0 | 97.202% | 166, 203 | 30.6 | 1,748 |
+| 15 | the defaults | 8 | 1.3 | 99.245% | 146, 200 | 32.1 | 1,065 |
+| 17, short | `spare_share_senders` 2 | 3 | 0.7 | 99.141% | 163, 202 | 33.4 | 621 |
+| 18 | windowed margin | 4 | 0.1 | 99.893% | 135, 195 | 32.3 | 354 |
+| 19 | the same | 4 | 0.2 | **99.912%** | 135, 194 | 32.4 | 324 |
+| 20 | the defaults | 4 | 0.3 | **99.920%** | 137, 193 | 33.1 | 446 |
+| 21 | the defaults; a0 is partitioned just before | 4 | 0.1 | 99.652% | 134, 196 | 33.0 | 1,824 |
+
+**The target was met in one of three runs of 15a7bdb as it is.** With quiet hosts, the power loss costs 320 to 450 queries, half of the
+allowance. The rest are lost while a0 stays down: the median rises by 15 to 20 ms, and run 15 then lost 370 a second. Between runs 15 and 20
+both the steal and the thread count changed, so neither has a figure of its own.
+
+In run 21 the partition reached the machines one after another, and 1,273 queries got a final refusal for too few responders. My reading,
+not confirmed: for a moment a0 had a quorum of acceptors but fewer than k members, and blamed the members. A machine that loses power does
+not fail like that, but a network can. The partition also kept a0's kernel from resetting its connections, which it may do in the other runs.
+
+**Wrong guess: BBR.** The machines' default congestion control limits a connection to 4 packets in flight for 200 ms every 10 s, which looked like the
+bursts of misses. CUBIC on the nodes' sockets changed nothing, here or at 120,000 queries/s.
+
+**Wrong guess: the opening margin forgets too fast.** It averages about 16 samples, and the queries of one proposal all give the same sample, so a busy
+gateway sees almost no deviation. The "windowed margin" took one sample, the highest, for each 50 ms, and at once any sample above the margin. Runs 18 and 19
+looked like a sevenfold gain over run 15, until the control, run 20, did as well. At 120,000 queries/s it gave 98.8 to 99.8% against 99.4 and 99.6%, and cost 4 to 11
+responders. It was not kept. Its member nodes were built without link-time optimization, and took a third more CPU time.
+
+Run 16 had 12,000 queries/s, default settings, 0.9 cores of steal, and two faults on 2-core member nodes. It reached 99.694%.
+
+| event | ready after | misses meanwhile |
+|---|---|---|
+| SIGKILL and restart with 52 million identifiers, cold page cache | 3.9 s (target 20) | 523, of which 493 in the second of the kill |
+| SIGKILL and an empty disk, 57 million | 25.1 s (target 180) | 959, mostly in four seconds; other seconds of the run lost up to 307 without a fault |
+
+### Ten times the peak
+
+Runs last 10 s. The first after a start of all nodes (star) has 4 to 10 s of warm-up, the others 3 to 5. One generator thread cannot send the largest
+member's 20,000 queries/s, which explains the lag in the first series. The threads of a one-member shard now share its queries, and the lag's p99.9 was at most 10 ms.
+
+"Base" is `queue_target_ms` 120 and 4 aggregator threads. The last setting is the threads of the three largest members' nodes; the next twelve have 2 or 3.
+
+| committees | settings | queries/s | verdicts in time | p50, p99.9 ms | responders | CPU per query, members + aggregators, us |
+|---|---|---|---|---|---|---|
+| 4 | the defaults; 6, 5, 4 | 60,000* | 98.471% | 127, 301 | 39.4 | 699 + 479 |
+| 4 | the same | 120,000 | 96.384% | 149, 204 | 38.3 | 413 + 319 |
+| 4 | base; 6, 5, 4 | 120,000* | 99.389% | 150, 205 | 39.0 | 428 + 312 |
+| 4 | base, not adaptive, pacing 4 and 2 ms, 14 ms batches; 5, 4, 3 | 120,000* | 96.315% | 146, 210 | 37.8 | 469 + 333 |
+| 4 | base, windowed margin; 6, 5, 4 | 120,000* | 99.808% | 149, 199 | 34.7 | 581 + 314 |
+| 4 | the same with CUBIC, 15 s | 120,000* | 99.535% | 152, 204 | 33.9 | 579 + 314 |
+| 4 | base, `member_wake_interval_us` 1,500; 6, 5, 4 | 120,000* | 96.128% | 154, 414 | 38.5 | 425 + 323 |
+| 4 | the same | 90,000 | 99.758% | 138, 198 | 39.7 | 499 + 352 |
+| 4 | base; 4, 3, 3 | 75,000* | 99.760% | 129, 204 | 39.8 | 575 + 391 |
+| 4 | the same | 120,000 | 99.596% | 150, 203 | 39.3 | 428 + 315 |
+| 2 | the same | 45,000* | 99.750% | 132, 196 | 39.7 | 617 + 359 |
+| 2 | the same | 60,000 | 99.862% | 143, 194 | 39.8 | 507 + 312 |
+| 2 | the same | 80,000 | 99.734% | 152, 199 | 39.0 | 455 + 296 |
+| 1 | the same | 6,000* | **99.985%** | 102, 163 | 40.0 | 1,976 + 767 |
+| 1 | the same | 24,000 | **99.999%** | 132, 176 | 40.0 | 753 + 324 |
+| 1 | the same | 36,000 | 99.887% | 146, 196 | 39.5 | 587 + 296 |
+| 1 | the same | 48,000 | 95.581% | 165, 204 | 34.7 | 531 + 287 |
+| 4 | the same | 60,000* | 99.517% | 128, 200 | 39.8 | 697 + 457 |
+| 4 | the same | 100,000 | 99.334% | 150, 207 | 39.0 | 467 + 347 |
+| 4 | base, windowed margin; 5, 4, 4 | 120,000* | 98.769% | 155, 209 | 28.2 | 578 + 327 |
+
+**The target is missed again,** by less: 4 committees gave 99.4 and 99.6% at 120,000 queries/s, against 89 to 95% before. The highest rates at 99.5% were 36,000,
+80,000 and 120,000 for 1, 2 and 4 committees. No run with several committees reached 99.9%, which the first series did at 45,000 and 60,000. The misses do not follow
+the rate: 4 committees lost 0.2 to 0.7% from 60,000 up, at the lower rates in two or three seconds of a run. I suspect steal, since more aggregator machines make a slow one more
+likely. With 4 committees, 60,000 queries/s also get almost none of the longer intervals, which follow one committee's rate, although a gateway has 20 links.
+
+**Admission control refused queries that could have been served.** With the defaults, 32,000 of the 42,000 refusals at 120,000 queries/s were `overloaded`, nearly all at four gateways whose
+busiest threads were under 40% busy. A few overdue queries lowered the threshold to a sixth of `queue_target_ms`, 2 ms. With a target of 120 ms there were none in the next run.
+f442dca, which ignores rare overdue queries, came after these runs.
+
+**The largest member's three nodes still lose most:** a sixth of the queries, and about half of the refusals. Their tunnel threads were 60 to 86% busy. In the run with 96.128% they
+made 96% of all refusals. Five nodes for that member remain untried, because a workload gives all members the same number.
+
+### 200 members
+
+As before, with 4 aggregator threads. In both runs a0 and a1 lost 0.8 to 1.4 cores to steal, and **both miss the target**.
+
+| settings | verdicts in time | p50, p99.9 ms | responders | CPU per query, us | bytes per query |
+|---|---|---|---|---|---|
+| the defaults, so 25 ms batches | 94.984% | 146, 200 | 187 | 2,569 + 894 | 22,000 |
+| 35 ms batches, pacing 3 and 2 ms | 92.835% | 152, 203 | 176 | 2,582 + 896 | 24,600 |
+
+In the first, two seconds had 79% of the misses and eight had none. The hedge budget did not end these bursts, so the reading above is at best incomplete.
