@@ -247,7 +247,7 @@ busiest threads were under 40% busy. A few overdue queries lowered the threshold
 f442dca, which ignores rare overdue queries, came after these runs.
 
 **The largest member's three nodes still lose most:** a sixth of the queries, and about half of the refusals. Their tunnel threads were 60 to 86% busy. In the run with 96.128% they
-made 96% of all refusals. Five nodes for that member remain untried, because a workload gives all members the same number.
+made 95% of all refusals. Five nodes for that member remain untried, because a workload gives all members the same number.
 
 ### 200 members
 
