@@ -18,7 +18,7 @@ use crate::node::Node;
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
     build_runtime(
-        config.worker_threads,
+        config.get_worker_threads(),
         tuning.aggregator_wake_interval_us,
         &tuning,
     )?

@@ -18,9 +18,7 @@ use crate::{
     sections::{CommonSettings, resolve_paths},
 };
 
-fn get_default_worker_threads() -> usize {
-    std::thread::available_parallelism().map_or(1, |count| count.get().min(8))
-}
+const MAX_DEFAULT_WORKER_THREADS: usize = 8;
 
 /// The configuration of an aggregator node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,8 +40,8 @@ pub struct AggregatorConfig {
     #[serde(default = "get_default_manifest_dir")]
     pub manifest_dir: PathBuf,
     /// The number of runtime threads. One serves about 10,000 queries/s.
-    #[serde(default = "get_default_worker_threads")]
-    pub worker_threads: usize,
+    /// `None` leaves it to the machine that runs the node, which may not be the one that wrote the file.
+    pub worker_threads: Option<usize>,
     /// Marks a node of a single-machine cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
@@ -76,7 +74,7 @@ impl AggregatorConfig {
             listen,
             data_dir,
             manifest_dir: get_default_manifest_dir(),
-            worker_threads: get_default_worker_threads(),
+            worker_threads: None,
             local_cluster: false,
             http,
             keys: AggregatorKeyFiles::default(),
@@ -106,6 +104,14 @@ impl AggregatorConfig {
         write_toml(path, self)
     }
 
+    /// Returns `worker_threads`, or by default this machine's core count, at most 8.
+    pub fn get_worker_threads(&self) -> usize {
+        self.worker_threads.unwrap_or_else(|| {
+            std::thread::available_parallelism()
+                .map_or(1, |count| count.get().min(MAX_DEFAULT_WORKER_THREADS))
+        })
+    }
+
     /// Returns the node's ID.
     pub fn node_id(&self) -> NodeId {
         NodeId::Aggregator {
@@ -127,7 +133,7 @@ impl AggregatorConfig {
     pub fn validate(&self) -> Result<(), ConfigError> {
         let settings = CommonSettings {
             data_dir: &self.data_dir,
-            worker_threads: self.worker_threads,
+            worker_threads: self.get_worker_threads(),
             local_cluster: self.local_cluster,
             http: &self.http,
             injection: self.injection.as_ref(),

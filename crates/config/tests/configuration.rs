@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
-use nilhaven_config::{ConfigError, MemberConfig, NodeConfig};
+use nilhaven_config::{AggregatorConfig, ConfigError, MemberConfig, NodeConfig};
 
 const MEMBER: &str = include_str!("fixtures/v1-member.toml");
 const AGGREGATOR: &str = include_str!("fixtures/v1-aggregator.toml");
@@ -132,4 +132,24 @@ fn injection_is_accepted_only_in_a_loopback_cluster() {
         let delays = format!("link_delays = {{ seed = 1, rtt_ms = {rtt_ms}, jitter_ms = 0.0 }}");
         assert_invalid(&format!("{local}{delays}"), "injection.link_delays");
     }
+}
+
+#[test]
+fn new_aggregator_file_does_not_record_the_core_count_of_its_author() {
+    let Ok(NodeConfig::Aggregator(fixture)) = load_text(AGGREGATOR) else {
+        panic!("the fixture must load as an aggregator");
+    };
+    let config = AggregatorConfig::new(0, 0, "data".into(), fixture.http, fixture.listen);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    config.save(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(!text.contains("worker_threads"), "{text}");
+
+    fs::write(&path, format!("worker_threads = 12\n{text}")).unwrap();
+    assert_eq!(
+        AggregatorConfig::load(&path).unwrap().get_worker_threads(),
+        12
+    );
+    assert_invalid(&format!("worker_threads = 0\n{text}"), "worker_threads");
 }
