@@ -266,6 +266,12 @@ impl Organization {
         })
     }
 
+    /// Returns whether the accepted manifest has this organization's latest CAs and addresses.
+    pub fn is_enrolment_accepted(&self) -> Result<bool, SetupError> {
+        let accepted = self.find_own_enrolment(self.read_accepted_manifest()?.manifest())?;
+        Ok(accepted.serial == self.get_enrolment().serial)
+    }
+
     fn find_own_enrolment(&self, manifest: &Manifest) -> Result<Enrolment, SetupError> {
         let mut enrolments = manifest.list_enrolments().map(|signed| signed.statement);
         let found = enrolments.find(|enrolment| enrolment.name == self.get_name());

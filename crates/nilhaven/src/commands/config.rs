@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use nilhaven_config::{CONFIG_FILE_NAME, NodeConfig, TlsFiles};
 use nilhaven_node::process::parse_tuning;
-use nilhaven_setup::{NodeOptions, check_node};
+use nilhaven_setup::{NodeOptions, Organization, check_node};
 
 use super::organization::OrganizationOption;
 
@@ -65,7 +65,9 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
             organization,
             node_dir,
         } => {
-            let node = organization.open()?.renew_node(&node_dir)?;
+            let organization = organization.open()?;
+            let node = organization.renew_node(&node_dir)?;
+            warn_of_unaccepted_enrolment(&organization)?;
             println!("renewed the keys of {node}; restart it to use them");
         }
         ConfigCommand::Check { config } => {
@@ -101,13 +103,22 @@ fn generate_node(options: GenerateOptions) -> anyhow::Result<()> {
         listen: options.listen,
         store_peers: options.store_peers,
     };
-    let node = options
-        .organization
-        .open()?
-        .generate_node(&options.node_dir, &node_options)?;
+    let organization = options.organization.open()?;
+    let node = organization.generate_node(&options.node_dir, &node_options)?;
+    warn_of_unaccepted_enrolment(&organization)?;
     println!(
         "wrote {} for {node}",
         options.node_dir.join(CONFIG_FILE_NAME).display()
     );
+    Ok(())
+}
+
+fn warn_of_unaccepted_enrolment(organization: &Organization) -> anyhow::Result<()> {
+    if !organization.is_enrolment_accepted()? {
+        eprintln!(
+            "warning: this organization changed its CAs or addresses after its last `nilhaven manifest accept`, \
+             so the node is based on the earlier ones; accept the version that has the change, then renew the node or generate it anew"
+        );
+    }
     Ok(())
 }

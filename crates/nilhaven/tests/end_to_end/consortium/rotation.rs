@@ -90,3 +90,23 @@ fn three_aggregators_repair_a_fourths_key_share() {
     cluster.wait_for_flags("m02-1", "reported-before-the-outage", 6, 1);
     cluster.wait_for_flags("m02-2", DEVICE, 6, 6);
 }
+
+#[test]
+fn renewal_warns_until_the_new_ca_is_accepted() {
+    let cluster = TestCluster::start();
+    let operators = Operators::for_cluster(&cluster);
+    let config_path = &cluster.file.find_node("m05-0").unwrap().config;
+    let renew_node = || {
+        let mut command = operators.build_command("m05", "config renew --node-dir");
+        let output = command.arg(config_path.parent().unwrap()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+
+    operators.run_command("m05", "org rotate-ca");
+    operators.change_manifest(&cluster, "--update m05", &[], &list_nodes(&cluster));
+    let warning = renew_node();
+    assert!(warning.contains("nilhaven manifest accept"), "{warning}");
+    operators.run_command("m05", "manifest accept");
+    assert_eq!(renew_node(), "");
+}
