@@ -10,13 +10,15 @@ use std::sync::LazyLock;
 
 use anyhow::Context;
 use clap::Parser;
+use nilhaven_protocol::message::WIRE_PROTOCOL;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let backend = nilhaven_crypto::get_backend_name();
-    format!("{} (curve backend: {backend})", env!("CARGO_PKG_VERSION"))
+    let version = env!("CARGO_PKG_VERSION");
+    format!("{version} (protocol: {WIRE_PROTOCOL}, curve backend: {backend})")
 });
 
 /// Private fraud verdicts across a consortium.

@@ -261,9 +261,13 @@ fn demo_shows_a_verdict_and_a_refusal_and_cleans_up() {
 }
 
 #[test]
-fn version_names_the_curve_backend() {
+fn version_names_the_protocol_and_the_curve_backend() {
     let output = build_command(&["--version"]).output().unwrap();
-    let expected = format!("curve backend: {}", nilhaven_crypto::get_backend_name());
+    let expected = format!(
+        "protocol: {}, curve backend: {}",
+        nilhaven_protocol::message::WIRE_PROTOCOL,
+        nilhaven_crypto::get_backend_name()
+    );
     assert!(
         String::from_utf8(output.stdout)
             .unwrap()
