@@ -67,8 +67,8 @@ fn start_cluster(defaults: ClusterSpec) -> anyhow::Result<LocalCluster> {
     };
     spec.link_delays.rtt_ms = [10.0, 20.0];
     println!(
-        "Nilhaven tells a bank whether other banks have flagged an account, without revealing\n\
-         who asked or who flagged it.\n\n\
+        "Nilhaven tells a bank whether other banks have flagged an account, and no bank\n\
+         learns who asked or who flagged it.\n\n\
          1. Start a consortium\n   \
          {MEMBER_COUNT} members (m00 to m05) with {} nodes each, and {} aggregators. Every node is a process,\n   \
          with mutual TLS and 10 to 20 ms of simulated round-trip time between organizations.\n   \
