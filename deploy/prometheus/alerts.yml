@@ -55,7 +55,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps rejecting the certificate or role of a peer"
+          summary: "{{ $labels.instance }} keeps rejecting the certificate, role or protocol version of a peer"
 
   - name: nilhaven-member
     rules:
@@ -100,6 +100,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Reports or retractions have been getting 503 for 5 minutes
+
+      - alert: NilhavenScorerFailing
+        expr: sum(rate(nilhaven_batches_declined_total{cause="scorer_failed"}[2m])) > 0.1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The scoring service fails, which can leave this member and its cohort out of verdicts
 
       - alert: NilhavenTooFewReplicas
         expr: max(nilhaven_replica_connected_nodes) < 3

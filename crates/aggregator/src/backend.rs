@@ -56,13 +56,13 @@ impl Node {
                     .coordinator
                     .lock()
                     .get_peer_health(aggregator, read_monotonic());
+                let endpoint = self.network.get_endpoint();
+                let node = self.position.get_node(aggregator);
                 AggregatorLink {
                     name: entry.name.clone(),
                     committee: self.position.committee,
-                    connected: self
-                        .network
-                        .get_endpoint()
-                        .is_connected(self.position.get_node(aggregator)),
+                    connected: endpoint.is_connected(node),
+                    dial_error: endpoint.get_dial_error(node),
                     voting: peer.is_some_and(|(_, is_voting)| is_voting),
                     round_trip_ms: peer.map(|(round_trip, _)| convert_to_ms(round_trip)),
                     key_share_verified: None,

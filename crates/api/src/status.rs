@@ -75,6 +75,9 @@ pub struct NodeStatus {
     /// The member's import quota, in identifiers per second; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import_per_s: Option<u32>,
+    /// Why the node declined its latest batch, if it did so in the last minute; member nodes only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decline_cause: Option<String>,
     /// The health of each member; aggregators only.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members: Vec<MemberHealth>,
@@ -89,6 +92,9 @@ pub struct AggregatorLink {
     pub committee: u8,
     /// Whether the connection is established.
     pub connected: bool,
+    /// Why this node's latest attempt to connect failed. Of two aggregators, only one dials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dial_error: Option<String>,
     /// Whether the aggregator has finished recovery and votes.
     pub voting: bool,
     /// Smoothed round-trip time, once measured.

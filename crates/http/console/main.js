@@ -17,6 +17,15 @@ function createLinkBadge(link) {
   return link.voting ? createBadge("success", "voting") : createBadge("warning", "recovering");
 }
 
+function listFaults(status) {
+  const failedLinks = status.aggregators.filter((link) => link.dial_error);
+  return [
+    ...status.not_ready_reasons,
+    ...(status.decline_cause ? [`the latest batch was not scored: ${status.decline_cause}`] : []),
+    ...failedLinks.map((link) => `cannot connect to ${link.name}: ${link.dial_error}`),
+  ];
+}
+
 function listFacts(status) {
   const { store } = status;
   const storeFacts = store && [
@@ -40,7 +49,8 @@ function renderNode(status) {
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
   setChildren("readiness", status.ready ? createBadge("success", "ready") : createBadge("danger", "not ready"));
-  setChildren("banner", ...(status.ready ? [] : [status.not_ready_reasons.join("; ")]));
+  const faults = listFaults(status);
+  setChildren("banner", ...(faults.length ? [faults.join("; ")] : []));
   const rows = status.aggregators.map((link) => [
     link.name,
     link.committee,

@@ -10,6 +10,8 @@ use nilhaven_http::{
     InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
     ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
+use nilhaven_manifest::NodeId;
+use nilhaven_node::Network;
 use nilhaven_node::clock::{convert_to_ms, read_clocks, read_monotonic};
 use nilhaven_protocol::member::{AggregatorNode, Gateway, KeyState};
 use nilhaven_protocol::message::Allowance;
@@ -54,7 +56,7 @@ impl Node {
     }
 }
 
-fn list_aggregator_links(gateway: &Gateway) -> Vec<AggregatorLink> {
+fn list_aggregator_links(gateway: &Gateway, network: &Network) -> Vec<AggregatorLink> {
     let mut links = Vec::new();
     for (aggregator, entry) in (0..).zip(&gateway.get_versions().get_newest().manifest.aggregators)
     {
@@ -71,6 +73,10 @@ fn list_aggregator_links(gateway: &Gateway) -> Vec<AggregatorLink> {
                 name: entry.name.clone(),
                 committee,
                 connected: health.is_some(),
+                dial_error: network.get_endpoint().get_dial_error(NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                }),
                 voting: known.is_voting,
                 round_trip_ms: known.round_trip.map(convert_to_ms),
                 key_share_verified: (known.key_state != KeyState::Unverified)
@@ -92,7 +98,10 @@ impl NodeBackend for Node {
         NodeStatus {
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
-            aggregators: self.exchange.read_gateway(list_aggregator_links),
+            aggregators: self
+                .exchange
+                .read_gateway(|gateway| list_aggregator_links(gateway, &self.exchange.network)),
+            decline_cause: self.responder.get_decline_cause(),
             store: Some(self.get_store_state()),
             ..self
                 .manifests

@@ -11,6 +11,7 @@ use nilhaven_protocol::message::{Batch, MemberMessage, Scores};
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_scoring::{BuiltInScorer, Level, Scorer, ScoringError, convert_to_unix_day};
 use nilhaven_store::{Stale, Store};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::exchange::Exchange;
@@ -20,6 +21,11 @@ const MAX_PENDING_BATCHES: usize = 2_048;
 
 /// The least time between two warnings of a declined batch.
 const WARNING_INTERVAL: Micros = 10 * SECOND;
+
+/// How long the status shows a decline. Coordinators avoid the node, so no scored batch may follow.
+const DECLINE_STATUS_DURATION: Micros = 60 * SECOND;
+
+const DECLINES_METRIC: &str = "nilhaven_batches_declined_total";
 
 /// Why the node declines a batch. Its member is then left out, never counted as 0.
 #[derive(Debug, thiserror::Error)]
@@ -74,17 +80,29 @@ pub struct Responder {
     pub scorer: Scorer,
     capacity: Arc<Semaphore>,
     next_warning_at: AtomicU64,
+    /// When and why the latest batch was declined, or `None` if it was scored.
+    latest_decline: Mutex<Option<(Micros, Decline)>>,
 }
 
 impl Responder {
     pub fn new(exchange: Arc<Exchange>, store: Store, scorer: Scorer) -> Arc<Self> {
+        // Alerts on a rate need the series to exist before its first increment.
+        metrics::counter!(DECLINES_METRIC, "cause" => "scorer_failed").increment(0);
         Arc::new(Self {
             exchange,
             store,
             scorer,
             capacity: Arc::new(Semaphore::new(MAX_PENDING_BATCHES)),
             next_warning_at: AtomicU64::new(0),
+            latest_decline: Mutex::default(),
         })
+    }
+
+    /// Returns why the latest batch was declined, if that was within [`DECLINE_STATUS_DURATION`].
+    pub fn get_decline_cause(&self) -> Option<String> {
+        let latest_decline = self.latest_decline.lock();
+        let (declined_at, cause) = latest_decline.as_ref()?;
+        (read_monotonic() < declined_at + DECLINE_STATUS_DURATION).then(|| cause.to_string())
     }
 
     /// Answers `batch`: at once with a built-in scorer, and from a task with a scoring service.
@@ -97,7 +115,7 @@ impl Responder {
                 None => self.score_in_task(coordinator, batch_id, matched),
             });
         if let Err(cause) = result {
-            self.decline_batch(coordinator, batch_id, &cause);
+            self.decline_batch(coordinator, batch_id, cause);
         }
     }
 
@@ -155,7 +173,7 @@ impl Responder {
                 .await
             {
                 Ok(levels) => responder.send_scores(coordinator, matched.create_scores(levels)),
-                Err(error) => responder.decline_batch(coordinator, batch_id, &error.into()),
+                Err(error) => responder.decline_batch(coordinator, batch_id, error.into()),
             }
             drop(permit);
         });
@@ -169,20 +187,21 @@ impl Responder {
     }
 
     fn send_scores(&self, coordinator: NodeId, scores: Scores) {
+        *self.latest_decline.lock() = None;
         self.exchange
             .network
             .send_message(coordinator, MemberMessage::Scores(scores));
     }
 
-    fn decline_batch(&self, coordinator: NodeId, batch_id: u64, cause: &Decline) {
+    fn decline_batch(&self, coordinator: NodeId, batch_id: u64, cause: Decline) {
         let now = read_monotonic();
         if now >= self.next_warning_at.load(Ordering::Relaxed) {
             self.next_warning_at
                 .store(now + WARNING_INTERVAL, Ordering::Relaxed);
             tracing::warn!(%coordinator, %cause, "declining a batch");
         }
-        metrics::counter!("nilhaven_batches_declined_total", "cause" => cause.get_label())
-            .increment(1);
+        metrics::counter!(DECLINES_METRIC, "cause" => cause.get_label()).increment(1);
+        *self.latest_decline.lock() = Some((now, cause));
         self.exchange
             .network
             .send_message(coordinator, MemberMessage::Decline { batch_id });

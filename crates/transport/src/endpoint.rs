@@ -114,6 +114,7 @@ pub(crate) struct Shared {
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
+    pub(crate) dial_errors: Mutex<HashMap<NodeId, String>>,
     background_tasks: Mutex<JoinSet<()>>,
     external_bytes: ByteCounters,
     internal_bytes: ByteCounters,
@@ -161,6 +162,7 @@ impl Endpoint {
             wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
+            dial_errors: Mutex::default(),
             background_tasks: Mutex::default(),
             external_bytes: ByteCounters::default(),
             internal_bytes: ByteCounters::default(),
@@ -226,6 +228,11 @@ impl Endpoint {
                 sender
             });
         }
+    }
+
+    /// Returns why the latest attempt to dial `peer` failed, or `None` if it succeeded or there was none.
+    pub fn get_dial_error(&self, peer: NodeId) -> Option<String> {
+        self.0.dial_errors.lock().get(&peer).cloned()
     }
 
     /// Replaces the trust, and closes the connections whose certificates it rejects.

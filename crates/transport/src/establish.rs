@@ -130,7 +130,7 @@ pub(crate) async fn dial_repeatedly(
     address: String,
     mut cancellation: watch::Receiver<()>,
 ) {
-    let mut logged_error = String::new();
+    shared.dial_errors.lock().remove(&peer);
     loop {
         let result = tokio::select! {
             biased;
@@ -140,7 +140,7 @@ pub(crate) async fn dial_repeatedly(
         let mut delay = Duration::from_millis(rand::random_range(REDIAL_DELAY_MS));
         match result {
             Ok(session) => {
-                logged_error.clear();
+                shared.dial_errors.lock().remove(&peer);
                 let sequence = session.sequence;
                 let mut running = std::pin::pin!(run_session(&shared, session));
                 tokio::select! {
@@ -154,12 +154,12 @@ pub(crate) async fn dial_repeatedly(
             }
             Err(error) if error.is_rejection() => {
                 delay = REDIAL_DELAY_AFTER_REJECTION;
-                if replace_if_different(&mut logged_error, error.to_string()) {
+                if record_dial_error(&shared, peer, &error) {
                     tracing::warn!(%peer, %address, %error, "handshake failed; retrying");
                 }
             }
             Err(error) => {
-                if replace_if_different(&mut logged_error, error.to_string()) {
+                if record_dial_error(&shared, peer, &error) {
                     tracing::info!(%peer, %address, %error, "cannot connect; retrying");
                 }
             }
@@ -168,10 +168,10 @@ pub(crate) async fn dial_repeatedly(
     }
 }
 
-fn replace_if_different(stored: &mut String, value: String) -> bool {
-    let is_different = *stored != value;
-    *stored = value;
-    is_different
+/// Returns whether `error` differs from that of the previous attempt to dial `peer`.
+fn record_dial_error(shared: &Shared, peer: NodeId, error: &ConnectionError) -> bool {
+    let message = error.to_string();
+    shared.dial_errors.lock().insert(peer, message.clone()) != Some(message)
 }
 
 async fn dial_session(

@@ -258,12 +258,14 @@ fn build_status_schemas() -> Value {
         "aggregators": describe_array("AggregatorLink"),
         "store": reference_schema("StoreState"),
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
+        "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
         "members": describe_array("MemberHealth"),
     });
     let link = json!({
         "name": describe_type("string", "The aggregator organization."),
         "committee": describe_count("Index of the committee."),
         "connected": describe_type("boolean", "Whether the connection is established."),
+        "dial_error": describe_type("string", "Why the latest attempt to connect failed."),
         "voting": describe_type("boolean", "Whether the aggregator has finished recovery."),
         "round_trip_ms": allow_null(describe_type("number", "Null until measured.")),
         "key_share_verified": allow_null(describe_type("boolean", "Null until checked.")),
@@ -298,8 +300,8 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "import_per_s", "members"]),
-        "AggregatorLink": describe_object(link, &[]),
+        "Status": describe_object(status, &["store", "import_per_s", "decline_cause", "members"]),
+        "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),

@@ -164,11 +164,15 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             (_, false, _) => "is recovering",
             _ => return None,
         };
+        let cause =
+            (link.dial_error.as_ref()).map_or_else(String::new, |error| format!(": {error}"));
         Some(format!(
-            "aggregator {} (committee {}) {state}",
+            "aggregator {} (committee {}) {state}{cause}",
             link.name, link.committee
         ))
     });
+    let scoring_fault = (status.node.decline_cause.as_ref())
+        .map(|cause| format!("the latest batch was not scored: {cause}"));
     let absent_members = status
         .node
         .members
@@ -184,6 +188,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .not_ready_reasons
         .iter()
         .cloned()
+        .chain(scoring_fault)
         .chain(link_faults)
         .chain(member_faults)
 }

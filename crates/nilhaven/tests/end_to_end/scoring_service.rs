@@ -8,7 +8,7 @@ use nilhaven_scoring::testing::TestService;
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, build_query, wait_until};
+use crate::harness::{TestCluster, build_command, build_query, wait_until};
 
 /// A model that gives level 4 to one token, and 0 to all others.
 #[derive(Default)]
@@ -62,6 +62,13 @@ fn assert_member_is_left_out(cluster: &TestCluster) {
     }
 }
 
+/// Returns the output of `nilhaven status` for m02's nodes.
+fn read_member_status(cluster: &TestCluster) -> String {
+    let mut command = build_command(&["status", "--member", "m02", "--dir"]);
+    command.arg(&cluster.processes.get_prepared().spec.directory);
+    String::from_utf8(command.output().unwrap().stdout).unwrap()
+}
+
 #[test]
 fn service_levels_are_summed_and_a_slow_or_stopped_service_is_left_out() {
     let model = Arc::new(Model::default());
@@ -101,6 +108,21 @@ fn service_levels_are_summed_and_a_slow_or_stopped_service_is_left_out() {
 
     drop(service);
     assert_member_is_left_out(&cluster);
+    let fault = "the latest batch was not scored: the scoring service is unreachable";
+    let fault_count = wait_until("the cause in m02's status", || {
+        cluster.query_once("m04-0", &build_query(&["mule"]));
+        let text = read_member_status(&cluster);
+        Some(text.matches(fault).count())
+            .filter(|count| *count > 0)
+            .ok_or(text)
+    });
     let _service = start_service(port, &model);
     assert_levels_are_counted();
+    wait_until("a node that no longer reports the cause", || {
+        cluster.query_once("m04-0", &build_query(&["mule"]));
+        let text = read_member_status(&cluster);
+        (text.matches(fault).count() < fault_count)
+            .then_some(())
+            .ok_or(text)
+    });
 }

@@ -58,3 +58,25 @@ fn status_shows_every_node_and_each_fault() {
     wait_for_text(&arguments, true, "a0: member m02 has been absent");
     wait_for_text(&["--dir", directory, "--member", "m02"], false, "unknown");
 }
+
+#[test]
+fn status_names_why_an_aggregator_is_disconnected() {
+    let cluster = TestCluster::start();
+    let member = &cluster.file.members[0];
+    let arguments = ["--url", &member.nodes[0].url, "--token", &member.api_token];
+    cluster.processes.kill_node("a1").unwrap();
+    let expected = "m00-0: aggregator a1 (committee 0) is disconnected: ";
+    wait_until("the dial error", || {
+        let (_, text) = run_status(&arguments);
+        let is_named =
+            |line: &str| line.starts_with(expected) && line.contains("Connection refused");
+        text.lines().any(is_named).then_some(()).ok_or(text)
+    });
+
+    cluster.restart_nodes(&["a1"]);
+    wait_until("a status without the dial error", || {
+        let (_, text) = run_status(&[&arguments[..], &["--json"]].concat());
+        let is_cleared = text.contains("\"aggregators\"") && !text.contains("dial_error");
+        is_cleared.then_some(()).ok_or(text)
+    });
+}
