@@ -39,6 +39,43 @@ Not tried: the systemd units, the console in a browser, a second committee, a co
 
 - A member node starts from another member's data directory. Fixed afterwards: a marker file names the directory's owner.
 - `confirmed_at` may be in the future, so a year typed as 2204 never decays. A check would make a report's validity
-  depend on a clock, and a restore could then refuse what a save accepted.
+  depend on a clock, and a restore could then refuse what a save accepted. Fixed afterwards: only a new report is refused.
 - Retracting a mistyped ID reserves that ID for ever. This is what stops a delayed save, and the message says so.
 - TLS errors keep the library's names. `docs/clients.md` explains the common ones.
+
+## Second trial: the upgrade from 0.1.0
+
+Another model, starting without the source or the first trial, followed the docs at 15a7bdb: 3 aggregators and 4
+members of 3 nodes as separate organizations, on loopback. The 0.1.0 executable made the keys, the configuration and the
+data: 1,513 live reports, 4 retractions and 20 final answers. Two reports were retracted after the answers, so that an answer
+computed again would differ.
+
+| step | result |
+|---|---|
+| one member node upgraded | Not ready, but its store rejoined the two old nodes and it took their writes. |
+| 1 of 3 aggregators upgraded | The old nodes still gave verdicts. |
+| 2 of 3 | Every query was refused, on both versions: after a majority has restarted, recovery needs all nodes. |
+| everything upgraded | Each member's backup equalled its earlier one, apart from a report added meanwhile. The 20 answers had the same bytes. |
+| back to 0.1.0, and forward again at once | These and 20 answers given by the new version had the same bytes. All 4 members counted 1 s after the start. |
+
+These also worked as documented: the demo, the ceremony with both executables, the Python scorer and client, retraction, a
+manifest change, a member node and an aggregator from empty directories, an aggregator at a new address, a complete CA
+rotation, the console in Chromium, and `/metrics`. Of 202 variants of two CSV files and one JSON Lines file (encodings,
+delimiters, title rows, spellings of numbers and dates), none was misread. Not tried: systemd, a second committee, HTTPS
+and the Rust client.
+
+| kind | finding | fix |
+|---|---|---|
+| a missing procedure | The only upgrade step was "wait for `/readyz` before the next node", which never ends across a protocol version. No page said how to replace an aggregator. | Both are in `docs/operations.md`, and the changelog has the upgrade. |
+| two releases look the same | Both executables said 0.1.0, in `--version`, the status and the metrics. | 0.2.0; `--version` names the protocol. |
+| a cause is only in the log | With its scoring service stopped, a member was left out of every verdict, while its `status` and console said "ready" and none of its alerts had a rule for it. A wrong protocol version showed as "disconnected". | The status has `decline_cause` and `dial_error`, which the command and the console print. `NilhavenScorerFailing`. |
+| a stale input is used silently | `config renew` after `org rotate-ca` and `manifest publish`, but before `manifest accept`, said "renewed" and issued from the old CA. | `renew` and `generate` warn. They do not refuse, because a node may need replacing during a rotation. |
+| a default is taken from the wrong machine | `config generate` wrote its own machine's core count as an aggregator's `worker_threads`. | The key is omitted. |
+| a claim is too wide | The demo began with "without revealing who asked", and then showed that aggregators see it. | "No bank learns". |
+
+A failing scorer does not make the node unready: a load balancer would then stop the member's own queries, which still
+work. The cause is shown for a minute at most, since a node that declines may get no further batch to clear it.
+
+Left as it is: an amount in scientific notation is rejected, because a spreadsheet may have rounded it. A
+`successor_count` above 2 acts as 2. `import` rejects an exported row that 0.1.0 saved with a date in the future,
+while `restore` accepts it.
