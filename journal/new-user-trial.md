@@ -71,6 +71,7 @@ and the Rust client.
 | a cause is only in the log | With its scoring service stopped, a member was left out of every verdict, while its `status` and console said "ready" and none of its alerts had a rule for it. A wrong protocol version showed as "disconnected". | The status has `decline_cause` and `dial_error`, which the command and the console print. `NilhavenScorerFailing`. |
 | a stale input is used silently | `config renew` after `org rotate-ca` and `manifest publish`, but before `manifest accept`, said "renewed" and issued from the old CA. | `renew` and `generate` warn. They do not refuse, because a node may need replacing during a rotation. |
 | a default is taken from the wrong machine | `config generate` wrote its own machine's core count as an aggregator's `worker_threads`. | The key is omitted. |
+| an unannounced wait | `cargo run --release -- demo` in a fresh clone compiled for 5.5 minutes (29 minutes of CPU time, on 32 loaded cores) before a demo of 3 s. | The README says so. |
 | a claim is too wide | The demo began with "without revealing who asked", and then showed that aggregators see it. | "No bank learns". |
 
 A failing scorer does not make the node unready: a load balancer would then stop the member's own queries, which still
