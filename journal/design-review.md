@@ -75,6 +75,9 @@ Each was compared with its earlier form. Only the simulator's deadline had becom
 | Sample reports are confirmed in 2025 instead of 2027. | A `confirmed_at` far in the future is now refused, which has its own tests. |
 | Two mutations name `select_outbox`, the wire fixture is of version 2, and a link reset also reaches the committee's peers. | The same rules and messages, and one more fault. |
 
+At `e39df19` every mutation still applies. The 16 of Paxos, shares, sets, moved keys and the deadline were run again, and all were
+detected; opening across ballots now shows as a panic, which was not traced. The 21 others, of recovery and handover, were not run.
+
 ### Kept
 
 | finding | why |
