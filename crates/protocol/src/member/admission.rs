@@ -74,7 +74,6 @@ impl Admission {
         self.queue_time = smooth_queue_time(self.queue_time, queue_time);
         self.surge.add_arrival(now);
         let threshold = self.queue_target / if now < self.overdue_until { 6 } else { 1 };
-
         let is_first_after_gap = now >= self.congested_at.max(self.uncongested_at) + GAP_TIME;
         if self.queue_time <= threshold || is_first_after_gap {
             self.uncongested_at = now;
