@@ -12,11 +12,15 @@ says how to run it.
 | P2: a query ID is opened once; retries on any node get the same bytes; other identifiers get 409; a payment ID gives one query ID | yes |
 | P3: no other organization holds a member's identifiers or score; logs hold no identifiers | identifiers on disks and in logs only |
 | P4: an acknowledged report survives two lost disks, counts once, and shows within 5 s, also in a mate's outage | yes |
+| A read or an export reflects every earlier acknowledgement, on any node | yes |
 | A retraction is as durable, shows within 5 s, and outlives a late save; one report ID has one content | yes |
 | P5: no linear combination of one member's sums isolates another member | over the sets of each run; the fresh lane is exempt |
 | P6: kills, pauses, partitions and old or empty disks cost only time; nodes recover by themselves | yes |
 | P7: clock skew and jumps cost only availability | on separate machines |
 | An expired query ID is never opened again | in one run with 60 s of retention |
+| With right clocks, a query ID can be retried for the whole retention period | for the length of a run |
+| Takeovers, hedges and repeated accepts do not affect safety; a snapshot gives a complete replica | yes |
+| A failed store leader, or one that is cut off in one direction, pauses writes for about 1 s and lookups not at all | measured, not judged |
 | Report expiry, quotas, manifest changes, several committees, scoring services, overload | no; the end-to-end tests and the benchmark cover them |
 
 ## Design
@@ -29,8 +33,25 @@ exactly one allowed value. The rest fall within the 5 s after a write, or may in
 Retries can hide a loss: a repeated save recreates a lost report, and a repeated query rewrites its decision. So only 30% of
 the reports are saved again, and the final audit reads exports and decisions before it repeats any query.
 
-The checker's 68 tests are hand-built histories. As a control for the power-loss test, one run replaced `fsync` and
+The checker's tests are hand-built histories. As a control for the power-loss test, one run replaced `fsync` and
 `fdatasync` with no-ops through `LD_PRELOAD`. One power loss then gave 109 changed answers and a store that did not recover.
+
+### Review of the checker
+
+Before the third round, a second reader compared the checker with the documents. These gaps would have hidden a violation:
+
+| gap | now |
+|---|---|
+| Reads could be 5 s stale, although only verdicts may be. They also came up to 20 s after a write. | No staleness is allowed, and every acknowledged write is read at once on a random node. |
+| The scan for leaks needed an identifier's whole prefix, which the store's LZ4 replaces with a back reference. In a trial, it missed one foreign identifier among 99 own ones. | Identifiers contain a random marker for each member, whose first occurrence stays literal. The trial finds it. |
+| A missing log file passed the scan. | It is inconclusive. |
+| 410 and 422 were allowed at any time, and so was a refused connection. | They need an old ID, wrong clocks or a stopped node. |
+| An answer's `query_id` was not compared with the request's. | It is. |
+| No run wrote enough to purge a Raft log, so none installed a snapshot. | `pad` saves 180 MiB of reports. |
+| A retry after a closed connection waited up to 1 s, but accepts are repeated for only 120 ms. | It is sent at once. |
+
+As a control, the sums of 200 random identifiers were altered in a recorded history. The checker found 200 of 200 lost reports,
+199 of 200 doubled ones and 200 of 200 ignored retractions.
 
 ## The runs
 
