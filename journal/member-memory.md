@@ -38,3 +38,18 @@ flush, when `fjall` drops old versions, so the level is that of two intervals. T
 came with the fourth and fifth flushes. The first compactions are the likely cause; it was not traced.
 
 One flush a second, as 120 nodes on one disk cause, left another process's `fdatasync` at p99 1.5 ms against 1.2.
+
+## The 30-minute soak
+
+With the whole consortium (15a7bdb), members still grew after the token caches had filled: by 4.9 kB/s per node over the last
+ten minutes, and 3.7 over the last five. Two runs of four members for 24 minutes, at the same rates per node, with a small token cache
+and without huge pages, separate the causes. Megabytes for twelve nodes:
+
+| minute | 1 | 6 | 12 | 18 | 24 |
+|---|---|---|---|---|---|
+| no reports | 398 | 399 | 400 | 400 | 400 |
+| 3 reports/s per member | 402 | 419 | 431 | 440 | 444 |
+
+The query path does not grow. The store does, ever more slowly: 0.9 kB/s per node at the end. That fits a block cache that
+fills towards its 32 MiB, but the end of the growth has not been seen. The periodic flushes also bring a compaction every eight
+minutes, which shows as a rise of 1 to 2 GB in the members' disk use.

@@ -72,3 +72,7 @@ no panic.
 Four rules about epochs are guarded by scripted traces alone, so the million schedules say little about them. An acceptor
 that votes without sending shares is invisible to the checker in system mode; registers mode has every acceptor send them.
 Seeds mean other schedules after any change to the protocol or the generator.
+
+## With takeovers
+
+At 24dc440, 500,000 register schedules and 20,000 system schedules, the latter with 13,395 takeovers, had no violation.
