@@ -61,7 +61,8 @@ comparison would have flattered Nilhaven by a third to a half.
 
 Two differences remain against the peers. Their member nodes run a timer for each call's injected delay, while
 Nilhaven's aggregators apply the delays of member links; this cost was not isolated. And pacing leaves their 190 ms
-cut-off too little margin, so 0.1 to 0.3% of unary answers are just late. `docs/performance.md` has the figures.
+cut-off too little margin, so up to 0.3% of unary answers are just late (at most 0.09% at f442dca, below the collapse
+at 6,000 queries/s). `docs/performance.md` has the figures.
 
 ## `voprf` and `prio`
 
