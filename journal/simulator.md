@@ -76,3 +76,4 @@ Seeds mean other schedules after any change to the protocol or the generator.
 ## With takeovers
 
 At 24dc440, 500,000 register schedules and 20,000 system schedules, the latter with 13,395 takeovers, had no violation.
+Before them, at e145e8d, 1,000,000 and 50,000 schedules had none.

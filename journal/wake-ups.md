@@ -129,3 +129,7 @@ interval was to spend. And the same rule held members at about 3 ms at the peak 
 This is a real trade-off, and the default takes the latency. At the peak rate it costs about 40% more CPU time than the
 second row, which is six cores over 125 machines, and returns 11 ms that a failover can use. `member_wake_interval_us = 2000`
 and `aggregator_wake_interval_us = 1000` go the other way. The highest rate is not shown to differ.
+
+The rule has a second cost, found in the final measurements. `hot-queries.toml` raises the committee's rate to 22,000, so the
+other queries' p99.9 rose from 151 to 183 ms. With the longer base intervals it had risen from 170 to 173. Whether the cores
+would carry that workload at short intervals was not tried; if so, cached identifiers should count for less in the rate.
