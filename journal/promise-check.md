@@ -101,6 +101,39 @@ No acknowledged report was lost, no final answer changed, no sum was wrong, and 
 two defaults after the full run: every aggregator coordinates and sends shares. On separate machines it got only the first four
 power losses of the schedule.
 
+### Third and fourth rounds
+
+Release builds and the reviewed checker. Two consortia ran at once, each once per commit. *Schedule A* is the one above, with the
+same seeds and rates; the two disk caps ended at second 196. *Schedule B* aims at the failover and storage code. It had member
+machines of 3 cores, aggregator machines of 2, round trips of 20 ms, and five clients with together 1,000 query cases/s and
+125 report cases/s for 320 s. In both, a member machine runs eight nodes, and the clients' links pass through a user-space tunnel.
+
+| second | fault of schedule B |
+|---|---|
+| 10 to 95 | two members save 180 MiB each, which purges their logs |
+| 18, 38 | every second, one aggregator pauses for 20 to 500 ms; then two at once |
+| 60, 92 | every 3 s, an aggregator is killed and restarted; then one node of every member |
+| 126 | each member machine's nodes pause for 3 s in turn, which reaches every store leader |
+| 159, 169 | two member machines cannot receive; two aggregators cannot send |
+| 180, 208 | an old and an empty disk in every member, with a power loss during their catch-up; then power loss of two other machines |
+| 234, 246 | an old and an empty aggregator disk, with a kill and a pause during recovery; then power loss of two other aggregators |
+| 264, 280, 308 | 400 IOPS on all; power loss of all, twice |
+
+| schedule | commit | responses to queries | final query IDs | repeated answers | reports | retractions | P2 to P7 | P1 |
+|---|---|---|---|---|---|---|---|---|
+| A | 15a7bdb | 203,648 | 71,622 | 100,759 | 13,405 | 5,003 | 0 | 0 |
+| B | 15a7bdb | 744,852 | 228,520 | 321,532 | 45,359 | 16,587 | 0 | 778 late, 48 failed connections |
+| A | 24dc440 | 205,303 | 72,131 | 101,840 | 13,334 | 4,960 | 0 | 3 late |
+| B | 24dc440 | 734,116 | 234,478 | 331,591 | 45,413 | 16,518 | 0 | 1,035 late, 32 closed and 76 failed connections |
+
+No scan found a leak, and no node exited by itself. Each run of B installed four snapshots. Nothing counts takeovers, repeated
+accepts or memtable flushes, so those were provoked but not observed. The check excused 651, 3,429, 734 and 4,997 further
+responses as `late_by_client_stall`. On one machine, only `pause_coordinators` (15a7bdb) and `install_snapshots` (24dc440) ran, without a violation.
+
+Pausing one aggregator at a time cost 24 and 45 provisional refusals in about 24,000 requests, and two at a time 254 and 310.
+While store leaders were killed or lost power, the slowest acknowledged save took 1.5 s. With pauses of 3 s it took 4.7 s, which
+includes requests to the paused nodes, and 92 saves failed.
+
 ## Findings
 
 ### 1. A restart of the committee closed the fresh lane (P4; fixed in 3c4fdaf)
@@ -122,12 +155,12 @@ needed the fresh lane had it.
 One case remains, found by reading and not run: a mate whose nodes are connected but answer no batch counts as seen. A restart
 of the whole committee during such an outage still restarts the window, and the reports are delayed until the mate answers.
 
-### 2. A store leader that only sends keeps its followers (availability; not fixed)
+### 2. A store leader that only sends keeps its followers (availability; addressed in fe42c9f)
 
 With an injected inbound partition of every store leader, all queries got final refusals for about 5 s. The leader's messages
 suppress elections until its links time out after 7 s, while the followers' leases end after 3 s. On a real network the one-way
-partitions caused no such refusal, presumably because TCP stops sending without acknowledgements. A leader that falls silent
-without a quorum would fix it, but risks needless elections on slow disks.
+partitions caused no such refusal, presumably because TCP stops sending without acknowledgements. Since fe42c9f, such a leader falls
+silent for long enough to be replaced. This check has not repeated the injected partition.
 
 ### 3. Two slow aggregator disks timed out half of all queries (availability; fixed in 54e1043)
 
@@ -144,3 +177,37 @@ to 55, up to 22 answers per run were late; the worst example printed took 242 ms
 in the first round. In the second, 72 answers took 200 to 227 ms, and 64 of them were provisional refusals. All but one came from a
 single machine, within 2 s of the start of a partition or 5 s of the start of packet loss. The cause was not established.
 The tool cannot tell a node's delay from the network's, and counts both.
+
+The later rounds added three controls: a UDP echo from the client to each member machine every 5 ms, a real-time thread on each
+machine that logs its timer delays, and each node's own `query_duration_seconds`. Under schedule A the 72 did not return: 0 and
+3 answers were late. The three were refusals of 200 to 205 ms. Each coincided with an echo of 6 to 9 ms, and no node counted a
+late answer, so the time was lost between the client and the node. That probably explains the 72 too, but their history is gone.
+The margin is thin by design: typical refusals reach the client after 195 to 198 ms. A distant client needs `deadline_ms`.
+
+### 5. A node is late while it works off a backlog, or while its machine is short of CPU (P1; not fixed)
+
+| late answers under schedule B | 15a7bdb | 24dc440 |
+|---|---|---|
+| sent within 2 s after the node resumed from a pause of 3 s | 649, up to 1,263 ms | 427, up to 1,523 ms |
+| others | 129, up to 267 ms | 608 |
+| others with an echo or timer delay as long as the excess | 107 | about 473 |
+
+The first row is real: the nodes' own histograms show it. Eight nodes resumed together on 3 cores. Their main threads used about
+2 core-seconds in the next two seconds, against 0.2 to 0.3 per second otherwise, and the machine had little idle time.
+They presumably work through the connections, requests and batches that queued in their sockets; no profile was taken.
+Reading each request's arrival time from its socket, and dropping expired work first, is the untried fix.
+
+Most others coincide with a delayed echo. The tunnel shares the machine's cores, so that shows a busy machine or a slow link.
+The rise between the commits is unexplained. One machine gave half of the fourth round's late answers, and logged 1,375 timer
+delays against 117 before, which points to its host. One run each cannot rule out the code.
+
+The fourth round's connection findings come from the test. In 74, the client's event loop was stalled for the whole connect
+timeout, 71 of them when its traffic ended. The 32 closed connections and the other 2 are two planned kills, which their
+machine's clock dated 51 ms late, against a tolerance of 50. The third round's 48 were not analysed.
+
+### 6. Aggregators recover slowly under load (availability; not fixed)
+
+Under schedule B, a lone restart took 3 to 7 s until the acceptor voted, and a restart of all 7 to 9 s at 400 IOPS. A kill every 3 s
+therefore left no majority voting for about half of that phase. Of four recoveries from an old or empty disk, one finished within 12 s,
+for under 4 minutes of decisions. The power loss of two others then refused nearly every query for 20 s. No answer was wrong.
+Operators must wait for `/readyz` between restarts. Recovery of a full retention period at the peak rate was not measured here.
