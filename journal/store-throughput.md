@@ -45,7 +45,7 @@ store thread would save about 3 of the 17 wake-ups of a commit, but a disk read 
 
 | change | identifiers/s | load |
 |---|---|---|
-| 2 batches of 64 KiB in flight (commit 1473423) | 12,000; 20,000 on tmpfs | 100 |
+| 2 batches of 64 KiB in flight (commit 515afa3) | 12,000; 20,000 on tmpfs | 100 |
 | 3 batches of 256 KiB | 28,000 and 35,000 | 30 to 65 |
 | the example uses `mimalloc`, as the binary does | 59,000 | 35 |
 
@@ -63,7 +63,7 @@ The profile is flat, so the cost is the number of wake-ups. Measured at the same
 
 | design | cores | oldest lease in a failover |
 |---|---|---|
-| heartbeat 200 ms, lease timer 500 ms, periodic coordinator check (commit 1473423) | 0.51 | 1.6 s |
+| heartbeat 200 ms, lease timer 500 ms, periodic coordinator check (commit 515afa3) | 0.51 | 1.6 s |
 | heartbeat 300 ms, lease request sent with every second heartbeat response, coordinator woken by a failed renewal, slower keep-alive and follower maintenance | 0.28 | 2.0 s |
 
 These changes were not measured one by one. In both designs a healthy lease request waits for the next heartbeat round
