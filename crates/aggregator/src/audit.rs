@@ -3,11 +3,11 @@
 //! One JSON Lines file per UTC day. Records hold no identifier, token, query ID or score.
 
 use std::io::{self, Write as _};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use jiff::Timestamp;
+use nilhaven_config::files::create_private_directory;
 use nilhaven_manifest::{Manifest, Policy};
 use nilhaven_protocol::aggregator::{Resource, Usage};
 use serde::Serialize;
@@ -166,10 +166,7 @@ impl AuditLog {
 }
 
 fn append_records(directory: &Path, records: &[u8]) -> io::Result<()> {
-    std::fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)?;
+    create_private_directory(directory).map_err(io::Error::other)?;
     let path = directory.join(Timestamp::now().strftime("%Y-%m-%d.jsonl").to_string());
     let mut file = std::fs::File::options()
         .create(true)
