@@ -63,7 +63,9 @@ impl Coordinator {
         }
         // The first coordinator's prepare has already been debited.
         if origin == Origin::Gateway
-            && !self.try_charge(member, Resource::Queries, 1, now.monotonic)
+            && !self
+                .quotas
+                .try_charge(newest, member, Resource::Queries, 1, now.monotonic)
         {
             return Err(Rejection::QuotaExceeded);
         }

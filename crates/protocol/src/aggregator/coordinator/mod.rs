@@ -195,19 +195,6 @@ impl Coordinator {
         }
     }
 
-    /// Charges `member` for `unit_count` units. Returns false if its quota is used up.
-    fn try_charge(
-        &mut self,
-        member: MemberId,
-        resource: Resource,
-        unit_count: usize,
-        now: Micros,
-    ) -> bool {
-        let consortium = self.versions.get_newest();
-        self.quotas
-            .try_charge(consortium, member, resource, unit_count, now)
-    }
-
     /// Handles the loss of the link to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         match peer {
