@@ -2,10 +2,12 @@
 
 use std::sync::LazyLock;
 
+use nilhaven_protocol::message::MAX_MERGED_ELEMENTS;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// The most OPRF elements that a runtime thread processes itself: about a millisecond of work.
-pub const INLINE_ELEMENT_LIMIT: usize = 32;
+/// The most OPRF elements that a runtime thread processes itself: any request for queries, which is
+/// about a millisecond of work.
+pub const INLINE_ELEMENT_LIMIT: usize = MAX_MERGED_ELEMENTS;
 
 const MAX_THREAD_COUNT: usize = 8;
 const NICENESS: i32 = 10;

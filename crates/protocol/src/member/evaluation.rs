@@ -4,7 +4,9 @@ use nilhaven_crypto::oprf::Element;
 use smallvec::SmallVec;
 
 use super::links::{AggregatorNode, Links};
-use crate::message::{Allowance, Evaluate, MemberMessage, NodeBits, Outbox, Rejection};
+use crate::message::{
+    Allowance, Evaluate, MAX_MERGED_ELEMENTS, MemberMessage, NodeBits, Outbox, Rejection,
+};
 use crate::time::{MILLISECOND, Micros};
 
 /// The partial evaluations of t servers.
@@ -12,8 +14,6 @@ pub type Partials = SmallVec<[(AggregatorNode, Vec<Element>); 4]>;
 
 /// A generous bound on a server's time for one element.
 const ELEMENT_TIME: Micros = 100;
-/// The most elements in a request that merges concurrent queries.
-const MAX_TYPICAL_ELEMENTS: usize = 32;
 /// How long an import's request may wait behind other work before it is hedged.
 const IMPORT_QUEUE_TIME: Micros = 2_000 * MILLISECOND;
 /// The least time past the round trip after which a request is hedged.
@@ -71,7 +71,7 @@ impl Evaluation {
             Ok(elements) => self.partials.push((server, elements)),
             Err(rejection) => self.rejection = rejection,
         }
-        let is_typical = self.message.elements.len() <= MAX_TYPICAL_ELEMENTS
+        let is_typical = self.message.elements.len() <= MAX_MERGED_ELEMENTS
             && self.message.allowance == Allowance::Live;
         is_typical.then_some(now.saturating_sub(request.sent_at))
     }

@@ -14,6 +14,8 @@ use crate::value::Ballot;
 
 /// The most blinded elements in one OPRF request.
 pub const MAX_ELEMENTS: usize = 512;
+/// The most elements in a request that merges concurrent queries.
+pub const MAX_MERGED_ELEMENTS: usize = 32;
 /// The most tokens in one batch.
 pub const MAX_BATCH_TOKENS: usize = 8_192;
 
