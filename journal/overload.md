@@ -50,4 +50,4 @@ alone takes the machine over 100 ms.
 
 On separate machines, at 120,000 queries/s, three quarters of the misses were refusals by gateways whose threads were a third
 busy (scale-runs.md). At 6,600 queries/s some query is always overdue, and one wake-up's work takes over 2 ms. Overdue
-queries now count only if they are 2% of the recent ones (f442dca).
+queries now count only if they are 2% of the recent ones (f442dca). That run was not repeated, so the gain is unmeasured.
