@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-MUTATIONS_FILE = ROOT / "crates/simulator/mutations.toml"
+MUTATIONS_FILE = ROOT / "testing/simulator/mutations.toml"
 TARGET_DIRECTORY = ROOT / "target/mutations"
 
 

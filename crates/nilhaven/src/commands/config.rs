@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use nilhaven_config::{CONFIG_FILE_NAME, NodeConfig, TlsFiles};
-use nilhaven_node::process::parse_tuning;
+use nilhaven_server::process::parse_tuning;
 use nilhaven_setup::{NodeOptions, Organization, check_node};
 
 use super::organization::OrganizationOption;

@@ -18,7 +18,7 @@ pub struct NodeArgs {
 pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {
     prepare_process()?;
     match NodeConfig::load(&args.config)? {
-        NodeConfig::Member(config) => nilhaven_member::run_node(*config),
+        NodeConfig::Member(config) => nilhaven_server::member::run_node(*config),
         NodeConfig::Aggregator(_) => bail!(
             "{} configures an aggregator node; run `nilhaven aggregator`",
             args.config.display()
@@ -29,7 +29,7 @@ pub fn run_member(args: NodeArgs) -> anyhow::Result<()> {
 pub fn run_aggregator(args: NodeArgs) -> anyhow::Result<()> {
     prepare_process()?;
     match NodeConfig::load(&args.config)? {
-        NodeConfig::Aggregator(config) => nilhaven_aggregator::run_node(*config),
+        NodeConfig::Aggregator(config) => nilhaven_server::aggregator::run_node(*config),
         NodeConfig::Member(_) => bail!(
             "{} configures a member node; run `nilhaven member`",
             args.config.display()

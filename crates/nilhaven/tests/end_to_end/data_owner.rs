@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use nilhaven_manifest::{MemberId, NodeId, SignedManifest};
-use nilhaven_node::claim_data_directory;
+use nilhaven_server::claim_data_directory;
 
 use crate::harness::{TestCluster, TestDirectory, build_command, list_files, run_failing};
 

@@ -1,0 +1,196 @@
+//! The aggregator node as its HTTP server sees it.
+
+use crate::clock::{convert_to_ms, read_monotonic};
+use bytes::Bytes;
+use futures::Stream;
+use nilhaven_api::{
+    AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
+};
+use nilhaven_http::{
+    AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable,
+};
+use nilhaven_manifest::AggregatorSecrets;
+use nilhaven_protocol::aggregator::Resource;
+use nilhaven_protocol::consortium::{Consortium, Versions};
+use nilhaven_protocol::time::MILLISECOND;
+use nilhaven_protocol::value::Proposal;
+use uuid::Uuid;
+
+use crate::aggregator::node::Node;
+
+/// The most records between the reading thread and the HTTP response.
+const EXPORT_QUEUE_CAPACITY: usize = 256;
+
+impl Node {
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        let mut reasons = Vec::new();
+        let versions = self.manifests.get_versions();
+        // A committee that no routing entry uses yet only serves the OPRF.
+        let is_routed = self
+            .position
+            .find_routing_entry(&versions.get_newest().manifest)
+            .is_some();
+        let acceptor = *self.acceptor.state.lock();
+        if let Some(error) = &*self.acceptor.disk_error.lock() {
+            reasons.push(format!("the decision store failed: {error}"));
+        } else if acceptor.is_in_handover {
+            reasons.push("the acceptor waits for the handover from older committees".to_owned());
+        } else if is_routed && !acceptor.is_voting {
+            reasons.push("the acceptor is recovering from its peers".to_owned());
+        }
+        if is_routed && !self.coordinator.lock().is_coordinating(read_monotonic()) {
+            reasons.push("no quorum of voting aggregators is reachable".to_owned());
+        }
+        if !self.oprf_server.is_key_share_correct {
+            reasons.push("the OPRF key share does not match the manifest".to_owned());
+        }
+        reasons
+    }
+
+    fn list_peer_links(&self, consortium: &Consortium) -> Vec<AggregatorLink> {
+        let peers = (0..).zip(&consortium.manifest.aggregators);
+        peers
+            .filter(|(aggregator, _)| *aggregator != self.position.aggregator)
+            .map(|(aggregator, entry)| {
+                let peer = self
+                    .coordinator
+                    .lock()
+                    .get_peer_health(aggregator, read_monotonic());
+                let endpoint = self.network.get_endpoint();
+                let node = self.position.get_node(aggregator);
+                AggregatorLink {
+                    name: entry.name.clone(),
+                    committee: self.position.committee,
+                    connected: endpoint.is_connected(node),
+                    dial_error: endpoint.get_dial_error(node),
+                    voting: peer.is_some_and(|(_, is_voting)| is_voting),
+                    round_trip_ms: peer.map(|(round_trip, _)| convert_to_ms(round_trip)),
+                    key_share_verified: None,
+                }
+            })
+            .collect()
+    }
+
+    fn list_member_health(&self, consortium: &Consortium) -> Vec<MemberHealth> {
+        let members = consortium
+            .manifest
+            .members
+            .iter()
+            .zip(&consortium.cohort_indices);
+        members
+            .map(|(member, &cohort_index)| {
+                let coordinator = self.coordinator.lock();
+                let health = coordinator.get_member_health(member.id, read_monotonic());
+                MemberHealth {
+                    id: member.id.0,
+                    name: member.name.clone(),
+                    cohort: cohort_index as u16,
+                    connected_nodes: health.linked_node_count as u8,
+                    answering: health.response_time.is_some() && health.outage.is_none(),
+                    absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
+                    query_count: coordinator
+                        .quotas
+                        .get_granted_count(member.id, Resource::Queries),
+                }
+            })
+            .collect()
+    }
+}
+
+impl NodeBackend for Node {
+    fn is_ready(&self) -> bool {
+        self.list_not_ready_reasons().is_empty()
+    }
+
+    async fn get_status(&self) -> NodeStatus {
+        let versions = self.manifests.get_versions();
+        let consortium = versions.get_newest();
+        let organization =
+            &consortium.manifest.aggregators[usize::from(self.position.aggregator)].name;
+        NodeStatus {
+            name: match self.position.committee {
+                0 => organization.clone(),
+                committee => format!("{organization}-{committee}"),
+            },
+            aggregators: self.list_peer_links(consortium),
+            members: self.list_member_health(consortium),
+            ..self
+                .manifests
+                .create_status(&self.network, self.list_not_ready_reasons())
+        }
+    }
+
+    async fn get_manifest(&self) -> Bytes {
+        self.manifests.get_latest_file()
+    }
+
+    async fn submit_manifest(&self, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
+        self.manifests.install(file).await
+    }
+
+    fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
+        self.network.set_injection(&injection)
+    }
+}
+
+impl AggregatorBackend for Node {
+    fn export_decisions(
+        &self,
+        from_ms: u64,
+        to_ms: u64,
+    ) -> impl Stream<Item = Result<DecisionRecord, Unavailable>> + Send + 'static {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(EXPORT_QUEUE_CAPACITY);
+        let reader = self.acceptor.reader.lock().clone();
+        let versions = self.manifests.get_versions();
+        tokio::task::spawn_blocking(move || {
+            let Some(reader) = reader else {
+                return sender
+                    .blocking_send(Err(Unavailable("the decision store is not open".into())));
+            };
+            reader.read_range(from_ms..to_ms).try_for_each(|proposal| {
+                let proposal = proposal.map_err(|error| Unavailable(error.to_string()));
+                sender.blocking_send(
+                    proposal.and_then(|proposal| create_record(&proposal, &versions)),
+                )
+            })
+        });
+        futures::stream::poll_fn(move |context| receiver.poll_recv(context))
+    }
+}
+
+fn create_record(
+    proposal: &Proposal,
+    versions: &Versions<AggregatorSecrets>,
+) -> Result<DecisionRecord, Unavailable> {
+    let Proposal {
+        ballot,
+        basis,
+        entries,
+    } = proposal;
+    let manifest_version = basis.manifest_version;
+    let version = versions.get(manifest_version).ok_or_else(|| {
+        Unavailable(format!(
+            "manifest version {manifest_version} is not installed yet"
+        ))
+    })?;
+    let members = &version.consortium.manifest.members;
+    let answered = basis
+        .scoring
+        .iter()
+        .flat_map(|scoring| scoring.answered.iter());
+    Ok(DecisionRecord {
+        ballot: [ballot.epoch.into(), ballot.round, ballot.incarnation],
+        manifest_version,
+        digest: basis
+            .scoring
+            .as_ref()
+            .map(|scoring| hex::encode(scoring.digest)),
+        answered: answered
+            .filter_map(|index| Some(members.get(index)?.id.0))
+            .collect(),
+        queries: entries
+            .iter()
+            .map(|entry| (entry.key.member.0, Uuid::from_bytes(entry.key.query_id.0)))
+            .collect(),
+    })
+}

@@ -1,0 +1,37 @@
+//! The aggregator node: connects the OPRF server, coordinator and acceptor to sockets and a disk.
+
+mod acceptor_thread;
+mod audit;
+mod backend;
+mod node;
+mod oprf_server;
+
+use std::sync::Arc;
+
+use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
+use nilhaven_config::AggregatorConfig;
+
+use crate::aggregator::audit::AuditLog;
+use crate::aggregator::node::Node;
+
+/// Runs an aggregator node until SIGTERM or SIGINT.
+pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
+    let tuning = parse_tuning(&config.tuning)?;
+    build_runtime(
+        config.get_worker_threads(),
+        tuning.aggregator_wake_interval_us,
+        &tuning,
+    )?
+    .block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        let (listener, tls, options) = bind_http(&config.http).await?;
+        let node = Node::start(&config, tuning)?;
+        let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
+        tracing::info!(node = %config.node_id(), "aggregator node started");
+        AuditLog::new(config.data_dir.join("audit"))
+            .run(&node, shutdown)
+            .await;
+        server.shutdown().await;
+        Ok(())
+    })
+}

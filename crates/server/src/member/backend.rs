@@ -1,0 +1,178 @@
+//! The member node as its HTTP server sees it.
+
+use std::time::Duration;
+
+use crate::Network;
+use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
+use bytes::Bytes;
+use nilhaven_api::{
+    AggregatorLink, Injection, ManifestReceipt, NodeStatus, ReportOutcome, StoreState, ValidReport,
+};
+use nilhaven_http::{
+    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
+    ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
+};
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::member::{AggregatorNode, Gateway, KeyState};
+use nilhaven_protocol::message::Allowance;
+
+use crate::member::node::Node;
+use crate::member::reports::convert_record;
+
+impl Node {
+    fn list_not_ready_reasons(&self) -> Vec<String> {
+        let (has_quorums, is_announced) = self.exchange.read_gateway(|gateway| {
+            (
+                gateway.has_quorums(read_clocks()),
+                gateway.is_responder_ready(),
+            )
+        });
+        let mut reasons = Vec::new();
+        if !has_quorums {
+            reasons.push(
+                "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
+            );
+        }
+        if !self.store.is_ready() {
+            reasons.push("the report store has not confirmed that it is up to date".to_owned());
+        }
+        if reasons.is_empty() && !is_announced {
+            reasons.push("the node is not offering to score batches".to_owned());
+        }
+        reasons
+    }
+
+    fn get_store_state(&self) -> StoreState {
+        let status = self.store.get_status();
+        StoreState {
+            ready: status.is_ready,
+            role: format!("{:?}", status.role).to_lowercase(),
+            leader: status.leader,
+            connected_nodes: status.connected_peers.len() as u8 + 1,
+            node_count: self.replica_count as u8,
+            applied_index: status.applied_index.unwrap_or_default(),
+            identifier_count: status.token_count,
+        }
+    }
+}
+
+fn list_aggregator_links(gateway: &Gateway, network: &Network) -> Vec<AggregatorLink> {
+    let mut links = Vec::new();
+    for (aggregator, entry) in (0..).zip(&gateway.get_versions().get_newest().manifest.aggregators)
+    {
+        for committee in 0..entry.addresses.len() as u8 {
+            let health = gateway.get_link_health(
+                AggregatorNode {
+                    committee,
+                    aggregator,
+                },
+                read_monotonic(),
+            );
+            let known = health.unwrap_or_default();
+            links.push(AggregatorLink {
+                name: entry.name.clone(),
+                committee,
+                connected: health.is_some(),
+                dial_error: network.get_endpoint().get_dial_error(NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                }),
+                voting: known.is_voting,
+                round_trip_ms: known.round_trip.map(convert_to_ms),
+                key_share_verified: (known.key_state != KeyState::Unverified)
+                    .then_some(known.key_state == KeyState::Verified),
+            });
+        }
+    }
+    links
+}
+
+impl NodeBackend for Node {
+    fn is_ready(&self) -> bool {
+        self.list_not_ready_reasons().is_empty()
+    }
+
+    async fn get_status(&self) -> NodeStatus {
+        let versions = self.manifests.get_versions();
+        let entry = versions.get_newest().manifest.get_member(self.member);
+        NodeStatus {
+            import_per_s: entry.map(|entry| entry.quotas.import_per_s),
+            name: self.name.clone(),
+            aggregators: self
+                .exchange
+                .read_gateway(|gateway| list_aggregator_links(gateway, &self.exchange.network)),
+            decline_cause: self.responder.get_decline_cause(),
+            store: Some(self.get_store_state()),
+            ..self
+                .manifests
+                .create_status(&self.exchange.network, self.list_not_ready_reasons())
+        }
+    }
+
+    async fn get_manifest(&self) -> Bytes {
+        self.manifests.get_latest_file()
+    }
+
+    async fn submit_manifest(&self, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
+        self.manifests.install(file).await
+    }
+
+    fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
+        self.exchange.network.set_injection(&injection)?;
+        let scoring_delay = Duration::from_millis(injection.scoring_delay_ms.into());
+        self.responder.scorer.set_extra_delay(scoring_delay);
+        Ok(())
+    }
+}
+
+impl MemberBackend for Node {
+    fn get_unix_ms(&self) -> u64 {
+        self.exchange
+            .read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks()))
+    }
+
+    fn get_member_secret(&self) -> [u8; 32] {
+        *self.fingerprint_key.as_bytes()
+    }
+
+    async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
+        self.run_query(query).await
+    }
+
+    async fn save_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: nilhaven_api::Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let allowance = match allowance {
+            nilhaven_api::Allowance::Live => Allowance::Live,
+            nilhaven_api::Allowance::Import => Allowance::Import,
+        };
+        self.tokenize_and_save(reports, allowance).await
+    }
+
+    async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
+        let record = self.store.get_report(report_id).await;
+        Ok(record
+            .map_err(|error| Unavailable(error.to_string()))?
+            .map(convert_record))
+    }
+
+    async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+        match self.store.retract_report(report_id).await {
+            Ok(nilhaven_store::RetractOutcome::Unknown) => Ok(RetractOutcome::NotFound),
+            Ok(_) => Ok(RetractOutcome::Retracted),
+            Err(error) => Err(ReportError::NotSaved(error.to_string())),
+        }
+    }
+
+    async fn export_reports(
+        &self,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<SavedReport>, Unavailable> {
+        let records = self.store.export_reports(after, limit).await;
+        let records = records.map_err(|error| Unavailable(error.to_string()))?;
+        Ok(records.into_iter().map(convert_record).collect())
+    }
+}

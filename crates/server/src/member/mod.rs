@@ -1,0 +1,43 @@
+//! The member node: connects the gateway and the responder to sockets, the store and the scorer.
+
+mod admission;
+mod backend;
+mod exchange;
+mod fresh_start;
+mod node;
+mod oprf_client;
+mod query;
+mod reports;
+mod responder;
+mod token_cache;
+mod tokenizer;
+
+use std::sync::Arc;
+
+use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
+use nilhaven_config::MemberConfig;
+
+use crate::member::node::Node;
+
+/// Runs a member node until SIGTERM or SIGINT, and then drains it.
+pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
+    let tuning = parse_tuning(&config.tuning)?;
+    build_runtime(
+        config.worker_threads,
+        tuning.member_wake_interval_us,
+        &tuning,
+    )?
+    .block_on(async {
+        let shutdown = listen_for_shutdown()?;
+        nilhaven_identifier::warm_up();
+        let node = Node::start(&config, tuning)?;
+        node.wait_for_start().await;
+        let (listener, tls, options) = bind_http(&config.http).await?;
+        let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
+        tracing::info!(node = %config.node_id(), "member node started");
+        shutdown.await;
+        tokio::join!(node.drain(), server.shutdown());
+        node.store.shutdown();
+        Ok(())
+    })
+}

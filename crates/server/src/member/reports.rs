@@ -1,0 +1,59 @@
+//! Tokenizes reports and passes them to the replicated store.
+
+use crate::clock::read_monotonic;
+use nilhaven_api::{ReportOutcome, ValidReport};
+use nilhaven_http::{ReportError, SavedReport};
+use nilhaven_identifier::NormalizedIdentifier;
+use nilhaven_protocol::message::{Allowance, Rejection};
+use nilhaven_protocol::time::{Micros, SECOND};
+use nilhaven_store::{ReportRecord, StoredReport};
+
+use crate::member::node::Node;
+
+/// How long the tokenization of one batch of reports may take.
+const TOKENIZATION_TIMEOUT: Micros = 8 * SECOND;
+
+impl Node {
+    /// Saves `reports`, and returns once three nodes hold them durably.
+    pub async fn tokenize_and_save(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let timeout_at = read_monotonic() + TOKENIZATION_TIMEOUT;
+        let identifiers: Vec<NormalizedIdentifier> = reports
+            .iter()
+            .flat_map(|report| report.identifiers.iter().cloned())
+            .collect();
+        let tokens = self
+            .tokenizer
+            .get_report_tokens(&identifiers, allowance, timeout_at)
+            .await
+            .map_err(|rejection| match rejection {
+                Rejection::QuotaExceeded => ReportError::QuotaExceeded,
+                _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
+            })?;
+        let mut tokens = tokens.into_iter();
+        let reports = reports.into_iter().map(|report| StoredReport {
+            tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
+            content: report,
+        });
+        let reports = reports.collect();
+        let outcomes = match allowance {
+            Allowance::Live => self.store.save_reports(reports).await,
+            Allowance::Import => self.store.import_reports(reports).await,
+        };
+        outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))
+    }
+}
+
+/// Converts a stored record to its API form.
+pub fn convert_record(record: ReportRecord) -> SavedReport {
+    let tokens = record.report.iter().flat_map(|report| &report.tokens);
+    SavedReport {
+        tokens: tokens.map(|token| hex::encode(token.0)).collect(),
+        report_id: record.report_id,
+        report: record.report.map(|report| report.content),
+        state: record.state,
+    }
+}
