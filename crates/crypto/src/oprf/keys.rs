@@ -219,6 +219,17 @@ impl KeyShare {
             .collect::<Result<Vec<_>, _>>()?;
         Ok(encode_doubled(&points))
     }
+
+    /// Evaluates several requests together. An invalid element fails only its own request.
+    pub fn evaluate_requests(
+        &self,
+        requests: &[&[Element]],
+    ) -> Vec<Result<Vec<Element>, OprfError>> {
+        requests
+            .iter()
+            .map(|request| self.evaluate(request))
+            .collect()
+    }
 }
 
 impl fmt::Debug for KeyShare {
