@@ -132,7 +132,7 @@ enum Stream {
 }
 
 /// Draws the delay of successive requests at one node.
-pub(crate) struct DelaySampler {
+pub struct DelaySampler {
     injection: ScoringInjection,
     /// The ratio of a delay to `median_ms`.
     distribution: LogNormal<f64>,
@@ -140,6 +140,7 @@ pub(crate) struct DelaySampler {
 }
 
 impl DelaySampler {
+    /// Fails if `injection` is invalid.
     pub fn new(injection: ScoringInjection) -> Result<Self, ScorerConfigError> {
         injection.validate()?;
         Ok(Self {

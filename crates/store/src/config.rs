@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use nilhaven_manifest::NodeId;
+use nilhaven_scoring::ScorerConfig;
 use nilhaven_transport::{CertificateDer, Faults, PrivateKeyDer, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub struct StoreConfig {
     pub trust: Trust,
     /// Injected link faults, in local clusters.
     pub faults: Option<Faults>,
+    /// The `[scorer]` table of this node.
+    pub scorer: ScorerConfig,
     /// Resource limits.
     pub options: StoreOptions,
 }

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use nilhaven_manifest::NodeId;
+use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
 use nilhaven_transport::Trust;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{self, Handle};
@@ -55,6 +56,7 @@ pub struct Store {
 
 struct Inner {
     node: Arc<Node>,
+    scorer: Option<BuiltInScorer>,
     runtime: Handle,
     live_writes: WriteQueue,
     imports: WriteQueue,
@@ -99,6 +101,7 @@ impl Store {
             .map(|&(node, _)| node)
             .chain([number])
             .collect();
+        let scorer = BuiltInScorer::new(&config.scorer).ok();
         let options = config.options.clone();
 
         let runtime = runtime::Builder::new_current_thread()
@@ -156,6 +159,7 @@ impl Store {
         Ok(Self {
             inner: Arc::new(Inner {
                 node,
+                scorer,
                 runtime: handle.clone(),
                 live_writes,
                 imports,
@@ -284,6 +288,25 @@ impl Store {
         Ok(result
             .map_err(|_| Unavailability::Stopped)?
             .map_err(Unavailability::from)?)
+    }
+
+    /// Sets `levels[i]` to the member's level, 0 to 4, for `tokens[i]`. It never blocks.
+    ///
+    /// The levels reflect every write acknowledged at least [`crate::LEASE_DURATION`] ago.
+    ///
+    /// # Panics
+    /// If `tokens` and `levels` differ in length.
+    pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
+        let mut features = vec![None; levels.len()];
+        self.lookup_all(tokens, &mut features)?;
+        let day = convert_to_unix_day(read_system_clock().unwrap_or(0));
+        for (level, features) in levels.iter_mut().zip(features) {
+            *level = features.map_or(0, |features| {
+                let scorer = self.inner.scorer.as_ref();
+                scorer.map_or(1, |scorer| scorer.score(&features, day).value())
+            });
+        }
+        Ok(())
     }
 
     /// Looks up each token in memory, and returns the current store time in seconds.

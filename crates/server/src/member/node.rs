@@ -81,6 +81,7 @@ impl Node {
             private_key: identity.tls.private_key.clone_key(),
             trust: Trust::from_manifest(manifest),
             faults: network.faults.clone(),
+            scorer: config.scorer.clone(),
             options: Default::default(),
         })?;
         let mut gateway = Gateway::new(member, versions.clone(), rand::random());

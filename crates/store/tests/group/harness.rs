@@ -171,6 +171,7 @@ impl Group {
             )
             .unwrap();
         StoreConfig {
+            scorer: Default::default(),
             local,
             peers: (0..self.size)
                 .map(|peer| (peer as u8, self.addresses[peer].to_string()))
