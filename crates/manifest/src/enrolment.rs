@@ -9,7 +9,7 @@ use nilhaven_crypto::{
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, ManifestError, Signed, Statement};
+use crate::{Blob, Declaration, ManifestError, Signed, Statement, statement::hash_json};
 
 /// The kind of an organization.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,10 +92,21 @@ pub struct Enrolment {
     pub ca_certificates: Vec<Blob>,
     /// An aggregator's `host:port` for each committee; empty for a member.
     pub addresses: Vec<String>,
+    /// A member's statements about its size and its holders; empty for an aggregator.
+    #[serde(default, skip_serializing_if = "Declaration::is_empty")]
+    pub declaration: Declaration,
 }
 
 impl Statement for Enrolment {
     const CONTEXT: &'static str = "nilhaven v1 enrolment";
+
+    fn compute_hash(&self) -> [u8; 32] {
+        if self.declaration.is_empty() {
+            crate::hash_value(Self::CONTEXT, self)
+        } else {
+            hash_json("nilhaven v2 enrolment", self)
+        }
+    }
 }
 
 impl Signed<Enrolment> {

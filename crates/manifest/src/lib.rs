@@ -7,8 +7,10 @@
 
 mod blob;
 pub mod cohorts;
+mod declaration;
 mod enrolment;
 mod error;
+mod holders;
 mod ids;
 mod manifest;
 mod policy;
@@ -20,8 +22,10 @@ pub mod testing;
 mod validation;
 
 pub use blob::Blob;
+pub use declaration::{Declaration, NamedHolders};
 pub use enrolment::{Enrolment, OrganizationKeys, Role, SecretKeys};
 pub use error::{ManifestError, SuccessionError};
+pub use holders::{Holders, MAX_HOLDERS_PER_KIND};
 pub use ids::{MAX_MEMBER_NODES, MemberId, NodeId};
 pub use manifest::{AggregatorEntry, Manifest, MemberEntry, OprfKey, Quotas, RoutingEntry, Terms};
 pub use policy::{Policy, Verdict};

@@ -4,8 +4,8 @@ use nilhaven_crypto::{oprf::PublicKeys, signing::Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Enrolment, MemberId, OrganizationKeys, Policy, Role, SealedSealingKey, SealedSeeds,
-    Signed, cohorts::assign_cohorts, hash_value,
+    Blob, Declaration, Enrolment, MemberId, OrganizationKeys, Policy, Role, SealedSealingKey,
+    SealedSeeds, Signed, cohorts::assign_cohorts, hash_value, statement::hash_json,
 };
 
 /// One version of a consortium's membership, keys and rules.
@@ -37,12 +37,19 @@ pub struct Manifest {
     pub next_member_id: u16,
     /// The public side of the threshold OPRF key.
     pub oprf: OprfKey,
+    /// The number of share refreshes so far. Each one may replace an aggregator organization.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub roster: u32,
     /// The aggregator organizations. An index in this list is an aggregator's number.
     pub aggregators: Vec<AggregatorEntry>,
     /// The member organizations, in ascending order of ID.
     pub members: Vec<MemberEntry>,
     /// The token sealing key, encrypted to each member. Only a draft may lack it.
     pub sealing_key: Option<SealedSealingKey>,
+}
+
+fn is_zero(value: &u32) -> bool {
+    *value == 0
 }
 
 /// A member organization.
@@ -61,6 +68,9 @@ pub struct MemberEntry {
     pub ca_certificates: Vec<Blob>,
     /// See [`Enrolment::serial`].
     pub enrolment_serial: u32,
+    /// See [`Enrolment::declaration`].
+    #[serde(default, skip_serializing_if = "Declaration::is_empty")]
+    pub declaration: Declaration,
     /// The member's signature of its enrolment.
     pub enrolment_signature: Signature,
     /// The member's mask seeds. Only a draft may lack them.
@@ -203,7 +213,24 @@ impl Manifest {
 
     /// Hashes the whole manifest. [`crate::SignedManifest::hash`] returns the same value, cached.
     pub fn hash(&self) -> [u8; 32] {
-        hash_value("nilhaven v1 manifest", self)
+        match self.get_format() {
+            1 => hash_value("nilhaven v1 manifest", self),
+            _ => hash_json("nilhaven v2 manifest", self),
+        }
+    }
+
+    /// Returns the lowest format version that can express the manifest. Format 2 adds
+    /// [`Self::roster`] and [`MemberEntry::declaration`].
+    pub fn get_format(&self) -> u32 {
+        let has_declaration = self
+            .members
+            .iter()
+            .any(|entry| !entry.declaration.is_empty());
+        if self.roster > 0 || has_declaration {
+            2
+        } else {
+            1
+        }
     }
 
     /// Appends a member under the next unused ID, without seeds and outside every cohort.
@@ -254,6 +281,7 @@ impl Manifest {
                 key_version: 1,
                 public_keys,
             },
+            roster: 0,
             aggregators,
             members: Vec::new(),
             sealing_key: None,
@@ -286,6 +314,7 @@ impl MemberEntry {
             ca_certificates: enrolment.statement.ca_certificates,
             enrolment_serial: enrolment.statement.serial,
             enrolment_signature: enrolment.signature,
+            declaration: enrolment.statement.declaration,
             seeds: None,
         }
     }
@@ -301,6 +330,7 @@ impl MemberEntry {
                 keys: self.keys,
                 ca_certificates: self.ca_certificates.clone(),
                 addresses: Vec::new(),
+                declaration: self.declaration.clone(),
             },
             signature: self.enrolment_signature,
         }
@@ -331,6 +361,7 @@ impl AggregatorEntry {
                 keys: self.keys,
                 ca_certificates: self.ca_certificates.clone(),
                 addresses: self.addresses.clone(),
+                declaration: Declaration::default(),
             },
             signature: self.enrolment_signature,
         }

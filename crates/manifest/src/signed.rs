@@ -9,7 +9,7 @@ use crate::{Manifest, ManifestError};
 
 /// The largest encoded manifest. 1,024 members with 7 aggregators need about 8 MiB.
 pub const MAX_MANIFEST_BYTES: usize = 12 << 20;
-const FORMAT_VERSION: u32 = 1;
+const MAX_FORMAT_VERSION: u32 = 2;
 
 /// One aggregator's approval of a manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,10 +60,20 @@ impl SignedManifest {
         }
         let header: FormatHeader =
             serde_json::from_slice(bytes).map_err(ManifestError::Malformed)?;
-        if header.format != FORMAT_VERSION {
+        if !(1..=MAX_FORMAT_VERSION).contains(&header.format) {
             return Err(ManifestError::UnsupportedFormat(header.format));
         }
         let file: ManifestFile = serde_json::from_slice(bytes).map_err(ManifestError::Malformed)?;
+        let expected_format = file.manifest.get_format();
+        if file.format != expected_format {
+            return Err(ManifestError::InvalidField {
+                field: "format",
+                reason: format!(
+                    "found {}; the fields are those of format {expected_format}",
+                    file.format
+                ),
+            });
+        }
         Ok(Self {
             hash: file.manifest.hash(),
             manifest: file.manifest,
@@ -74,7 +84,7 @@ impl SignedManifest {
     /// Returns the JSON form, which is used both on disk and on the wire.
     pub fn to_bytes(&self) -> Vec<u8> {
         let file = ManifestFile {
-            format: FORMAT_VERSION,
+            format: self.manifest.get_format(),
             manifest: self.manifest.clone(),
             signatures: self.signatures.clone(),
         };

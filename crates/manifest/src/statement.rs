@@ -11,6 +11,13 @@ pub fn hash_value(context: &str, value: &impl Serialize) -> [u8; 32] {
     blake3::derive_key(context, &bytes)
 }
 
+/// Hashes the compact JSON encoding of `value`. Unlike postcard, it is unambiguous for a type that
+/// omits empty fields.
+pub(crate) fn hash_json(context: &str, value: &impl Serialize) -> [u8; 32] {
+    let bytes = serde_json::to_vec(value).expect("every hashed type has only string keys");
+    blake3::derive_key(context, &bytes)
+}
+
 /// A value that an organization signs.
 pub trait Statement: Serialize + Sized {
     /// Separates this type's signatures from those of every other type and format version.

@@ -4,8 +4,8 @@ use nilhaven_crypto::{dkg::run_local_ceremony, oprf::KeyShare};
 use rand::CryptoRng;
 
 use crate::{
-    AggregatorEntry, AggregatorSecrets, Blob, Enrolment, Manifest, MemberSecrets, Role, SecretKeys,
-    Signed, SignedManifest, Statement, Terms,
+    AggregatorEntry, AggregatorSecrets, Blob, Declaration, Enrolment, Manifest, MemberSecrets,
+    Role, SecretKeys, Signed, SignedManifest, Statement, Terms,
 };
 
 const CONSORTIUM_NAME: &str = "test";
@@ -34,6 +34,7 @@ pub fn create_enrolment(role: Role, name: &str, keys: &SecretKeys) -> Signed<Enr
         role,
         name: name.to_owned(),
         serial: 1,
+        declaration: Declaration::default(),
         keys: keys.derive_public_keys(),
         ca_certificates: vec![Blob(name.as_bytes().to_vec())],
         addresses: match role {

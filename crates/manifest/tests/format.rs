@@ -27,8 +27,8 @@ fn reformatting_the_json_keeps_the_hash() {
 fn unreadable_input_names_its_cause() {
     let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
     assert!(matches!(
-        parse(br#"{"format": 2, "other": 1}"#),
-        ManifestError::UnsupportedFormat(2)
+        parse(br#"{"format": 3, "other": 1}"#),
+        ManifestError::UnsupportedFormat(3)
     ));
     assert!(matches!(
         parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),

@@ -72,6 +72,7 @@ impl Organization {
             role: profile.role,
             name: profile.name,
             serial: 1,
+            declaration: Default::default(),
             keys: keys.derive_public_keys(),
             ca_certificates: vec![ca_certificate.clone()],
             addresses: profile.addresses,

@@ -1,0 +1,73 @@
+//! Assignment of the members that answer for an absent one.
+
+use crate::{Manifest, hash_value};
+
+/// The most holders of each kind that an owner has.
+pub const MAX_HOLDERS_PER_KIND: usize = 4;
+
+/// The holders of one owner, as member indices. The lists are disjoint, exclude the owner, and are
+/// either both empty or both nonempty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holders {
+    /// The members that get the owner's tables.
+    pub table: Vec<usize>,
+    /// The members that get the tables' keys.
+    pub key: Vec<usize>,
+}
+
+impl Manifest {
+    /// Returns the holders of each member, by member index.
+    ///
+    /// Members form a ring, ordered by a hash of their IDs. Unless an owner names its holders, its
+    /// successors hold its tables and its predecessors its keys. Every member thus holds for
+    /// equally many owners, and one that joins or leaves replaces one holder of each neighbour.
+    pub fn assign_holders(&self) -> Vec<Holders> {
+        let mut ring: Vec<usize> = (0..self.members.len()).collect();
+        ring.sort_by_cached_key(|&index| {
+            hash_value(
+                "nilhaven v2 holder ring",
+                &(&self.consortium, self.members[index].id),
+            )
+        });
+        let mut assignment = vec![Holders::default(); ring.len()];
+        for (position, &owner) in ring.iter().enumerate() {
+            let others = ring[position + 1..].iter().chain(&ring[..position]);
+            let candidates: Vec<usize> = (others.copied())
+                .filter(|&index| !self.members[index].declaration.runs_aggregator)
+                .collect();
+            let holders = self.select_holders(owner, &candidates);
+            if !holders.table.is_empty() && !holders.key.is_empty() {
+                assignment[owner] = holders;
+            }
+        }
+        assignment
+    }
+
+    /// `candidates` is in ring order, starting after `owner`.
+    fn select_holders(&self, owner: usize, candidates: &[usize]) -> Holders {
+        if let Some(named) = &self.members[owner].declaration.holders {
+            let resolve_names = |names: &[String]| {
+                let is_named = |&index: &usize| names.contains(&self.members[index].name);
+                candidates.iter().copied().filter(is_named).collect()
+            };
+            return Holders {
+                table: resolve_names(&named.table),
+                key: resolve_names(&named.key),
+            };
+        }
+        let (successors, predecessors) = candidates.split_at(candidates.len().div_ceil(2));
+        Holders {
+            table: successors
+                .iter()
+                .copied()
+                .take(MAX_HOLDERS_PER_KIND)
+                .collect(),
+            key: predecessors
+                .iter()
+                .rev()
+                .copied()
+                .take(MAX_HOLDERS_PER_KIND)
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! What a holder has, and which versions a coordinator may request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use nilhaven_manifest::MemberId;
+
+use crate::{HeldVersion, VersionId};
+
+/// The complete versions that one node holds, by owner. Clones share the versions.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    versions: BTreeMap<MemberId, Arc<[Arc<HeldVersion>]>>,
+}
+
+impl Holdings {
+    /// Returns version `id` of `owner`.
+    pub fn get(&self, owner: MemberId, id: VersionId) -> Option<&Arc<HeldVersion>> {
+        let versions = self.versions.get(&owner)?;
+        versions.iter().find(|version| version.id() == id)
+    }
+
+    /// Replaces all versions of `owner`.
+    pub fn set_versions(&mut self, owner: MemberId, versions: Vec<Arc<HeldVersion>>) {
+        if versions.is_empty() {
+            self.versions.remove(&owner);
+        } else {
+            self.versions.insert(owner, versions.into());
+        }
+    }
+}
+
+/// The owners that a coordinator can cover.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CoverPlan {
+    /// An owner without an entry is uncovered.
+    pub owners: BTreeMap<MemberId, OwnerCover>,
+}
+
+/// The version to request for one owner, and the nodes that have it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OwnerCover {
+    /// The version to request.
+    pub version_id: VersionId,
+    /// Each holder, with a bitmap of its nodes that have the version.
+    pub holder_nodes: Vec<(MemberId, u16)>,
+    /// When the version may no longer be used, in local monotonic microseconds.
+    pub valid_until: u64,
+}

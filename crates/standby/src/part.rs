@@ -1,0 +1,100 @@
+//! One holder's part of a shard or delta, and its encoding.
+
+use std::fmt;
+use std::sync::Arc;
+
+use aes::Aes128Enc;
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use bytes::Bytes;
+use nilhaven_crypto::Token;
+use serde::{Deserialize, Serialize};
+
+use crate::InvalidPart;
+use crate::fuse::{CELL_MASK, FuseTable};
+
+/// Which half of an owner's data a holder has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum HolderKind {
+    /// The tables, whose values are encrypted.
+    Table,
+    /// The keys of the tables.
+    Key,
+}
+
+/// The table or the key of one shard or delta. Clones share the data.
+#[derive(Clone)]
+pub struct Part(pub(crate) Contents);
+
+#[derive(Clone)]
+pub(crate) enum Contents {
+    Table(FuseTable),
+    Key(Arc<TableKey>),
+}
+
+pub(crate) struct TableKey {
+    bytes: [u8; 16],
+    cipher: Aes128Enc,
+}
+
+impl TableKey {
+    pub fn new(bytes: [u8; 16]) -> Self {
+        Self {
+            bytes,
+            cipher: Aes128Enc::new(&bytes.into()),
+        }
+    }
+
+    /// Returns the value that the code of `token` is XORed with.
+    pub fn compute_pad(&self, token: Token) -> u64 {
+        let mut block = token.0.into();
+        self.cipher.encrypt_block(&mut block);
+        u128::from_le_bytes(block.into()) as u64 & CELL_MASK
+    }
+}
+
+impl Part {
+    /// Parses the result of [`Self::to_bytes`]. A table keeps `bytes` without copying.
+    pub fn from_bytes(kind: HolderKind, bytes: Bytes) -> Result<Self, InvalidPart> {
+        let byte_count = bytes.len();
+        let contents = match kind {
+            HolderKind::Table => FuseTable::from_bytes(bytes).map(Contents::Table),
+            HolderKind::Key => {
+                (bytes[..].try_into().ok()).map(|key| Contents::Key(Arc::new(TableKey::new(key))))
+            }
+        };
+        contents
+            .map(Self)
+            .ok_or(InvalidPart::Malformed { kind, byte_count })
+    }
+
+    /// Returns the encoding: 16 bytes for a key, [`crate::compute_table_bytes`] for a table, which
+    /// is not copied.
+    pub fn to_bytes(&self) -> Bytes {
+        match &self.0 {
+            Contents::Table(table) => table.as_bytes().clone(),
+            Contents::Key(key) => Bytes::copy_from_slice(&key.bytes),
+        }
+    }
+
+    /// Returns the kind of holder that the part is for.
+    pub fn kind(&self) -> HolderKind {
+        match self.0 {
+            Contents::Table(_) => HolderKind::Table,
+            Contents::Key(_) => HolderKind::Key,
+        }
+    }
+
+    /// Returns the part's output. For a stored token, the XOR of both parts' outputs is its code.
+    pub(crate) fn look_up(&self, token: Token) -> u64 {
+        match &self.0 {
+            Contents::Table(table) => table.look_up(token),
+            Contents::Key(key) => key.compute_pad(token),
+        }
+    }
+}
+
+impl fmt::Debug for Part {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Part({:?}, <redacted>)", self.kind())
+    }
+}

@@ -1,0 +1,103 @@
+//! One holder's part of a complete version of an owner's levels.
+
+use std::fmt;
+use std::sync::Arc;
+
+use nilhaven_crypto::Token;
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+
+use crate::{EncodedWords, HolderKind, InvalidPart, Part, words};
+
+/// Identifies a version. It is random, because a restored disk would repeat a counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VersionId(pub [u8; 16]);
+
+impl VersionId {
+    /// Generates a random ID.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(rng.random())
+    }
+}
+
+/// The secret randomness that the holders of one version share. Each version needs a fresh one:
+/// a coordinator that replays a batch against two versions with one seed can identify the hits.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VersionSeed([u8; 32]);
+
+impl VersionSeed {
+    /// Generates a random seed.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(rng.random())
+    }
+}
+
+impl fmt::Debug for VersionSeed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("VersionSeed(<redacted>)")
+    }
+}
+
+/// Returns the shard of `token`: `floor(prefix * shard_count / 2^32)`, where `prefix` is its first
+/// four bytes in big-endian order. Each shard is thus a contiguous range of tokens.
+#[inline]
+pub fn select_shard(token: Token, shard_count: usize) -> usize {
+    let prefix = (u128::from_be_bytes(token.0) >> 96) as u64;
+    ((prefix * shard_count as u64) >> 32) as usize
+}
+
+/// One holder's part of one complete version.
+#[derive(Clone, Debug)]
+pub struct HeldVersion {
+    id: VersionId,
+    seed: VersionSeed,
+    shards: Arc<[Part]>,
+    delta: Part,
+}
+
+impl HeldVersion {
+    /// Assembles a version. `shards` is indexed by [`select_shard`].
+    pub fn new(
+        id: VersionId,
+        seed: VersionSeed,
+        shards: Arc<[Part]>,
+        delta: Part,
+    ) -> Result<Self, InvalidPart> {
+        if shards.is_empty() {
+            return Err(InvalidPart::NoShards);
+        }
+        if shards.iter().any(|shard| shard.kind() != delta.kind()) {
+            return Err(InvalidPart::MixedKinds);
+        }
+        Ok(Self {
+            id,
+            seed,
+            shards,
+            delta,
+        })
+    }
+
+    /// Returns the version's ID.
+    pub fn id(&self) -> VersionId {
+        self.id
+    }
+
+    /// Returns the kind of holder that this part is for.
+    pub fn kind(&self) -> HolderKind {
+        self.delta.kind()
+    }
+
+    /// Encodes this holder's answer for `tokens`. The result is deterministic.
+    ///
+    /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
+    /// order. Answers for two different token lists under one digest reveal levels.
+    pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
+        let look_up = |&token: &Token| {
+            let shard = &self.shards[select_shard(token, self.shards.len())];
+            [shard.look_up(token), self.delta.look_up(token)]
+        };
+        let outputs: Vec<[u64; 2]> = tokens.iter().map(look_up).collect();
+        let batch_key = blake3::keyed_hash(&self.seed.0, batch_digest);
+        words::encode_outputs(self.kind(), batch_key.as_bytes(), &outputs)
+    }
+}
