@@ -59,9 +59,9 @@ def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
     if document.get("min_responders") != setup.min_responders:
         return "wrong_min_responders"
     if document["status"] != "verdict":
-        is_final = document["cause"] == "too_few_responders"
+        is_wrongly_final = document["final"] and document["cause"] != "too_few_responders"
         has_sums = "identifiers" in document or "verdict" in document
-        return "malformed_refusal" if has_sums or document["final"] != is_final else None
+        return "malformed_refusal" if has_sums or is_wrongly_final else None
     results = document["identifiers"]
     if not setup.min_responders <= document["responders"] <= setup.member_count:
         return "responders_out_of_range"

@@ -47,27 +47,39 @@ pub fn normalize_identifiers(
     identifiers: &[Identifier],
     max_count: usize,
 ) -> Result<Vec<NormalizedIdentifier>, FieldError> {
-    let count = identifiers.len();
+    check_identifier_count(identifiers.len(), max_count)?;
+    identifiers
+        .iter()
+        .enumerate()
+        .map(|(index, identifier)| normalize_identifier(identifier, index))
+        .collect()
+}
+
+/// Checks that the `identifiers` field of a request holds 1 to `max_count` entries.
+pub fn check_identifier_count(count: usize, max_count: usize) -> Result<(), FieldError> {
     if !(1..=max_count).contains(&count) {
         return Err(FieldError::new(
             "identifiers",
             format!("expected 1 to {max_count} identifiers, found {count}"),
         ));
     }
-    let mut normalized = Vec::with_capacity(count);
-    for (index, identifier) in identifiers.iter().enumerate() {
-        let country = identifier.country.as_deref();
-        let result = normalize(identifier.identifier_type, &identifier.value, country);
-        normalized.push(result.map_err(|error| FieldError {
-            code: ProblemCode::InvalidIdentifier,
-            field: match error {
-                InvalidIdentifier::UnknownCountry | InvalidIdentifier::PhoneCountryMissing => {
-                    format!("identifiers[{index}].country")
-                }
-                _ => format!("identifiers[{index}].value"),
-            },
-            cause: error.to_string(),
-        })?);
-    }
-    Ok(normalized)
+    Ok(())
+}
+
+/// Normalizes the entry at `index` of the `identifiers` field of a request.
+pub fn normalize_identifier(
+    identifier: &Identifier,
+    index: usize,
+) -> Result<NormalizedIdentifier, FieldError> {
+    let country = identifier.country.as_deref();
+    normalize(identifier.identifier_type, &identifier.value, country).map_err(|error| FieldError {
+        code: ProblemCode::InvalidIdentifier,
+        field: match error {
+            InvalidIdentifier::UnknownCountry | InvalidIdentifier::PhoneCountryMissing => {
+                format!("identifiers[{index}].country")
+            }
+            _ => format!("identifiers[{index}].value"),
+        },
+        cause: error.to_string(),
+    })
 }

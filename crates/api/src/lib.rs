@@ -12,12 +12,15 @@ mod report;
 mod status;
 
 pub use admin::{DecisionRecord, Injection, ManifestReceipt};
-pub use identifier::{Identifier, normalize_identifiers};
+pub use identifier::{
+    Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,
+};
 pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
 pub use query::{
-    IdentifierResult, QueryRequest, QueryResponse, RefusalCause, RefusalResponse, VerdictResponse,
+    IdentifierEntry, IdentifierError, IdentifierResult, QueryRequest, QueryResponse, RefusalCause,
+    RefusalResponse, VerdictResponse,
 };
 pub use report::{
     Allowance, Category, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage,

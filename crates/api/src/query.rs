@@ -5,7 +5,7 @@ use nilhaven_manifest::Verdict;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Identifier;
+use crate::{FieldError, Identifier, ProblemCode};
 
 /// A query. It has `query_id`, or `payment_id` with `created_at`, or neither.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub struct QueryRequest {
     /// Shortens the time for which the gateway waits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u32>,
+    /// If true, an invalid identifier gets an error entry instead of failing the query.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skip_invalid: Option<bool>,
 }
 
 /// The answer to a query. Both variants are sent with HTTP status 200.
@@ -65,12 +68,63 @@ pub struct VerdictResponse {
     pub is_final: bool,
     /// The worst verdict in `identifiers`.
     pub verdict: Verdict,
-    /// Number of members whose whole history is in the sums.
+    /// Number of members that answered live; at least `min_responders`.
     pub responders: u16,
     /// The threshold k of the manifest under which the query was decided.
     pub min_responders: u16,
-    /// One result per identifier, in the order of the request.
-    pub identifiers: Vec<IdentifierResult>,
+    /// Number of members whose reports are in the sums, live or covered by standby.
+    pub members_counted: u16,
+    /// Number of members in the manifest under which the query was decided.
+    pub member_count: u16,
+    /// Whether `members_counted` equals `member_count`. If false, `clear` may miss a report.
+    #[serde(rename = "complete")]
+    pub is_complete: bool,
+    /// One entry per identifier, in the order of the request.
+    pub identifiers: Vec<IdentifierEntry>,
+}
+
+/// What a verdict says about one identifier of the request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum IdentifierEntry {
+    /// The identifier was queried.
+    Queried(IdentifierResult),
+    /// The identifier is invalid, and the request has `skip_invalid`.
+    Skipped {
+        /// Why it is invalid.
+        error: IdentifierError,
+    },
+}
+
+impl IdentifierEntry {
+    /// Returns the sums, unless the identifier was skipped.
+    pub fn get_result(&self) -> Option<&IdentifierResult> {
+        match self {
+            Self::Queried(result) => Some(result),
+            Self::Skipped { .. } => None,
+        }
+    }
+}
+
+/// The fields of the problem document that a skipped identifier would otherwise have caused.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdentifierError {
+    /// Always `invalid_identifier`.
+    pub code: ProblemCode,
+    /// Path of the offending field, such as `identifiers[1].value`.
+    pub field: String,
+    /// The cause, prefixed with `field`. It never repeats the identifier.
+    pub detail: String,
+}
+
+impl From<FieldError> for IdentifierError {
+    fn from(error: FieldError) -> Self {
+        Self {
+            code: error.code,
+            detail: error.to_string(),
+            field: error.field,
+        }
+    }
 }
 
 /// The opened sums of one identifier. `Debug` omits them.
@@ -78,9 +132,9 @@ pub struct VerdictResponse {
 pub struct IdentifierResult {
     /// The manifest policy's classification of the sums.
     pub verdict: Verdict,
-    /// Sum of the responders' levels, each 0 to 4.
+    /// Sum of the counted members' levels, each 0 to 4.
     pub score_sum: u32,
-    /// Number of responders with a level above 0.
+    /// Number of counted members with a level above 0.
     pub flagged_by: u32,
 }
 
@@ -111,7 +165,7 @@ pub struct RefusalResponse {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalCause {
-    /// The committee decided that fewer than k members answered in time.
+    /// Fewer than k members answered in time.
     TooFewResponders,
     /// The gateway had no answer from a majority of aggregators by its deadline.
     QuorumUnreachable,
@@ -126,11 +180,6 @@ impl RefusalCause {
         Self::QuorumUnreachable,
         Self::Overloaded,
     ];
-
-    /// Returns whether a refusal with this cause is the query ID's permanent answer.
-    pub fn is_final(self) -> bool {
-        self == Self::TooFewResponders
-    }
 
     /// Returns the cause as it appears in JSON.
     pub fn as_str(self) -> &'static str {

@@ -83,6 +83,8 @@ impl MemberBackend for FixedBackend {
         let identifiers = vec![clear; query.identifiers.len()];
         Ok(QueryOutcome::Verdict {
             responders: 36,
+            members_counted: 40,
+            member_count: 40,
             min_responders: 20,
             identifiers,
         })

@@ -57,6 +57,14 @@ pub trait MemberBackend: NodeBackend {
     /// it maps payment references to query IDs.
     fn get_member_secret(&self) -> [u8; 32];
 
+    /// Returns the refusal for a query that arrives now, if the node is shedding load.
+    ///
+    /// Called once per query, before its identifiers are normalized. If it returns `None`,
+    /// [`Self::query`] follows without an await in between, unless the request is invalid.
+    fn check_admission(&self) -> Option<QueryOutcome> {
+        None
+    }
+
     /// Runs a query. The future must complete by the query's deadline.
     fn query(
         &self,
@@ -126,13 +134,18 @@ pub struct ValidQuery {
 /// The answer to a query.
 ///
 /// The response body is a pure function of this value and the query ID. For a final answer,
-/// `min_responders` and the verdicts must therefore come from the manifest version of the decision.
+/// `min_responders`, `member_count` and the verdicts must therefore come from the manifest version
+/// of the decision.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum QueryOutcome {
     /// The sums were opened.
     Verdict {
-        /// Number of members whose whole history is in the sums.
+        /// Number of members that answered live.
         responders: u16,
+        /// Number of members whose reports are in the sums, live or covered by standby.
+        members_counted: u16,
+        /// Number of members in the manifest.
+        member_count: u16,
         /// The threshold k.
         min_responders: u16,
         /// One result per identifier, in request order.
@@ -140,8 +153,10 @@ pub enum QueryOutcome {
     },
     /// No sum was opened.
     Refusal {
-        /// Also determines whether the refusal is final.
+        /// Why there is no verdict.
         cause: RefusalCause,
+        /// Whether the refusal is the query ID's permanent answer.
+        is_final: bool,
         /// The threshold k.
         min_responders: u16,
     },

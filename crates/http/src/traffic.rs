@@ -134,6 +134,8 @@ mod tests {
     fn create_verdict(responders: u16) -> QueryOutcome {
         QueryOutcome::Verdict {
             responders,
+            members_counted: responders,
+            member_count: 40,
             min_responders: 2,
             identifiers: Vec::new(),
         }
@@ -150,6 +152,7 @@ mod tests {
         }
         let refusal = QueryOutcome::Refusal {
             cause: RefusalCause::Overloaded,
+            is_final: false,
             min_responders: 2,
         };
         log.record_query(&refusal, Duration::from_secs(9), add_seconds(2));

@@ -63,6 +63,8 @@ impl MemberBackend for DelayBackend {
         };
         Ok(QueryOutcome::Verdict {
             responders: 40,
+            members_counted: 40,
+            member_count: 40,
             min_responders: 20,
             identifiers: vec![result; query.identifiers.len()],
         })

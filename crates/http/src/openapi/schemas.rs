@@ -125,6 +125,10 @@ fn build_query_schemas() -> Value {
             "type": ["integer", "null"], "minimum": 1, "maximum": MAX_DEADLINE_MS,
             "description": "Shortens this node's wait; it cannot extend it.",
         },
+        "skip_invalid": allow_null(describe_type(
+            "boolean",
+            "Gives an invalid identifier an error entry. The query fails only if none is valid.",
+        )),
     });
     let query_id = json!({"type": "string", "format": "uuid"});
     let min_responders = describe_count("The consortium's threshold k.");
@@ -133,9 +137,12 @@ fn build_query_schemas() -> Value {
         "query_id": query_id,
         "final": {"type": "boolean", "const": true},
         "verdict": reference_schema("Verdict"),
-        "responders": describe_count("Members whose whole history is in the sums."),
+        "responders": describe_count("Members that answered live; at least `min_responders`."),
         "min_responders": min_responders,
-        "identifiers": describe_nonempty_array("IdentifierResult", MAX_QUERY_IDENTIFIERS),
+        "members_counted": describe_count("Members whose reports are in the sums, live or covered."),
+        "member_count": describe_count("Members in the manifest."),
+        "complete": describe_type("boolean", "Whether `members_counted` equals `member_count`."),
+        "identifiers": describe_nonempty_array("IdentifierEntry", MAX_QUERY_IDENTIFIERS),
     });
     let refusal = json!({
         "status": {"type": "string", "const": "not_enough_members"},
@@ -146,12 +153,24 @@ fn build_query_schemas() -> Value {
     });
     let result = json!({
         "verdict": reference_schema("Verdict"),
-        "score_sum": describe_count("Sum of the responders' levels, each 0 to 4."),
-        "flagged_by": describe_count("Responders with a level above 0."),
+        "score_sum": describe_count("Sum of the counted members' levels, each 0 to 4."),
+        "flagged_by": describe_count("Counted members with a level above 0."),
     });
+    let error = json!({
+        "code": describe_enum(&[ProblemCode::InvalidIdentifier]),
+        "field": describe_type("string", "Path of the field, such as `identifiers[1].value`."),
+        "detail": describe_type("string", "The cause. It never repeats an identifier."),
+    });
+    let optional = [
+        "query_id",
+        "payment_id",
+        "created_at",
+        "deadline_ms",
+        "skip_invalid",
+    ];
     json!({
         "QueryRequest": add_example(
-            describe_request(request, &["query_id", "payment_id", "created_at", "deadline_ms"]),
+            describe_request(request, &optional),
             json!({"identifiers": [{"type": "device", "value": "d-17"}]}),
         ),
         "QueryResponse": {
@@ -166,6 +185,10 @@ fn build_query_schemas() -> Value {
         },
         "VerdictResponse": describe_object(verdict, &[]),
         "RefusalResponse": describe_object(refusal, &[]),
+        "IdentifierEntry": {
+            "oneOf": [reference_schema("IdentifierResult"), reference_schema("SkippedIdentifier")],
+        },
+        "SkippedIdentifier": describe_object(json!({"error": describe_object(error, &[])}), &[]),
         "IdentifierResult": describe_object(result, &[]),
         "Verdict": describe_enum(&[Verdict::Clear, Verdict::Suspicious, Verdict::KnownFraud]),
     })

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
-    FieldError, ProblemCode, QueryRequest, QueryResponse, RefusalResponse, Verdict,
-    VerdictResponse, normalize_identifiers,
+    FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
+    RefusalResponse, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
 };
 use uuid::Uuid;
 
@@ -38,80 +38,120 @@ impl<B: MemberBackend> VerdictRoutes<B> {
 
     pub(super) async fn answer_query(&self, body: RequestBody) -> Result<Response, Rejection> {
         let received_at = Instant::now();
-        let (query, id_field) = {
-            let request: QueryRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
-            let id_field = if request.payment_id.is_some() {
-                "created_at"
-            } else {
-                "query_id"
-            };
-            (self.validate_query(&request, received_at)?, id_field)
+        let request: QueryRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        let deadline = validate_deadline(request.deadline_ms)?;
+        let query_id = self
+            .resolver
+            .resolve_query_id(&request, || self.backend.get_unix_ms())?;
+        let (outcome, skipped) = match self.backend.check_admission() {
+            Some(refusal) => (refusal, Vec::new()),
+            None => {
+                let id_field = match request.payment_id {
+                    Some(_) => "created_at",
+                    None => "query_id",
+                };
+                let (identifiers, skipped) = normalize_query(request)?;
+                let query = ValidQuery {
+                    query_id,
+                    identifiers,
+                    deadline,
+                    received_at,
+                };
+                let result = self.backend.query(query).await;
+                (
+                    result.map_err(|error| reject_query(error, id_field))?,
+                    skipped,
+                )
+            }
         };
-        let query_id = query.query_id;
-        let result = self.backend.query(query).await;
-        let outcome = result.map_err(|error| reject_query(error, id_field))?;
         let now = Instant::now();
         let latency = now - received_at;
         self.metrics.record_query(&outcome, latency);
         self.traffic.record_query(&outcome, latency, now);
-        Ok(create_json_response(&build_response(query_id, outcome)))
-    }
-
-    fn validate_query(
-        &self,
-        request: &QueryRequest,
-        received_at: Instant,
-    ) -> Result<ValidQuery, FieldError> {
-        if let Some(deadline_ms) = request.deadline_ms
-            && !(1..=MAX_DEADLINE_MS).contains(&deadline_ms)
-        {
-            let cause = format!("expected 1 to {MAX_DEADLINE_MS}, found {deadline_ms}");
-            return Err(FieldError::new("deadline_ms", cause));
-        }
-        Ok(ValidQuery {
-            query_id: self
-                .resolver
-                .resolve_query_id(request, || self.backend.get_unix_ms())?,
-            identifiers: normalize_identifiers(&request.identifiers, MAX_QUERY_IDENTIFIERS)?,
-            deadline: request
-                .deadline_ms
-                .map(|deadline| Duration::from_millis(deadline.into())),
-            received_at,
-        })
+        let response = build_response(query_id, outcome, skipped);
+        Ok(create_json_response(&response))
     }
 }
 
-/// Depends on nothing but its arguments, which makes all final answers to an ID byte-identical.
-fn build_response(query_id: Uuid, outcome: QueryOutcome) -> QueryResponse {
+fn validate_deadline(deadline_ms: Option<u32>) -> Result<Option<Duration>, FieldError> {
+    if let Some(deadline_ms) = deadline_ms
+        && !(1..=MAX_DEADLINE_MS).contains(&deadline_ms)
+    {
+        let cause = format!("expected 1 to {MAX_DEADLINE_MS}, found {deadline_ms}");
+        return Err(FieldError::new("deadline_ms", cause));
+    }
+    Ok(deadline_ms.map(|deadline_ms| Duration::from_millis(deadline_ms.into())))
+}
+
+/// The index and error of each identifier that `skip_invalid` left out, in request order.
+type SkippedIdentifiers = Vec<(usize, FieldError)>;
+
+/// Returns at least one valid identifier, and those that were skipped.
+fn normalize_query(
+    request: QueryRequest,
+) -> Result<(Vec<NormalizedIdentifier>, SkippedIdentifiers), FieldError> {
+    check_identifier_count(request.identifiers.len(), MAX_QUERY_IDENTIFIERS)?;
+    let mut valid = Vec::with_capacity(request.identifiers.len());
+    let mut skipped = Vec::new();
+    for (index, identifier) in request.identifiers.iter().enumerate() {
+        match normalize_identifier(identifier, index) {
+            Ok(identifier) => valid.push(identifier),
+            Err(error) if request.skip_invalid == Some(true) => skipped.push((index, error)),
+            Err(error) => return Err(error),
+        }
+    }
+    if valid.is_empty() {
+        return Err(skipped.swap_remove(0).1);
+    }
+    Ok((valid, skipped))
+}
+
+/// Depends on nothing but its arguments, which makes all final answers to a request byte-identical.
+fn build_response(
+    query_id: Uuid,
+    outcome: QueryOutcome,
+    skipped: SkippedIdentifiers,
+) -> QueryResponse {
     match outcome {
         QueryOutcome::Verdict {
             responders,
+            members_counted,
+            member_count,
             min_responders,
             identifiers,
         } => {
             let verdicts = identifiers.iter().map(|result| result.verdict);
+            let verdict = verdicts.fold(Verdict::Clear, Verdict::max);
+            let mut entries: Vec<_> = identifiers
+                .into_iter()
+                .map(IdentifierEntry::Queried)
+                .collect();
+            for (index, error) in skipped {
+                let error = error.into();
+                entries.insert(index, IdentifierEntry::Skipped { error });
+            }
             QueryResponse::Verdict(VerdictResponse {
                 query_id,
                 is_final: true,
-                verdict: verdicts.fold(Verdict::Clear, Verdict::max),
+                verdict,
                 responders,
                 min_responders,
-                identifiers,
+                members_counted,
+                member_count,
+                is_complete: members_counted == member_count,
+                identifiers: entries,
             })
         }
         QueryOutcome::Refusal {
             cause,
+            is_final,
             min_responders,
-        } => {
-            let is_final = cause.is_final();
-            let refusal = RefusalResponse {
-                query_id,
-                is_final,
-                cause,
-                min_responders,
-            };
-            QueryResponse::NotEnoughMembers(refusal)
-        }
+        } => QueryResponse::NotEnoughMembers(RefusalResponse {
+            query_id,
+            is_final,
+            cause,
+            min_responders,
+        }),
     }
 }
 

@@ -85,6 +85,8 @@ impl MemberBackend for MockBackend {
         drop(self.query_lock.read().await);
         let verdict = QueryOutcome::Verdict {
             responders: 4,
+            members_counted: 4,
+            member_count: 4,
             min_responders: 2,
             identifiers,
         };

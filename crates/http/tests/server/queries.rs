@@ -41,14 +41,17 @@ async fn final_answers_have_pinned_bytes() {
     ];
     let verdict = QueryOutcome::Verdict {
         responders: 36,
+        members_counted: 39,
+        member_count: 40,
         min_responders: 20,
         identifiers,
     };
     let refusal = QueryOutcome::Refusal {
         cause: RefusalCause::TooFewResponders,
+        is_final: true,
         min_responders: 20,
     };
-    let expected_lines = include_str!("../fixtures/final_answers_v1.jsonl").lines();
+    let expected_lines = include_str!("../fixtures/final_answers_v2.jsonl").lines();
     assert_eq!(expected_lines.clone().count(), 2);
     for (outcome, expected) in [verdict, refusal].into_iter().zip(expected_lines) {
         *node.backend.query_result.lock() = Some(Ok(outcome));
@@ -64,9 +67,10 @@ async fn final_answers_have_pinned_bytes() {
 #[tokio::test]
 async fn provisional_refusals_are_not_final() {
     let node = TestNode::start_member().await;
-    for cause in [RefusalCause::QuorumUnreachable, RefusalCause::Overloaded] {
+    for cause in RefusalCause::ALL {
         let refusal = QueryOutcome::Refusal {
             cause,
+            is_final: false,
             min_responders: 2,
         };
         *node.backend.query_result.lock() = Some(Ok(refusal));
@@ -275,4 +279,31 @@ async fn malformed_and_deeply_nested_bodies_are_rejected() {
         .send_request(ROUTE, format!("{{\"identifiers\": {nested}}}"))
         .await;
     assert_eq!(reply.status, 422);
+}
+
+#[tokio::test]
+async fn skip_invalid_gives_each_invalid_identifier_an_error_entry() {
+    let node = TestNode::start_member().await;
+    let card = json!({"type": "card", "value": "4111111111111112"});
+    let identifiers = json!([card, {"type": "device", "value": "d-17"}, card]);
+    let query = json!({"identifiers": identifiers, "skip_invalid": true});
+    let reply = node.send_request(ROUTE, query).await;
+    assert!(!reply.text.contains("41111"), "{}", reply.text);
+    let answer = reply.parse_json();
+    assert_eq!(answer["complete"], true);
+    assert_eq!(answer["identifiers"][1]["verdict"], "clear");
+    for index in [0, 2] {
+        let entry = answer["identifiers"][index].as_object().unwrap();
+        assert_eq!(entry.len(), 1);
+        assert_eq!(entry["error"]["code"], "invalid_identifier");
+        assert_eq!(
+            entry["error"]["field"],
+            format!("identifiers[{index}].value")
+        );
+    }
+    assert_eq!(node.backend.queries.lock()[0].identifiers.len(), 1);
+
+    let query = json!({"identifiers": [card, card], "skip_invalid": true});
+    let reply = node.send_request(ROUTE, query).await;
+    reply.assert_problem(422, "invalid_identifier", Some("identifiers[0].value"));
 }

@@ -4,7 +4,10 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use jiff::Timestamp;
-use nilhaven_client::api::{Identifier, IdentifierType, QueryRequest, QueryResponse, Verdict};
+use nilhaven_client::api::{
+    Identifier, IdentifierEntry, IdentifierType, QueryRequest, QueryResponse, Verdict,
+    VerdictResponse,
+};
 use uuid::Uuid;
 
 use crate::connection::{ConnectionArgs, block_on};
@@ -56,6 +59,9 @@ pub struct QueryArgs {
     /// Shortens the time for which the node waits.
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u32>,
+    /// Query the valid identifiers even if others are invalid.
+    #[arg(long)]
+    skip_invalid: bool,
     /// Print the response of the HTTP API.
     #[arg(long)]
     json: bool,
@@ -71,6 +77,7 @@ pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {
         created_at: args.created_at,
         identifiers: args.identifiers.into_identifiers(),
         deadline_ms: args.deadline_ms,
+        skip_invalid: args.skip_invalid.then_some(true),
     };
     let response = block_on(async { Ok(client.query(&request).await?) })?;
     print_result(args.json, &response, &format_response(&request, &response)?)
@@ -80,19 +87,14 @@ fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::
     let mut text = String::new();
     match response {
         QueryResponse::Verdict(verdict) => {
-            let (responders, minimum) = (verdict.responders, verdict.min_responders);
-            let name = get_verdict_name(verdict.verdict);
-            writeln!(text, "{name} ({responders} responders, minimum {minimum})")?;
-            for (identifier, result) in request.identifiers.iter().zip(&verdict.identifiers) {
-                writeln!(
-                    text,
-                    "  {}:{}  {}  flagged_by {}  score_sum {}",
-                    identifier.identifier_type,
-                    identifier.value,
-                    get_verdict_name(result.verdict),
-                    result.flagged_by,
-                    result.score_sum,
-                )?;
+            writeln!(text, "{}", format_headline(verdict))?;
+            for (identifier, entry) in request.identifiers.iter().zip(&verdict.identifiers) {
+                let Identifier {
+                    identifier_type,
+                    value,
+                    ..
+                } = identifier;
+                writeln!(text, "  {identifier_type}:{value}  {}", format_entry(entry))?;
             }
         }
         QueryResponse::NotEnoughMembers(refusal) => {
@@ -110,6 +112,30 @@ fn format_response(request: &QueryRequest, response: &QueryResponse) -> anyhow::
     }
     write!(text, "query_id {}", response.get_query_id())?;
     Ok(text)
+}
+
+fn format_headline(verdict: &VerdictResponse) -> String {
+    let (responders, minimum) = (verdict.responders, verdict.min_responders);
+    let name = get_verdict_name(verdict.verdict);
+    if verdict.is_complete {
+        return format!("{name} ({responders} responders, minimum {minimum})");
+    }
+    format!(
+        "{name}, incomplete: only {} of {} members counted ({responders} responders, minimum {minimum})",
+        verdict.members_counted, verdict.member_count
+    )
+}
+
+fn format_entry(entry: &IdentifierEntry) -> String {
+    match entry {
+        IdentifierEntry::Queried(result) => format!(
+            "{}  flagged_by {}  score_sum {}",
+            get_verdict_name(result.verdict),
+            result.flagged_by,
+            result.score_sum,
+        ),
+        IdentifierEntry::Skipped { error } => format!("skipped  {}", error.detail),
+    }
 }
 
 fn get_verdict_name(verdict: Verdict) -> &'static str {

@@ -31,6 +31,7 @@ impl Node {
             });
             Ok(QueryOutcome::Refusal {
                 cause,
+                is_final: false,
                 min_responders,
             })
         };
@@ -41,6 +42,10 @@ impl Node {
                 min_responders,
             } => Ok(QueryOutcome::Verdict {
                 responders: responder_count,
+                members_counted: responder_count,
+                member_count: self.exchange.read_gateway(|gateway| {
+                    gateway.get_versions().get_newest().manifest.members.len() as u16
+                }),
                 min_responders,
                 identifiers: identifiers
                     .iter()
@@ -53,6 +58,7 @@ impl Node {
             }),
             Outcome::TooFewResponders { min_responders } => Ok(QueryOutcome::Refusal {
                 cause: RefusalCause::TooFewResponders,
+                is_final: true,
                 min_responders,
             }),
             Outcome::InvalidValue => {

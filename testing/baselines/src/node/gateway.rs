@@ -31,6 +31,7 @@ pub struct Gateway {
     /// Each member's replicas in order of preference. The node's own member is included.
     members: Vec<Vec<Arc<Link>>>,
     min_responders: u16,
+    member_count: u16,
     policy: Policy,
     admission: Semaphore,
     /// `None` in unary mode.
@@ -92,6 +93,7 @@ impl Gateway {
         let gateway = Arc::new(Self {
             members,
             min_responders: manifest.min_responders,
+            member_count: manifest.members.len() as u16,
             policy: manifest.policy,
             admission: Semaphore::new(MAX_QUERIES_IN_FLIGHT),
             batch_queue: matches!(topology.options.mode, Mode::Batched { .. }).then_some(sender),
@@ -225,6 +227,8 @@ impl Gateway {
             .collect();
         QueryOutcome::Verdict {
             responders,
+            members_counted: responders,
+            member_count: self.member_count,
             min_responders: self.min_responders,
             identifiers,
         }
@@ -233,6 +237,7 @@ impl Gateway {
     fn create_refusal(&self, cause: RefusalCause) -> QueryOutcome {
         QueryOutcome::Refusal {
             cause,
+            is_final: cause == RefusalCause::TooFewResponders,
             min_responders: self.min_responders,
         }
     }

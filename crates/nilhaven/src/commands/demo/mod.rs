@@ -100,7 +100,11 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     .await?;
     let (request, response) = query_until(&gateway, MULE_IBAN, |response| {
         get_verdict(response).is_some_and(|verdict| {
-            is_complete(verdict) && verdict.identifiers[0].flagged_by as usize == REPORTS.len()
+            is_complete(verdict)
+                && verdict.identifiers[0]
+                    .get_result()
+                    .map_or(0, |result| result.flagged_by) as usize
+                    == REPORTS.len()
         })
     })
     .await?;
@@ -229,15 +233,20 @@ fn get_verdict(response: &QueryResponse) -> Option<&VerdictResponse> {
 
 fn describe_response(response: &QueryResponse) -> String {
     match response {
-        QueryResponse::Verdict(verdict) => format!(
-            "{}, flagged by {} of {} responders, score sum {}",
-            serde_json::json!(verdict.verdict)
-                .as_str()
-                .unwrap_or_default(),
-            verdict.identifiers[0].flagged_by,
-            verdict.responders,
-            verdict.identifiers[0].score_sum
-        ),
+        QueryResponse::Verdict(verdict) => {
+            let result = verdict.identifiers[0]
+                .get_result()
+                .expect("the query has no skip_invalid");
+            format!(
+                "{}, flagged by {} of {} responders, score sum {}",
+                serde_json::json!(verdict.verdict)
+                    .as_str()
+                    .unwrap_or_default(),
+                result.flagged_by,
+                verdict.responders,
+                result.score_sum
+            )
+        }
         QueryResponse::NotEnoughMembers(refusal) => {
             format!("refused, not_enough_members: {}", refusal.cause.as_str())
         }
