@@ -1,10 +1,10 @@
 //! The workload's synthetic history, indexed by unkeyed hashes of the identifiers.
 
+use nilhaven_bench::workload::{History, Holding, IdentifierKey, Namespace};
 use nilhaven_cluster::PreparedCluster;
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{NormalizedIdentifier, normalize};
 use nilhaven_index::{Features, Index};
-use nilhaven_workload::{History, Holding, IdentifierKey, Namespace};
 use rayon::prelude::*;
 
 /// The gateway hashes an identifier once, which is cheaper than every responder hashing it.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Parser;
-use nilhaven_workload::{Workload, load_workload};
+use nilhaven_bench::workload::{Workload, load_workload};
 
 use crate::topology::{Mode, ScatterOptions};
 

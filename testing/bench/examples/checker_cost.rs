@@ -9,12 +9,12 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use nilhaven_api::Verdict;
+use nilhaven_bench::workload::{Namespace, Traffic, load_workload};
 use nilhaven_bench::{
     LoadRecord, NodeRecord, Outcome, Proposal, QueryIds, QueryRecord, Rules, RunContext,
     RunHistory, Value,
 };
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_workload::{Namespace, Traffic, load_workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

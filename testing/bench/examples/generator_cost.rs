@@ -11,6 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nilhaven_api::{IdentifierResult, NodeStatus, Verdict};
+use nilhaven_bench::workload::{Target, Traffic, load_workload};
 use nilhaven_bench::{
     Deployment, HttpVersion, LoadOptions, Measurements, NodeEndpoint, NodeRecord, RunClock,
     run_load,
@@ -18,7 +19,6 @@ use nilhaven_bench::{
 use nilhaven_http::{
     MemberBackend, NodeBackend, QueryError, QueryOutcome, ServerOptions, ValidQuery, serve_member,
 };
-use nilhaven_workload::{Target, Traffic, load_workload};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::record::QueryKey;
-use nilhaven_workload::Arrival;
+use crate::workload::Arrival;
 
 /// Monotonic time in microseconds since the start of warm-up.
 #[derive(Clone, Copy, Debug)]

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use http::Method;
 use nilhaven_api::DecisionRecord;
-use nilhaven_workload::{Interval, Target, Workload, convert_to_us};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{HttpVersion, NodeClient, REQUEST_TIMEOUT, Request};
 use crate::record::QueryKey;
+use crate::workload::{Interval, Target, Workload, convert_to_us};
 use crate::{BenchError, LoadRecord, NodeEndpoint, QueryIds, RunClock};
 
 /// The span of query timestamps in one request. It bounds the size of a response.

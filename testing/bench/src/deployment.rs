@@ -7,10 +7,10 @@ use nilhaven_cluster::{ClusterFile, ClusterSpec, Hosts, NodeInfo, PreparedCluste
 use nilhaven_manifest::NodeId;
 use nilhaven_scoring::ScoringInjection;
 use nilhaven_transport::LinkDelays;
-use nilhaven_workload::{Target, Workload};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::workload::{Target, Workload};
 use crate::{BenchError, Rules};
 
 /// Returns the cluster that `workload` describes. With `hosts`, no network or scoring delay is injected.

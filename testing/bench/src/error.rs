@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 pub enum BenchError {
     /// The workload is invalid.
     #[error(transparent)]
-    Workload(#[from] nilhaven_workload::WorkloadError),
+    Workload(#[from] crate::workload::WorkloadError),
     /// The cluster could not be prepared or started.
     #[error(transparent)]
     Cluster(#[from] nilhaven_cluster::ClusterError),

@@ -3,15 +3,15 @@
 use std::fs;
 use std::path::Path;
 
-use nilhaven_workload::{Traffic, Workload};
 use serde::{Deserialize, Serialize};
 
+use crate::workload::{Traffic, Workload};
 use crate::{
     BenchError, LoadRecord, NodeRecord, Proposal, QueryIds, Rules, Summary, check_history,
 };
 
 /// Starts a history file. A postcard-encoded [`RunHistory`] follows. The version also covers the generators in
-/// `nilhaven-workload`, because the checker regenerates the requests from the seed.
+/// [`crate::workload`], because the checker regenerates the requests from the seed.
 const FILE_HEADER: &[u8] = b"nilhaven history 1\n";
 
 /// What determines the requests of a run and their correct answers.

@@ -1,10 +1,10 @@
 //! Counts and latency percentiles of a set of queries.
 
-use nilhaven_workload::{Interval, Target, Traffic};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::record::{DEADLINE_US, Outcome, QueryRecord};
+use crate::workload::{Interval, Target, Traffic};
 
 /// Figures over the first responses to some queries. Percentiles include refusals and timeouts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

@@ -22,6 +22,7 @@ mod record;
 mod remote;
 mod scoring_services;
 mod summary;
+pub mod workload;
 
 pub use checker::{Findings, Rules, ViolationKind, check_history};
 pub use client::HttpVersion;

@@ -10,11 +10,11 @@ use nilhaven_crypto::oprf::CombinedKey;
 use nilhaven_identifier::{NormalizedIdentifier, normalize};
 use nilhaven_scoring::convert_to_unix_day;
 use nilhaven_store::{Filler, StoredReport, build_initial_state};
-use nilhaven_workload::{History, HistorySpec, Holding, IdentifierKey, Namespace, ReportProfile};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::get_unix_ms;
+use crate::workload::{History, HistorySpec, Holding, IdentifierKey, Namespace, ReportProfile};
 use crate::{BenchError, SYNTHETIC_CURRENCY};
 
 const PARAMETERS_FILE_NAME: &str = "history.toml";

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use nilhaven_workload::{Interval, Target};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{HttpVersion, NodeClient};
+use crate::workload::{Interval, Target};
 use crate::{BenchError, Deployment, RunClock};
 
 pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;

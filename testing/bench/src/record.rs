@@ -1,8 +1,9 @@
 //! What the clients sent and received. A request's content is not recorded: it follows from the schedule.
 
 use nilhaven_api::{RefusalCause, Verdict};
-use nilhaven_workload::{Arrival, IdentifierKey, Traffic};
 use serde::{Deserialize, Serialize};
+
+use crate::workload::{Arrival, IdentifierKey, Traffic};
 
 /// The promised limit on a query's round trip.
 pub const DEADLINE_US: u32 = 200_000;

@@ -11,11 +11,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nilhaven_cluster::PreparedCluster;
-use nilhaven_workload::{Traffic, Workload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::decisions::{DecisionCollector, get_collection_lag_us};
+use crate::workload::{Traffic, Workload};
 use crate::{
     BenchError, Deployment, HistoryParameters, LoadOptions, LoadRecord, Monitor, QueryIds, Rules,
     RunClock, RunContext, RunHistory, create_runtime, read_back_reports, run_load,

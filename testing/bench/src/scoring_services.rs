@@ -13,11 +13,11 @@ use nilhaven_manifest::NodeId;
 use nilhaven_scoring::messages::ScoreBatchRequest;
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{Scorer, ScorerConfig, ScoringInjection};
-use nilhaven_workload::Workload;
 
 use crate::BenchError;
 use crate::clock::get_unix_ms;
 use crate::deployment::create_scoring_injection;
+use crate::workload::Workload;
 
 /// Running services. Dropping this stops them.
 pub struct ScoringServices {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use nilhaven_workload::{StreamKind, Traffic, Workload};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -11,6 +10,7 @@ use crate::latency::{FigureCalculator, QueryFigures, compute_percentiles_ms, div
 use crate::minutes::{MinuteEntry, list_minutes};
 use crate::monitor::{SAMPLE_INTERVAL_US, list_sample_times};
 use crate::record::{PROBE_STREAM, QueryRecord};
+use crate::workload::{StreamKind, Traffic, Workload};
 use crate::{Findings, LoadRecord, NodeRecord, ResourceSample, ViolationKind};
 
 /// Version of the summary's JSON. Adding a key does not change it.

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nilhaven_api::QueryRequest;
+use nilhaven_bench::workload::{Interval, Target, Traffic, load_workload};
 use nilhaven_bench::{
     Deployment, HttpVersion, LoadOptions, LoadRecord, Measurements, NodeEndpoint, NodeRecord,
     Outcome, RunClock, run_load,
 };
-use nilhaven_workload::{Interval, Target, Traffic, load_workload};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use nilhaven_api::Verdict;
+use nilhaven_bench::workload::{Arrival, Traffic, load_workload};
 use nilhaven_bench::{LoadRecord, Measurements, NodeRecord, Outcome, QueryRecord, ResourceSample};
-use nilhaven_workload::{Arrival, Traffic, load_workload};
 
 #[test]
 fn each_minute_has_its_own_queries_and_peak_sizes() {

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use nilhaven_bench::workload::HistorySpec;
 use nilhaven_cluster::{ClusterError, ClusterSpec, Hosts, LocalCluster, NodeInfo, PreparedCluster};
-use nilhaven_workload::HistorySpec;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 

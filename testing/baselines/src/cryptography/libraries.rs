@@ -1,7 +1,7 @@
 //! A query with `voprf` and `prio`, in their cheapest configurations: one OPRF server, two aggregators.
 
 use anyhow::{anyhow, bail};
-use nilhaven_workload::MAX_QUERY_IDENTIFIERS;
+use nilhaven_bench::workload::MAX_QUERY_IDENTIFIERS;
 use prio::vdaf::prio3::{Prio3, Prio3Sum, Prio3SumVec, optimal_chunk_length};
 use prio::vdaf::{Aggregatable, Aggregator, Client, Collector, VerifyTransition};
 use voprf::{OprfClient, OprfServer, Ristretto255};

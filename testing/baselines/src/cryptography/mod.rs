@@ -6,8 +6,8 @@ mod nilhaven;
 use std::time::Duration;
 
 use anyhow::ensure;
+use nilhaven_bench::workload::{Traffic, Workload};
 use nilhaven_identifier::NormalizedIdentifier;
-use nilhaven_workload::{Traffic, Workload};
 use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;

@@ -1,9 +1,9 @@
 //! Checks each answer against the history. A peer records no responder sets, so an answer passes
 //! if its sums are within the bounds that the stated responder count allows.
 
+use nilhaven_bench::workload::{IdentifierKey, Namespace, Traffic};
 use nilhaven_bench::{Outcome, QueryRecord, Sums};
 use nilhaven_scoring::{BuiltInScorer, ScorerConfig};
-use nilhaven_workload::{IdentifierKey, Namespace, Traffic};
 
 use crate::history::compute_features;
 

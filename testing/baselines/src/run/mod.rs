@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{bail, ensure};
+use nilhaven_bench::workload::{EventKind, EventPlan, History, Traffic, Workload};
 use nilhaven_bench::{
     Deployment, LoadOptions, Measurements, Monitor, RunClock, create_cluster_spec, run_load,
 };
@@ -15,7 +16,6 @@ use nilhaven_cluster::{LocalCluster, PreparedCluster, prepare};
 use nilhaven_config::MemberConfig;
 use nilhaven_manifest::NodeId;
 use nilhaven_scoring::convert_to_unix_day;
-use nilhaven_workload::{EventKind, EventPlan, History, Traffic, Workload};
 use serde::Serialize;
 
 use self::checker::Checker;

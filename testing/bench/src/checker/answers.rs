@@ -3,7 +3,6 @@
 use std::fmt::Write;
 
 use nilhaven_api::Verdict;
-use nilhaven_workload::{IdentifierKey, Interval, Namespace, Traffic};
 
 use super::cohorts::{Cohorts, Participation, ResponderSet};
 use super::levels::{LevelModel, LevelRange, MemberLevel, is_sum_possible};
@@ -11,6 +10,7 @@ use super::presence::Presence;
 use super::registers::Registers;
 use super::{Findings, Rules, ViolationKind};
 use crate::record::{DEADLINE_US, Outcome, QueryRecord, Sums, get_probed_report, list_identifiers};
+use crate::workload::{IdentifierKey, Interval, Namespace, Traffic};
 use crate::{QueryIds, Value};
 
 /// The fresh lane covers reports saved from 5 s before an outage. The rest allows for whole-second store time and

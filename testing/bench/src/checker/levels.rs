@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use nilhaven_index::Features;
 use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
-use nilhaven_workload::{Holding, IdentifierKey, Interval, ReportProfile, Traffic};
 
 use super::Rules;
 use crate::record::{ReportRecord, VISIBILITY_LIMIT_US};
+use crate::workload::{Holding, IdentifierKey, Interval, ReportProfile, Traffic};
 use crate::{BenchError, QueryIds};
 
 /// How far the date of a batch may lie outside the run: retries, probes and the tolerated clock skew.

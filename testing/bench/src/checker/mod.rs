@@ -14,7 +14,6 @@ use std::collections::BTreeMap;
 
 use nilhaven_manifest::Policy;
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_workload::Traffic;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +23,7 @@ use self::levels::LevelModel;
 use self::presence::Presence;
 use self::registers::Registers;
 use crate::record::{LoadRecord, QueryKey, QueryRecord};
+use crate::workload::Traffic;
 use crate::{BenchError, Proposal, QueryIds};
 
 /// How many violations of each kind are described in full.

@@ -2,11 +2,10 @@
 
 use std::collections::HashMap;
 
-use nilhaven_workload::Traffic;
-
 use super::answers::ProbeResult;
 use super::{Findings, ViolationKind};
 use crate::record::{ReadBack, ReportRecord};
+use crate::workload::Traffic;
 
 pub(super) fn check_reports(traffic: &Traffic, records: &[ReportRecord], findings: &mut Findings) {
     let mut probes = std::mem::take(&mut findings.probes);

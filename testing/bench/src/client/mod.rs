@@ -215,7 +215,7 @@ impl NodeClient {
 async fn bind_test_node() -> (tokio::net::TcpListener, Origin) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = NodeEndpoint {
-        target: nilhaven_workload::Target::MemberNode { member: 0, node: 0 },
+        target: crate::workload::Target::MemberNode { member: 0, node: 0 },
         url: format!("http://{}", listener.local_addr().unwrap()),
         api_token: "token".into(),
         ca_certificates: Arc::default(),

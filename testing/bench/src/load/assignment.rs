@@ -2,9 +2,8 @@
 
 use std::thread;
 
-use nilhaven_workload::{Arrival, Traffic};
-
 use super::LoadOptions;
+use crate::workload::{Arrival, Traffic};
 
 /// Requests per second for one thread. It keeps the thread under half busy, and gives each wake-up ten requests.
 const RATE_PER_THREAD: f64 = 10_000.0;
@@ -63,7 +62,7 @@ pub(super) fn assign_requests(traffic: &Traffic, options: LoadOptions) -> Vec<As
 mod tests {
     use std::path::Path;
 
-    use nilhaven_workload::load_workload;
+    use crate::workload::load_workload;
 
     use super::*;
 

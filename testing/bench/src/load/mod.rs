@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use nilhaven_workload::Traffic;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio_util::task::TaskTracker;
@@ -20,6 +19,7 @@ use tokio_util::task::TaskTracker;
 use self::assignment::{Assignment, assign_requests};
 pub use self::read_back::read_back_reports;
 use crate::client::{HttpVersion, MemberClient};
+use crate::workload::Traffic;
 use crate::{BenchError, Deployment, LoadRecord, QueryIds, RunClock};
 
 /// Capacity for responses to hedges, retries and probes, relative to the scheduled queries.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use http::Method;
 use nilhaven_api::{RefusalCause, Verdict};
-use nilhaven_workload::{Arrival, IdentifierKey};
 use serde::Deserialize;
 use smallvec::SmallVec;
 use uuid::Uuid;
@@ -12,6 +11,7 @@ use uuid::Uuid;
 use super::Worker;
 use crate::client::{REQUEST_TIMEOUT, Request, Response};
 use crate::record::{Outcome, QueryRecord, Sums};
+use crate::workload::{Arrival, IdentifierKey};
 
 /// Both answers of `POST /v1/verdicts` in one struct. The API's tagged enum buffers its input and is slower to parse.
 #[derive(Deserialize)]

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use http::Method;
 use nilhaven_api::{Problem, ProblemCode, ReportRequest, ReportState};
-use nilhaven_workload::Traffic;
 
 use super::create_clients;
 use super::reports::create_report;
 use crate::client::{HttpVersion, MemberClient, Request, Response};
 use crate::record::{ReadBack, ReportRecord};
+use crate::workload::Traffic;
 use crate::{BenchError, Deployment, QueryIds};
 
 const CONCURRENCY: usize = 256;

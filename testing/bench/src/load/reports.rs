@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use http::Method;
 use nilhaven_api::{Category, Identifier, ReportRequest};
-use nilhaven_workload::{Arrival, PlannedReport};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -13,6 +12,7 @@ use super::Worker;
 use super::queries::Attempt;
 use crate::client::{Request, Response};
 use crate::record::{MAX_PROBES_PER_REPORT, PROBE_STREAM, ReportRecord, VISIBILITY_LIMIT_US};
+use crate::workload::{Arrival, PlannedReport};
 use crate::{QueryIds, SYNTHETIC_CURRENCY};
 
 /// Time between rounds of attempts at a write; the `Retry-After` that nodes send.

@@ -12,11 +12,11 @@ use std::path::{Path, PathBuf};
 
 use nilhaven_cluster::{ClusterError, PreparedCluster, prepare};
 use nilhaven_store::copy_initial_state;
-use nilhaven_workload::Workload;
 use rayon::prelude::*;
 
 use super::disk::remove_directory;
 use crate::loader::build_stores;
+use crate::workload::Workload;
 use crate::{BenchError, HistoryParameters, create_cluster_spec};
 
 const LOCK_FILE_NAME: &str = "bench.lock";

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::{fs, io};
 
 use nilhaven_cluster::ClusterFile;
-use nilhaven_workload::Interval;
 use walkdir::WalkDir;
 
 use crate::deployment::convert_to_target;
 use crate::monitor::list_sample_times;
+use crate::workload::Interval;
 use crate::{BenchError, ResourceSample, RunClock};
 
 pub(super) fn remove_directory(path: &Path) -> Result<(), BenchError> {

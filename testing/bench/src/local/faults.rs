@@ -11,12 +11,12 @@ use std::{fs, thread};
 use http::Method;
 use nilhaven_api::Injection;
 use nilhaven_cluster::{LocalCluster, NodeInfo};
-use nilhaven_workload::{Direction, Disk, EventKind, EventPlan, Interval, PlannedEvent, Target};
 
 use super::directory::BenchDirectory;
 use super::disk::{copy_directory, remove_directory};
 use crate::client::{HttpVersion, NodeClient, Request};
 use crate::deployment::convert_to_target;
+use crate::workload::{Direction, Disk, EventKind, EventPlan, Interval, PlannedEvent, Target};
 use crate::{BenchError, Deployment, RunClock, create_runtime};
 
 /// How long a node may take to accept an injection, which includes its start after a kill.

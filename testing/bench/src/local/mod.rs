@@ -10,11 +10,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nilhaven_cluster::LocalCluster;
-use nilhaven_workload::{Disk, EventKind, Target, Traffic, Workload};
 
 use self::directory::BenchDirectory;
 use self::faults::FaultDriver;
 use crate::decisions::{DecisionCollector, get_collection_lag_us};
+use crate::workload::{Disk, EventKind, Target, Traffic, Workload};
 use crate::{
     BenchError, Deployment, LoadOptions, LoadRecord, Monitor, NodeRecord, QueryIds, Rules,
     RunClock, RunContext, RunHistory, create_runtime, read_back_reports, run_load,

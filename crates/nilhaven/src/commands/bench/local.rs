@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use nilhaven_bench::workload::Workload;
 use nilhaven_bench::{LoadOptions, LocalBench, RateSearch};
-use nilhaven_workload::Workload;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 

@@ -8,8 +8,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::bail;
+use nilhaven_bench::workload::{Workload, load_workload};
 use nilhaven_bench::{HttpVersion, LoadOptions};
-use nilhaven_workload::{Workload, load_workload};
 
 use local::{RateArgs, run_locally};
 use output::OutputArgs;

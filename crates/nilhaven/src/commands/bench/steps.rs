@@ -5,12 +5,12 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use nilhaven_bench::workload::EventPlan;
 use nilhaven_bench::{
     HistoryParameters, LoadOptions, RemoteRun, RunHistory, ScoringServices, create_cluster_spec,
     load_history,
 };
 use nilhaven_cluster::{Hosts, PreparedCluster, prepare};
-use nilhaven_workload::EventPlan;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 

@@ -9,14 +9,14 @@ mod reports;
 use std::path::Path;
 
 use nilhaven_api::{RefusalCause, Verdict};
-use nilhaven_workload::{
-    Arrival, IdentifierKey, Namespace, PlannedReport, ReportProfile, load_workload,
-};
 
 use super::ViolationKind::*;
 use super::*;
 use crate::Value;
 use crate::record::{MAX_PROBES_PER_REPORT, Outcome, PROBE_STREAM, ReadBack, ReportRecord, Sums};
+use crate::workload::{
+    Arrival, IdentifierKey, Namespace, PlannedReport, ReportProfile, load_workload,
+};
 
 const REFUSAL: Outcome = Outcome::Refusal {
     is_final: true,
@@ -31,7 +31,7 @@ struct Scenario {
 }
 
 fn convert_to_us(time_s: f64) -> u64 {
-    nilhaven_workload::convert_to_us(time_s)
+    crate::workload::convert_to_us(time_s)
 }
 
 fn create_batch(digest: u64, absent: &[u16]) -> Value {

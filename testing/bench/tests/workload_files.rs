@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use nilhaven_workload::{Disk, EventKind, Workload, WorkloadError, load_workload};
+use nilhaven_bench::workload::{Disk, EventKind, Workload, WorkloadError, load_workload};
 
 fn get_workloads_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")

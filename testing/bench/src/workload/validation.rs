@@ -3,8 +3,8 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use crate::event::Selection;
-use crate::{Event, EventKind, MAX_QUERY_IDENTIFIERS, Role, Workload, WorkloadError};
+use super::event::Selection;
+use super::{Event, EventKind, MAX_QUERY_IDENTIFIERS, Role, Workload, WorkloadError};
 
 const FRACTION: RangeInclusive<f64> = 0.0..=1.0;
 const STALL_FRACTION: RangeInclusive<f64> = 0.0..=0.99;

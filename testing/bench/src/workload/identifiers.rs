@@ -6,7 +6,7 @@ use nilhaven_identifier::IdentifierType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::random::{Purpose, create_generator};
+use super::random::{Purpose, create_generator};
 
 /// Percent of identifiers of each type, and how many keys the type's format can hold. A key beyond the capacity
 /// becomes a device ID, so that distinct keys never normalize to one identifier.

@@ -2,8 +2,8 @@
 
 use rand::RngExt;
 
-use crate::random::{Purpose, create_generator, draw_delay_us};
-use crate::{IdentifierKey, Namespace, ReportProfile, Retry, Stream, StreamKind, Workload};
+use super::random::{Purpose, create_generator, draw_delay_us};
+use super::{IdentifierKey, Namespace, ReportProfile, Retry, Stream, StreamKind, Workload};
 
 /// Range of the time from a report's acknowledgement to its retraction.
 const RETRACT_AFTER_MS: [f64; 2] = [500.0, 8000.0];
@@ -31,7 +31,7 @@ pub struct PlannedReport {
     pub is_probed: bool,
 }
 
-pub(crate) fn plan_reports(
+pub(super) fn plan_reports(
     workload: &Workload,
     seed: u64,
     run_index: u32,

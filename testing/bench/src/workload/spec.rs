@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Interval, convert_to_us};
+use super::{Event, Interval, convert_to_us};
 
 /// A workload file after `extends` and overrides are applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,9 +8,9 @@ use rand_distr::weighted::WeightedAliasIndex;
 use rand_distr::{Distribution, Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::random::{Generator, MemberDistribution, Purpose, create_generator, draw_delay_us};
-use crate::reports::plan_reports;
-use crate::{
+use super::random::{Generator, MemberDistribution, Purpose, create_generator, draw_delay_us};
+use super::reports::plan_reports;
+use super::{
     EventKind, EventPlan, History, IdentifierKey, Interval, MAX_QUERY_IDENTIFIERS, Namespace,
     PlannedReport, Workload,
 };
@@ -44,7 +44,7 @@ pub struct Stream {
 
 impl Stream {
     /// Returns the time and the member of each arrival, in order.
-    pub(crate) fn iter_times(&self, mut generator: Generator) -> impl Iterator<Item = (u64, u16)> {
+    pub(super) fn iter_times(&self, mut generator: Generator) -> impl Iterator<Item = (u64, u16)> {
         let mean_gap_us = 1e6 / self.rate;
         let mut time_us = self.interval.start_us as f64;
         std::iter::from_fn(move || {
@@ -87,7 +87,7 @@ pub struct Retry {
 }
 
 impl Retry {
-    pub(crate) fn draw(
+    pub(super) fn draw(
         generator: &mut Generator,
         fraction: f64,
         after_ms: [f64; 2],

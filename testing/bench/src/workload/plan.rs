@@ -3,9 +3,9 @@
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::event::Selection;
-use crate::random::{Generator, Purpose, create_generator};
-use crate::{ConsortiumSpec, EventKind, Role, Workload, convert_to_us};
+use super::event::Selection;
+use super::random::{Generator, Purpose, create_generator};
+use super::{ConsortiumSpec, EventKind, Role, Workload, convert_to_us};
 
 /// Clients stop using a member this long before its planned outage, so that requests in flight complete.
 const DRAIN_US: u64 = 500_000;

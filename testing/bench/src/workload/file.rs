@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use toml::{Table, Value};
 
-use crate::Workload;
+use super::Workload;
 
 /// The longest `extends` chain. A cycle reaches it too.
 const MAX_EXTENDS_DEPTH: usize = 16;

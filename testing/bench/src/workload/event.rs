@@ -141,7 +141,7 @@ pub enum Direction {
 }
 
 /// How many targets of which type an event needs.
-pub(crate) enum Selection {
+pub(super) enum Selection {
     /// Whole members; `None` is all of them.
     Members(Option<u16>),
     Nodes {
@@ -160,7 +160,7 @@ impl EventKind {
         )
     }
 
-    pub(crate) fn get_selection(&self) -> Selection {
+    pub(super) fn get_selection(&self) -> Selection {
         match *self {
             Self::HotIdentifier { members, .. }
             | Self::MemberSlow { members, .. }

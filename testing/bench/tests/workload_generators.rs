@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use nilhaven_identifier::normalize;
-use nilhaven_workload::{
+use nilhaven_bench::workload::{
     EventPlan, History, IdentifierKey, Namespace, StreamKind, Traffic, Workload, load_workload,
 };
+use nilhaven_identifier::normalize;
 
 fn load_peak(overrides: &[&str]) -> Workload {
     let overrides: Vec<String> = overrides.iter().map(|text| text.to_string()).collect();

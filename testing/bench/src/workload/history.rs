@@ -3,8 +3,8 @@
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::HistorySpec;
-use crate::random::{Generator, MemberDistribution, Purpose, create_generator};
+use super::HistorySpec;
+use super::random::{Generator, MemberDistribution, Purpose, create_generator};
 
 /// The largest history in which every identifier is tokenized.
 pub const MAX_TOKENIZED_PAIRS: u64 = 50_000_000;
@@ -40,7 +40,7 @@ impl ReportProfile {
         Self(index % Self::COUNT)
     }
 
-    pub(crate) fn draw(generator: &mut Generator) -> Self {
+    pub(super) fn draw(generator: &mut Generator) -> Self {
         Self(generator.random_range(0..Self::COUNT))
     }
 
@@ -118,7 +118,7 @@ impl History {
         }
     }
 
-    /// Returns the number of identifiers in [`Namespace::History`](crate::Namespace::History).
+    /// Returns the number of identifiers in [`Namespace::History`](super::Namespace::History).
     pub fn get_identifier_count(&self) -> u64 {
         self.identifier_count
     }
