@@ -81,10 +81,10 @@ impl<'a> Connection<'a> {
             return Err(reason);
         }
         let faults = self.shared.faults.as_ref();
-        if !faults.is_some_and(|faults| faults.is_inbound_partitioned()) {
+        if !faults.is_some_and(|faults| faults.is_inbound_partitioned(self.link.peer)) {
             self.read_frames(context)?;
         }
-        if !faults.is_some_and(|faults| faults.is_outbound_partitioned()) {
+        if !faults.is_some_and(|faults| faults.is_outbound_partitioned(self.link.peer)) {
             self.write_frames(context)?;
         }
         Ok(())

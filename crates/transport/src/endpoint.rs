@@ -9,11 +9,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::{Mutex, RwLock};
+use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
 use crate::capture::Direction;
 use crate::error::{ConnectionError, StartError, TrustError};
@@ -102,12 +103,13 @@ pub(crate) struct Shared {
     pub(crate) protocol: &'static str,
     pub(crate) runtime: Handle,
     pub(crate) handler: Arc<dyn Handler>,
-    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
+    /// The endpoints of other protocols, to which this one's listener passes their connections.
+    pub(crate) secondary_endpoints: RwLock<HashMap<&'static [u8], Arc<Shared>>>,
     /// Locked before `links` where both are held.
     pub(crate) trust: Arc<RwLock<Trust>>,
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
-    pub(crate) next_sequence: AtomicU64,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
     pub(crate) wake_timer: WakeTimer,
@@ -134,7 +136,7 @@ impl Endpoint {
             return Err(StartError::WrongCertificate { named, local });
         }
         let trust = Arc::new(RwLock::new(config.trust));
-        let (acceptor, connector) = crate::tls::configure_tls(
+        let (server_config, connector) = crate::tls::configure_tls(
             config.certificate_chain,
             config.private_key,
             config.protocol,
@@ -152,11 +154,11 @@ impl Endpoint {
             protocol: config.protocol,
             runtime: Handle::current(),
             handler,
-            acceptor,
+            server_config,
             connector,
+            secondary_endpoints: RwLock::default(),
             trust,
             links: RwLock::default(),
-            next_sequence: AtomicU64::new(0),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
             wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
@@ -178,6 +180,18 @@ impl Endpoint {
             }
         }
         Ok(Self(shared))
+    }
+
+    /// Makes this endpoint's listener pass connections that ask for the protocol of `secondary` to it.
+    ///
+    /// Only the TLS ClientHello is read here. The handshake and all traffic use the runtime, trust
+    /// and faults of `secondary`. Until this call, such connections are rejected.
+    pub fn share_listener(&self, secondary: &Endpoint) {
+        let protocol = secondary.0.protocol.as_bytes();
+        self.0
+            .secondary_endpoints
+            .write()
+            .insert(protocol, secondary.0.clone());
     }
 
     /// Queues `frame` for `peer` without blocking. All frames queued before the connection's task
@@ -318,9 +332,9 @@ impl Shared {
         }
     }
 
-    pub(crate) async fn wait_until_healed(&self) {
+    pub(crate) async fn wait_until_healed(&self, peer: Option<NodeId>) {
         if let Some(faults) = &self.faults {
-            faults.wait_until_healed().await;
+            faults.wait_until_healed(peer).await;
         }
     }
 

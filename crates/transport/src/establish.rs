@@ -3,17 +3,20 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use nilhaven_manifest::NodeId;
+use parking_lot::Mutex;
 use rustls::AlertDescription;
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::{Accepted, Acceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::certificates::format_node_name;
 use crate::connection::Connection;
@@ -33,6 +36,9 @@ const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKES: usize = 2048;
 const REJECTIONS_METRIC: &str = "nilhaven_transport_rejected_connections_total";
 const MAX_REJECTION_LOGS_PER_S: u32 = 10;
+
+/// Shared by all endpoints, because one may accept the connections of another.
+static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 
 /// A connection whose handshake is complete.
 struct Session {
@@ -71,7 +77,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
     // Alerts on a rate need the series to exist before its first increment.
     metrics::counter!(REJECTIONS_METRIC).increment(0);
     let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
-    let log_limiter = Arc::new(parking_lot::Mutex::new(LogLimiter {
+    let log_limiter = Arc::new(Mutex::new(LogLimiter {
         window_start: Instant::now(),
         line_count: 0,
     }));
@@ -84,34 +90,76 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
                 continue;
             }
         };
-        let sequence = shared.next_sequence.fetch_add(1, Relaxed);
+        let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
         let (shared, log_limiter) = (shared.clone(), log_limiter.clone());
-        shared.runtime.clone().spawn(async move {
-            let result =
-                complete_handshake(&shared, accept_session(&shared, socket, sequence)).await;
-            drop(permit);
-            match result {
-                Ok(session) => run_session(&shared, session).await,
-                Err(error) if error.is_rejection() => {
-                    metrics::counter!(REJECTIONS_METRIC).increment(1);
-                    if log_limiter.lock().try_acquire() {
-                        tracing::warn!(%address, %error, "rejected a connection");
-                    }
+        tokio::spawn(async move {
+            let hello = match complete_handshake(&shared, read_client_hello(&shared, socket)).await
+            {
+                Ok(hello) => hello,
+                Err(error) => return log_accept_error(&log_limiter, address, &error),
+            };
+            let shared = select_endpoint(shared, &hello.accepted);
+            shared.runtime.clone().spawn(async move {
+                let result =
+                    complete_handshake(&shared, accept_session(&shared, hello, sequence)).await;
+                drop(permit);
+                match result {
+                    Ok(session) => run_session(&shared, session).await,
+                    Err(error) => log_accept_error(&log_limiter, address, &error),
                 }
-                Err(error) => tracing::debug!(%address, %error, "handshake did not complete"),
-            }
+            });
         });
     }
 }
 
-async fn accept_session(
+fn log_accept_error(log_limiter: &Mutex<LogLimiter>, address: SocketAddr, error: &ConnectionError) {
+    if !error.is_rejection() {
+        return tracing::debug!(%address, %error, "handshake did not complete");
+    }
+    metrics::counter!(REJECTIONS_METRIC).increment(1);
+    if log_limiter.lock().try_acquire() {
+        tracing::warn!(%address, %error, "rejected a connection");
+    }
+}
+
+/// A connection whose ClientHello has arrived. Its socket is not registered with any runtime.
+struct ReceivedHello {
+    accepted: Accepted,
+    socket: std::net::TcpStream,
+}
+
+async fn read_client_hello(
     shared: &Shared,
     socket: TcpStream,
+) -> Result<ReceivedHello, ConnectionError> {
+    shared.wait_until_healed(None).await;
+    socket.set_nodelay(true)?;
+    let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    Ok(ReceivedHello {
+        accepted: handshake.accepted,
+        socket: handshake.io.into_std()?,
+    })
+}
+
+/// Returns the secondary endpoint whose protocol the client offers, or else `primary`.
+fn select_endpoint(primary: Arc<Shared>, accepted: &Accepted) -> Arc<Shared> {
+    let hello = accepted.client_hello();
+    let mut protocols = hello.alpn().into_iter().flatten();
+    protocols
+        .find_map(|protocol| primary.secondary_endpoints.read().get(protocol).cloned())
+        .unwrap_or(primary)
+}
+
+async fn accept_session(
+    shared: &Shared,
+    hello: ReceivedHello,
     sequence: u64,
 ) -> Result<Session, ConnectionError> {
-    shared.wait_until_healed().await;
-    socket.set_nodelay(true)?;
-    let mut stream = shared.acceptor.accept(socket).await?;
+    let mut stream = StartHandshake::from_parts(hello.accepted, TcpStream::from_std(hello.socket)?)
+        .into_stream(shared.server_config.clone())
+        .await?;
+    let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
+    shared.wait_until_healed(Some(peer)).await;
     check_protocol(shared, stream.get_ref().1)?;
     stream.write_u8(FRAMING_VERSION).await?;
     stream.flush().await?;
@@ -179,10 +227,10 @@ async fn dial_session(
     peer: NodeId,
     address: &str,
 ) -> Result<Session, ConnectionError> {
-    shared.wait_until_healed().await;
+    shared.wait_until_healed(Some(peer)).await;
     let socket = connect_socket(address).await?;
     socket.set_nodelay(true)?;
-    let sequence = shared.next_sequence.fetch_add(1, Relaxed);
+    let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
     let name = ServerName::try_from(format_node_name(peer)).expect("node names are DNS names");
     complete_handshake(shared, async {
         let mut stream = shared.connector.connect(name, socket).await?;
@@ -215,10 +263,10 @@ async fn connect_socket(address: &str) -> Result<TcpStream, ConnectionError> {
 }
 
 /// Runs `handshake` under the timeout, and translates ALPN failures of either side.
-async fn complete_handshake(
+async fn complete_handshake<T>(
     shared: &Shared,
-    handshake: impl Future<Output = Result<Session, ConnectionError>>,
-) -> Result<Session, ConnectionError> {
+    handshake: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
     match timeout(HANDSHAKE_TIMEOUT, handshake).await {
         Ok(Err(ConnectionError::Tls(
             rustls::Error::NoApplicationProtocol
@@ -236,6 +284,11 @@ fn check_protocol(shared: &Shared, tls: &rustls::CommonState) -> Result<(), Conn
     } else {
         Err(ConnectionError::WrongProtocol(shared.protocol))
     }
+}
+
+fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'static>, TrustError> {
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    certificate.ok_or(TrustError::Missing)
 }
 
 async fn run_session(shared: &Shared, session: Session) {
@@ -270,7 +323,7 @@ async fn run_session(shared: &Shared, session: Session) {
     shared.links.write().remove(&peer);
     let _ = link.finished.set(());
     // A partitioned node's FIN must not reach the peer.
-    shared.wait_until_healed().await;
+    shared.wait_until_healed(Some(peer)).await;
 }
 
 /// Makes this connection the peer's only one, after its predecessor's `Disconnected` event.
@@ -279,8 +332,7 @@ async fn register_link(
     sequence: u64,
     tls: &rustls::Connection,
 ) -> Result<Arc<Link>, ConnectionError> {
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.ok_or(TrustError::Missing)?.clone();
+    let certificate = get_peer_certificate(tls)?.clone();
     let peer = read_node_id(&certificate)?;
     let delay = shared
         .faults

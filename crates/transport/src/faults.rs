@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -70,7 +70,8 @@ struct FaultState {
     inbound_partitioned: AtomicBool,
     outbound_partitioned: AtomicBool,
     extra_delay_us: AtomicU64,
-    partition_changes: watch::Sender<()>,
+    /// The members to which the partition is limited. Every change of the partition notifies it.
+    partition_members: watch::Sender<Option<Vec<MemberId>>>,
     capture: OnceLock<CaptureFile>,
 }
 
@@ -83,7 +84,7 @@ impl Faults {
             inbound_partitioned: AtomicBool::new(false),
             outbound_partitioned: AtomicBool::new(false),
             extra_delay_us: AtomicU64::new(0),
-            partition_changes: watch::Sender::new(()),
+            partition_members: watch::Sender::new(None),
             capture: OnceLock::new(),
         }))
     }
@@ -95,7 +96,12 @@ impl Faults {
     pub fn set_partition(&self, inbound: bool, outbound: bool) {
         self.0.inbound_partitioned.store(inbound, Relaxed);
         self.0.outbound_partitioned.store(outbound, Relaxed);
-        self.0.partition_changes.send_replace(());
+        self.0.partition_members.send_modify(|_| {});
+    }
+
+    /// Limits [`Self::set_partition`] to the nodes of `members`, or with `None` applies it to all peers.
+    pub fn set_partition_members(&self, members: Option<Vec<MemberId>>) {
+        self.0.partition_members.send_replace(members);
     }
 
     /// Adds `delay` to every frame that this node sends, and to every frame that it receives.
@@ -159,22 +165,34 @@ impl Faults {
         Duration::from_micros(self.0.extra_delay_us.load(Relaxed))
     }
 
-    pub(crate) fn is_inbound_partitioned(&self) -> bool {
-        self.0.inbound_partitioned.load(Relaxed)
+    pub(crate) fn is_inbound_partitioned(&self, peer: NodeId) -> bool {
+        self.0.inbound_partitioned.load(Relaxed) && self.is_in_partition_scope(Some(peer))
     }
 
-    pub(crate) fn is_outbound_partitioned(&self) -> bool {
-        self.0.outbound_partitioned.load(Relaxed)
+    pub(crate) fn is_outbound_partitioned(&self, peer: NodeId) -> bool {
+        self.0.outbound_partitioned.load(Relaxed) && self.is_in_partition_scope(Some(peer))
     }
 
-    pub(crate) fn subscribe_to_partitions(&self) -> watch::Receiver<()> {
-        self.0.partition_changes.subscribe()
+    /// A `peer` of `None` is not yet authenticated, and only a partition from all peers covers it.
+    fn is_in_partition_scope(&self, peer: Option<NodeId>) -> bool {
+        self.0.partition_members.borrow().as_ref().is_none_or(|members| {
+            matches!(peer, Some(NodeId::Member { member, .. }) if members.contains(&member))
+        })
     }
 
-    /// Returns once neither direction is partitioned.
-    pub(crate) async fn wait_until_healed(&self) {
-        let is_healed = |_: &()| !self.is_inbound_partitioned() && !self.is_outbound_partitioned();
-        // `self` owns the sender, so the channel cannot close.
-        let _ = self.subscribe_to_partitions().wait_for(is_healed).await;
+    pub(crate) fn subscribe_to_partitions(&self) -> watch::Receiver<Option<Vec<MemberId>>> {
+        self.0.partition_members.subscribe()
+    }
+
+    /// Returns once neither direction to `peer` is partitioned.
+    pub(crate) async fn wait_until_healed(&self, peer: Option<NodeId>) {
+        let mut changes = self.subscribe_to_partitions();
+        while (self.0.inbound_partitioned.load(Relaxed)
+            || self.0.outbound_partitioned.load(Relaxed))
+            && self.is_in_partition_scope(peer)
+        {
+            // `self` owns the sender, so the channel cannot close.
+            let _ = changes.changed().await;
+        }
     }
 }

@@ -14,7 +14,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
 use crate::certificates::parse_node_name;
 use crate::error::TrustError;
@@ -46,7 +46,7 @@ pub(crate) fn configure_tls(
     private_key: PrivateKeyDer<'static>,
     protocol: &str,
     trust: Arc<RwLock<Trust>>,
-) -> Result<(TlsAcceptor, TlsConnector), Error> {
+) -> Result<(Arc<ServerConfig>, TlsConnector), Error> {
     let verifier = Arc::new(PeerVerifier { trust });
     let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -63,7 +63,7 @@ pub(crate) fn configure_tls(
         .with_client_auth_cert(certificate_chain, private_key)?;
     client.alpn_protocols = vec![protocol.into()];
     client.resumption = Resumption::disabled();
-    Ok((Arc::new(server).into(), Arc::new(client).into()))
+    Ok((Arc::new(server), Arc::new(client).into()))
 }
 
 /// Replaces rustls's default time provider, which panics when the wall clock is before 1970.

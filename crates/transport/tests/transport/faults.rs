@@ -7,7 +7,7 @@ use nilhaven_manifest::MemberId;
 use nilhaven_transport::capture::{Direction, read_capture};
 use nilhaven_transport::{Event, Faults, LinkDelays, Organization};
 
-use crate::support::{AGGREGATOR, Authorities, MEMBER, TestNode};
+use crate::support::{AGGREGATOR, Authorities, MEMBER, OTHER_MEMBER, TestNode};
 
 /// Returns an unconnected member and aggregator, and the aggregator's faults.
 fn start_pair(link_delays: LinkDelays) -> (TestNode, TestNode, Faults) {
@@ -127,6 +127,35 @@ async fn partition_blocks_new_connections_of_acceptor_and_dialer() {
         member.expect_event(Event::Connected(AGGREGATOR)).await;
         aggregator.expect_event(Event::Connected(MEMBER)).await;
     }
+}
+
+#[tokio::test]
+async fn partition_from_one_member_spares_other_peers() {
+    let authorities = Authorities::generate();
+    let faults = Faults::new(AGGREGATOR, LinkDelays::default());
+    let mut config = authorities.build_config(AGGREGATOR);
+    config.faults = Some(faults.clone());
+    let mut aggregator = TestNode::start(config);
+    let mut member = TestNode::start(authorities.build_config(MEMBER));
+    let mut other_member = TestNode::start(authorities.build_config(OTHER_MEMBER));
+    member.connect(&mut aggregator).await;
+    faults.set_partition_members(Some(vec![MemberId(0)]));
+    faults.set_partition(true, true);
+
+    member.send_text(AGGREGATOR, "held");
+    aggregator.send_text(MEMBER, "held");
+    other_member.connect(&mut aggregator).await;
+    other_member.send_text(AGGREGATOR, "request");
+    aggregator.expect_text(OTHER_MEMBER, "request").await;
+    aggregator.send_text(OTHER_MEMBER, "response");
+    other_member.expect_text(AGGREGATOR, "response").await;
+
+    member.endpoint.disconnect(AGGREGATOR);
+    member.expect_event(Event::Disconnected(AGGREGATOR)).await;
+    member.expect_no_event().await;
+    aggregator.expect_no_event().await;
+    faults.set_partition(false, false);
+    member.expect_event(Event::Connected(AGGREGATOR)).await;
 }
 
 #[tokio::test]

@@ -4,4 +4,5 @@ mod delivery;
 mod faults;
 mod formats;
 mod rejection;
+mod shared_listener;
 mod support;

@@ -1,0 +1,57 @@
+//! Two protocols on one listening address.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_transport::{EndpointConfig, Event};
+
+use crate::support::{AGGREGATOR, Authorities, MEMBER, OTHER_MEMBER, TestNode};
+
+fn build_secondary_config(authorities: &Authorities, local: NodeId) -> EndpointConfig {
+    EndpointConfig {
+        listen: None,
+        protocol: "secondary/1",
+        trust: authorities
+            .build_trust()
+            .with_role_filter(|peer| peer != OTHER_MEMBER),
+        ..authorities.build_config(local)
+    }
+}
+
+#[tokio::test]
+async fn secondary_endpoint_has_its_own_connections_trust_and_runtime() {
+    let authorities = Authorities::generate();
+    let mut server = TestNode::start(authorities.build_config(AGGREGATOR));
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap();
+    let mut secondary_server = {
+        let _guard = runtime.enter();
+        TestNode::start(build_secondary_config(&authorities, AGGREGATOR))
+    };
+    server.endpoint.share_listener(&secondary_server.endpoint);
+
+    let mut client = TestNode::start(authorities.build_config(MEMBER));
+    client.connect(&mut server).await;
+    let mut secondary_client = TestNode::start(build_secondary_config(&authorities, MEMBER));
+    secondary_client.dial(&server);
+    secondary_client
+        .expect_event(Event::Connected(AGGREGATOR))
+        .await;
+    secondary_server
+        .expect_event(Event::Connected(MEMBER))
+        .await;
+    secondary_client.send_text(AGGREGATOR, "secondary");
+    secondary_server.expect_text(MEMBER, "secondary").await;
+
+    let mut untrusted = TestNode::start(build_secondary_config(&authorities, OTHER_MEMBER));
+    untrusted.dial(&server);
+    untrusted.expect_no_event().await;
+
+    runtime.shutdown_background();
+    secondary_client
+        .expect_event(Event::Disconnected(AGGREGATOR))
+        .await;
+    client.send_text(AGGREGATOR, "primary");
+    server.expect_text(MEMBER, "primary").await;
+}
