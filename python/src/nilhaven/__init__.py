@@ -1,5 +1,6 @@
 """Client for the HTTP API of Nilhaven member nodes, with query IDs, safe retries and failover."""
 
+from ._async_client import AsyncClient
 from ._client import Client
 from ._errors import NilhavenError, ProblemError, UnavailableError, UnexpectedResponseError
 from ._failover import RetryPolicy
@@ -14,12 +15,16 @@ from ._models import (
     ReportOutcome,
     ReportState,
     SavedReport,
+    Scope,
+    SkippedIdentifier,
+    TokenInfo,
     Verdict,
     VerdictResponse,
 )
 from ._query_id import create_query_id
 
 __all__ = [
+    "AsyncClient",
     "Category",
     "Client",
     "Identifier",
@@ -34,6 +39,9 @@ __all__ = [
     "ReportState",
     "RetryPolicy",
     "SavedReport",
+    "Scope",
+    "SkippedIdentifier",
+    "TokenInfo",
     "UnavailableError",
     "UnexpectedResponseError",
     "Verdict",

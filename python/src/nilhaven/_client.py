@@ -1,49 +1,83 @@
-"""The client for one member's nodes."""
+"""The blocking client, which runs an `AsyncClient` on a background thread."""
 
+import asyncio
 import os
-from collections.abc import Iterator, Sequence
-from datetime import datetime
-from typing import Literal
-from urllib.parse import quote, urlencode
-from uuid import UUID
+import threading
+import weakref
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import partial, wraps
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from ._failover import NodePool, Request, RetryPolicy
-from ._models import (
-    Identifier,
-    JsonObject,
-    Refusal,
-    Report,
-    ReportOutcome,
-    SavedReport,
-    VerdictResponse,
-    decode_outcome,
-    decode_query_response,
-    decode_saved_report,
-    drop_none,
-    encode_identifiers,
-    encode_report,
-    encode_time,
+from ._async_client import (
+    DEFAULT_QUERY_POLICY,
+    DEFAULT_REPORT_POLICY,
+    AsyncClient,
+    create_export_request,
+    create_search_request,
 )
-from ._query_id import create_query_id
+from ._failover import RetryPolicy
+from ._models import Identifier, ReportPage, SavedReport
+from ._transport import Request
 
-# A running node answers a query within 200 ms; the rest of an attempt is for connecting.
-DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
-# Long enough for the member's store to elect a new leader.
-DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0)
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class ClientThread:
+    """An `AsyncClient` and the thread of its event loop, which exists in one process only."""
+
+    def __init__(self, client: AsyncClient) -> None:
+        self.client = client
+        self.process_id = os.getpid()
+        self.loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._run_loop, name="nilhaven", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        """Finish the calls in progress, close the connections, and end the thread."""
+        if self.process_id != os.getpid():
+            INHERITED_THREADS.append(self)
+            return
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        # The garbage collector can call this on any thread.
+        if threading.current_thread() is not self._thread:
+            self._thread.join()
+
+    def _run_loop(self) -> None:
+        self.loop.run_forever()
+        while tasks := asyncio.all_tasks(self.loop):
+            self.loop.run_until_complete(asyncio.wait(tasks))
+        self.loop.run_until_complete(self.client.close())
+        self.loop.close()
+
+
+# A forked process shares its parent's epoll instance. Finalizing an inherited loop's connections
+# would unregister the parent's sockets, so they stay referenced.
+INHERITED_THREADS: list[ClientThread] = []
+
+
+def make_blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @wraps(method)
+    def call_method(self: "Client", /, *arguments: P.args, **keywords: P.kwargs) -> T:
+        with self._lock:
+            thread = self._get_thread()
+            coroutine = method(thread.client, *arguments, **keywords)
+            future = asyncio.run_coroutine_threadsafe(coroutine, thread.loop)
+        try:
+            return future.result()
+        finally:
+            # Has an effect only after an interrupt.
+            future.cancel()
+
+    return call_method
 
 
 class Client:
-    """A thread-safe client that spreads requests over one member's nodes.
+    """The blocking form of `AsyncClient`, with the same parameters, methods and exceptions.
 
-    A request that fails or times out is sent to another node with the same ID, so a query has one
-    answer and a report counts once. Methods raise `ProblemError` if a node rejects the request,
-    and `UnavailableError` if no attempt succeeds in time.
-
-    `urls` is a sequence, or one string of URLs separated by commas, as in `NILHAVEN_URL`.
-    Whitespace around `token`, such as the last newline of a file, is ignored.
-    `ca_file` holds PEM certificates to trust instead of the operating system's.
-    `provisional_refusal_retries` is the number of retries after a `Refusal` that is not final;
-    each may add 200 ms.
+    It may be shared between threads, and used in a process that was forked after its creation.
     """
 
     def __init__(
@@ -56,12 +90,17 @@ class Client:
         report_policy: RetryPolicy = DEFAULT_REPORT_POLICY,
         provisional_refusal_retries: int = 1,
     ) -> None:
-        if isinstance(urls, str):
-            urls = [url.strip() for url in urls.split(",")]
-        self._pool = NodePool(urls, token.strip(), ca_file)
-        self._query_policy = query_policy
-        self._report_policy = report_policy
-        self._provisional_refusal_retries = provisional_refusal_retries
+        self._create_client = partial(
+            AsyncClient,
+            urls,
+            token,
+            ca_file=None if ca_file is None else os.path.abspath(ca_file),
+            query_policy=query_policy,
+            report_policy=report_policy,
+            provisional_refusal_retries=provisional_refusal_retries,
+        )
+        self._lock = threading.Lock()
+        self._start_thread()
 
     def __enter__(self) -> "Client":
         return self
@@ -70,87 +109,44 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Release the idle connections."""
-        self._pool.close()
+        """Wait for the calls in progress and close the connections. A later call opens new ones."""
+        with self._lock:
+            self._stop_thread()
 
-    def query(
-        self,
-        identifiers: Sequence[Identifier],
-        *,
-        query_id: UUID | None = None,
-        payment_id: str | None = None,
-        created_at: datetime | None = None,
-        deadline_ms: int | None = None,
-    ) -> VerdictResponse | Refusal:
-        """Ask the consortium about 1 to 8 identifiers.
-
-        To get the same answer again later, pass `query_id`, or `payment_id` with `created_at`.
-        With neither, one new query ID is used for all attempts.
-        """
-        if query_id is None and payment_id is None:
-            query_id = create_query_id()
-        body = {
-            "query_id": None if query_id is None else str(query_id),
-            "payment_id": payment_id,
-            "created_at": encode_time("created_at", created_at),
-            "identifiers": encode_identifiers(identifiers),
-            "deadline_ms": deadline_ms,
-        }
-        return self._pool.execute(
-            Request("POST", "/v1/verdicts", drop_none(body)),
-            decode_query_response,
-            self._query_policy,
-            is_final=lambda response: isinstance(response, VerdictResponse) or response.final,
-            provisional_retries=self._provisional_refusal_retries,
-        )
-
-    def save_report(self, report: Report) -> ReportOutcome:
-        """Save `report` durably.
-
-        The outcome is `duplicate` also if an earlier attempt of this call saved it. Other content
-        under the same ID raises `ProblemError` with the code `report_id_conflict`.
-        """
-        request = Request("POST", "/v1/reports", encode_report(report))
-        return self._pool.execute(request, decode_outcome, self._report_policy)
-
-    def save_reports(
-        self, reports: Sequence[Report], *, allowance: Literal["live", "import"] = "live"
-    ) -> list[ReportOutcome]:
-        """Save up to 1,000 reports, charged to the quota `allowance`.
-
-        If one is invalid, none is saved. A conflict is the outcome of its report.
-        """
-        body = {"reports": [encode_report(report) for report in reports], "allowance": allowance}
-        return self._pool.execute(
-            Request("POST", "/v1/reports/batch", body),
-            lambda response: [decode_outcome(receipt) for receipt in response["results"]],
-            self._report_policy,
-        )
-
-    def get_report(self, report_id: str) -> SavedReport:
-        """Read a report. Raises `ProblemError` with `report_not_found` or `report_retracted`."""
-        request = Request("GET", build_report_path(report_id))
-        return self._pool.execute(request, decode_saved_report, self._report_policy)
-
-    def retract_report(self, report_id: str) -> None:
-        """Retract a report permanently. The ID cannot be used again, even if it had no report."""
-        request = Request("DELETE", build_report_path(report_id))
-        self._pool.execute(request, decode_outcome, self._report_policy)
+    query = make_blocking(AsyncClient.query)
+    save_report = make_blocking(AsyncClient.save_report)
+    save_reports = make_blocking(AsyncClient.save_reports)
+    get_report = make_blocking(AsyncClient.get_report)
+    retract_report = make_blocking(AsyncClient.retract_report)
+    purge_reports = make_blocking(AsyncClient.purge_reports)
+    request_compaction = make_blocking(AsyncClient.request_compaction)
+    create_token = make_blocking(AsyncClient.create_token)
+    list_tokens = make_blocking(AsyncClient.list_tokens)
+    revoke_token = make_blocking(AsyncClient.revoke_token)
+    _fetch_page = make_blocking(AsyncClient._fetch_page)
 
     def list_reports(self) -> Iterator[SavedReport]:
         """Yield the member's reports in the order of their IDs, fetching one page at a time."""
+        return self._iterate_reports(create_export_request)
 
-        def decode_page(page: JsonObject) -> tuple[list[SavedReport], str | None]:
-            return [decode_saved_report(record) for record in page["reports"]], page["next_after"]
+    def search_reports(self, identifier: Identifier) -> Iterator[SavedReport]:
+        """Yield the member's reports on `identifier`, in the order of their IDs."""
+        return self._iterate_reports(partial(create_search_request, identifier))
 
+    def _iterate_reports(
+        self, create_request: Callable[[str], Request[ReportPage]]
+    ) -> Iterator[SavedReport]:
         after: str | None = ""
         while after is not None:
-            request = Request("GET", f"/v1/reports?{urlencode({'after': after})}")
-            reports, after = self._pool.execute(request, decode_page, self._report_policy)
+            reports, after = self._fetch_page(create_request(after))
             yield from reports
 
+    def _get_thread(self) -> ClientThread:
+        if not self._stop_thread.alive or self._thread.process_id != os.getpid():
+            self._stop_thread()
+            self._start_thread()
+        return self._thread
 
-def build_report_path(report_id: str) -> str:
-    if report_id in ("", ".", ".."):
-        raise ValueError(f"report_id {report_id!r} cannot be a URL path segment")
-    return f"/v1/reports/{quote(report_id, safe='')}"
+    def _start_thread(self) -> None:
+        self._thread = ClientThread(self._create_client())
+        self._stop_thread = weakref.finalize(self, self._thread.stop)

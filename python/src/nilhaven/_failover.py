@@ -1,176 +1,231 @@
-"""Retries and node selection."""
+"""Retries, hedging and node selection."""
 
-import ipaddress
-import itertools
+import asyncio
 import json
-import os
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
-import urllib3
-
-from ._errors import ProblemError, UnavailableError, UnexpectedResponseError
-from ._models import JsonObject
+from ._errors import NilhavenError, ProblemError, UnavailableError
+from ._transport import Request, Response, Transport, check_url
 
 T = TypeVar("T")
+Outcome = Response | ConnectionError
 
-# Time for which a node that failed is tried last.
+# Time for which a node that answered with a failure is tried after the healthy ones.
 SUSPICION_PERIOD_S = 5.0
+# Time between probes of an unreachable node, and the timeout of each.
+PROBE_INTERVAL_S = 0.5
 INITIAL_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1.0
-MAX_IDLE_CONNECTIONS_PER_NODE = 64
+# A query is hedged after this multiple of the 90th percentile of the recent latencies. The upper
+# bound is just above the 200 ms within which a running node answers.
+HEDGE_LATENCY_FACTOR = 1.25
+MIN_HEDGE_DELAY_S = 0.04
+MAX_HEDGE_DELAY_S = 0.22
+LATENCY_SAMPLE_COUNT = 64
 
 
 @dataclass(frozen=True, slots=True)
 class RetryPolicy:
-    """`timeout_s` limits the whole call, and `attempt_timeout_s` the wait for one node."""
+    """`timeout_s` limits the whole call, and `attempt_timeout_s` the wait for one node.
+
+    After `hedge_delay_s` without a response the next node is asked too, and the first answer
+    counts. With `None`, queries derive the delay from recent latencies, and other calls do not
+    hedge.
+    """
 
     timeout_s: float
     attempt_timeout_s: float
+    hedge_delay_s: float | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Request:
-    method: str
-    path: str
-    body: JsonObject | None = None
-
-
-class TransientError(Exception):
-    """An attempt failed with `cause`, and may succeed at this node after `retry_after_s`."""
-
-    def __init__(self, cause: Exception, retry_after_s: float = 0.0) -> None:
-        super().__init__(cause, retry_after_s)
-        self.cause = cause
-        self.retry_after_s = retry_after_s
-
-
-def check_url(url: str) -> str:
-    """Return `url` without a trailing slash, if it keeps the token and identifiers private."""
-    parsed = urllib3.util.parse_url(url)
-    if parsed.scheme not in ("http", "https") or not parsed.host:
-        raise ValueError(f"{url!r} is not an http:// or https:// URL")
-    try:
-        is_loopback = ipaddress.ip_address(parsed.host.strip("[]")).is_loopback
-    except ValueError:
-        is_loopback = parsed.host == "localhost"
-    if parsed.scheme == "http" and not is_loopback:
-        raise ValueError(f"{url!r} is not encrypted; use https:// or a loopback address")
-    return url.rstrip("/")
+@dataclass(eq=False, slots=True)
+class Node:
+    url: str
+    # True from a missing response until the next response, to a call or to a probe.
+    is_unreachable: bool = False
+    suspected_until: float = 0.0
+    next_probe_at: float = 0.0
 
 
 class NodePool:
-    """One member's nodes, and which of them failed lately. Thread-safe."""
+    """One member's nodes and their health, for use on one event loop."""
 
-    def __init__(
-        self, urls: Sequence[str], token: str, ca_file: str | os.PathLike[str] | None
-    ) -> None:
+    def __init__(self, urls: Sequence[str], transport: Transport) -> None:
         if not urls:
             raise ValueError("urls is empty")
-        if not token or not token.isprintable():
-            raise ValueError("token is empty or contains a control character")
-        if ca_file is not None and not os.path.isfile(ca_file):
-            raise FileNotFoundError(f"ca_file {os.fspath(ca_file)!r} is not a file")
-        self._suspected_until = {check_url(url): 0.0 for url in urls}
+        self._nodes = [Node(url) for url in dict.fromkeys(map(check_url, urls))]
         # Short-lived processes would otherwise all use the first node.
-        self._offsets = itertools.count(random.randrange(len(urls)))
-        self._http = urllib3.PoolManager(
-            num_pools=len(urls),
-            maxsize=MAX_IDLE_CONNECTIONS_PER_NODE,
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            ca_certs=None if ca_file is None else os.fspath(ca_file),
-        )
+        self._offset = random.randrange(len(urls))
+        self._transport = transport
+        self._query_latencies_s: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._probes: set[asyncio.Task[None]] = set()
 
-    def close(self) -> None:
-        self._http.clear()
+    async def close(self) -> None:
+        for probe in self._probes:
+            probe.cancel()
+        await asyncio.gather(*self._probes, return_exceptions=True)
+        await self._transport.close()
 
-    def execute(
+    async def execute(
         self,
-        request: Request,
-        decode: Callable[[JsonObject], T],
+        request: Request[T],
         policy: RetryPolicy,
+        *,
+        is_query: bool = False,
         is_final: Callable[[T], bool] = lambda _: True,
         provisional_retries: int = 0,
     ) -> T:
         """Send `request` until a response is accepted, an error is permanent, or time runs out.
 
-        A response for which `is_final` is false is retried `provisional_retries` times, and is the
-        result if no final one arrives.
+        At most one attempt per node is in flight. A response for which `is_final` is false is
+        retried `provisional_retries` times, and is the result if no final one arrives.
         """
-        deadline = time.monotonic() + policy.timeout_s
-        not_before = dict.fromkeys(self._order_urls(), 0.0)
-        backoff_s = dict.fromkeys(not_before, INITIAL_BACKOFF_S)
+        hedge_delay_s = policy.hedge_delay_s
+        if hedge_delay_s is None:
+            hedge_delay_s = self._estimate_hedge_delay() if is_query else policy.timeout_s
+        body = None if request.body is None else json.dumps(request.body).encode()
+
+        async def send_attempt(node: Node) -> Outcome:
+            started_at = time.monotonic()
+            try:
+                response = await self._transport.send_request(
+                    request.method, node.url, request.path, body, policy.attempt_timeout_s
+                )
+            except ConnectionError as error:
+                node.is_unreachable = True
+                return error
+            node.is_unreachable = False
+            if is_query and response.status == 200:
+                self._query_latencies_s.append(time.monotonic() - started_at)
+            return response
+
+        schedule = AttemptSchedule(
+            self._order_nodes(), send_attempt, policy.timeout_s, hedge_delay_s
+        )
         provisional: list[T] = []
         last_error: Exception | None = None
-        while True:
-            url = min(not_before, key=not_before.__getitem__)
-            now = time.monotonic()
-            start = max(now, not_before[url])
-            if start >= deadline:
-                break
-            if start > now:
-                time.sleep(start - now)
-            delay_s = backoff_s[url] * random.uniform(0.5, 1.0)
-            try:
-                timeout_s = min(policy.attempt_timeout_s, deadline - start)
-                result = self._send_request(url, request, decode, timeout_s)
-                if is_final(result) or len(provisional) >= provisional_retries:
-                    return result
-                provisional.append(result)
-            except TransientError as error:
-                delay_s += error.retry_after_s
-                # A running node's problem document explains more than a stopped node's error.
-                if isinstance(error.cause, ProblemError) or not isinstance(
-                    last_error, ProblemError
-                ):
-                    last_error = error.cause
-            now = time.monotonic()
-            self._suspected_until[url] = now + SUSPICION_PERIOD_S
-            not_before[url] = now + delay_s
-            backoff_s[url] = min(2 * backoff_s[url], MAX_BACKOFF_S)
+        try:
+            while completed := await schedule.wait_for_outcome():
+                node, outcome = completed
+                if isinstance(outcome, ConnectionError):
+                    # A running node's problem document explains more than a stopped node's error.
+                    if not isinstance(last_error, ProblemError):
+                        last_error = outcome
+                    schedule.retry_node(node, 0)
+                    continue
+                try:
+                    result = outcome.decode_body(request.decode)
+                    if is_final(result) or len(provisional) >= provisional_retries:
+                        return result
+                    provisional.append(result)
+                except NilhavenError as error:
+                    if not outcome.is_transient_failure():
+                        raise
+                    last_error = error
+                schedule.retry_node(node, outcome.retry_after_s)
+        finally:
+            schedule.cancel_attempts()
         if provisional:
             return provisional[-1]
-        message = f"no attempt succeeded within {policy.timeout_s} s: {last_error}"
+        cause = last_error or "no node answered"
+        message = f"no attempt succeeded within {policy.timeout_s} s: {cause}"
         raise UnavailableError(message) from last_error
 
-    def _order_urls(self) -> list[str]:
-        """Return the healthy nodes in round-robin order, then the suspected ones, oldest first."""
-        now = time.monotonic()
-        suspected_until = self._suspected_until.copy()
-        healthy = [url for url, until in suspected_until.items() if until <= now]
-        suspected = sorted(suspected_until.keys() - healthy, key=suspected_until.__getitem__)
-        offset = next(self._offsets) % max(len(healthy), 1)
-        return healthy[offset:] + healthy[:offset] + suspected
+    def _estimate_hedge_delay(self) -> float:
+        latencies_s = sorted(self._query_latencies_s) or [0.0]
+        delay_s = HEDGE_LATENCY_FACTOR * latencies_s[(len(latencies_s) - 1) * 9 // 10]
+        return min(max(delay_s, MIN_HEDGE_DELAY_S), MAX_HEDGE_DELAY_S)
 
-    def _send_request(
-        self, url: str, request: Request, decode: Callable[[JsonObject], T], timeout_s: float
-    ) -> T:
-        try:
-            response = self._http.request(
-                request.method,
-                url + request.path,
-                body=None if request.body is None else json.dumps(request.body).encode(),
-                timeout=urllib3.Timeout(total=timeout_s),
-                retries=False,
-                redirect=False,
+    def _order_nodes(self) -> list[Node]:
+        """Return the healthy nodes in round-robin order, the suspected, then the unreachable.
+
+        Probes the unreachable ones, so that no call has to find out whether they are back.
+        """
+        now = time.monotonic()
+        healthy, others = [], []
+        for node in self._nodes:
+            if node.is_unreachable and node.next_probe_at <= now:
+                node.next_probe_at = now + PROBE_INTERVAL_S
+                probe = asyncio.create_task(self._probe_node(node))
+                self._probes.add(probe)
+                probe.add_done_callback(self._probes.discard)
+            if node.is_unreachable or node.suspected_until > now:
+                others.append(node)
+            else:
+                healthy.append(node)
+        others.sort(key=lambda node: (node.is_unreachable, node.suspected_until))
+        self._offset += 1
+        offset = self._offset % max(len(healthy), 1)
+        return healthy[offset:] + healthy[:offset] + others
+
+    async def _probe_node(self, node: Node) -> None:
+        with suppress(ConnectionError):
+            response = await self._transport.send_request(
+                "GET", node.url, "/readyz", None, PROBE_INTERVAL_S
             )
-        except urllib3.exceptions.HTTPError as error:
-            raise TransientError(error) from error
-        status = response.status
-        failure: Exception
-        try:
-            body = response.json()
-            if 200 <= status < 300:
-                return decode(body)
-            failure = ProblemError(status, body["code"], body["detail"], body.get("field"))
-        except (ValueError, KeyError, TypeError):
-            failure = UnexpectedResponseError(
-                f"{url} answered with HTTP {status} and a body that is not part of the Nilhaven API"
-            )
-        if status in (408, 429) or status >= 500:
-            retry_after = response.headers.get("Retry-After", "")
-            raise TransientError(failure, int(retry_after) if retry_after.isdecimal() else 0)
-        raise failure
+            node.is_unreachable = False
+            is_ready = response.status == 200
+            node.suspected_until = 0.0 if is_ready else time.monotonic() + SUSPICION_PERIOD_S
+
+
+class AttemptSchedule:
+    """Starts the attempts of one call: at once after a failure, or after `hedge_delay_s`."""
+
+    def __init__(
+        self,
+        nodes: Sequence[Node],
+        send_attempt: Callable[[Node], Coroutine[None, None, Outcome]],
+        timeout_s: float,
+        hedge_delay_s: float,
+    ) -> None:
+        self._send_attempt = send_attempt
+        self._deadline = time.monotonic() + timeout_s
+        self._hedge_delay_s = hedge_delay_s
+        self._hedge_at = 0.0
+        # The earliest next attempt at each node that has none in flight.
+        self._not_before = dict.fromkeys(nodes, 0.0)
+        self._backoff_s = dict.fromkeys(nodes, INITIAL_BACKOFF_S)
+        self._attempts: dict[asyncio.Task[Outcome], Node] = {}
+
+    async def wait_for_outcome(self) -> tuple[Node, Outcome] | None:
+        """Return the next completed attempt, or `None` if none can complete by the deadline."""
+        while (now := time.monotonic()) < self._deadline:
+            node = min(self._not_before, key=self._not_before.__getitem__, default=None)
+            wake_at = self._deadline
+            if node is not None:
+                wake_at = min(wake_at, max(self._not_before[node], self._hedge_at))
+            if node is not None and wake_at <= now:
+                for overdue in self._attempts.values():
+                    overdue.is_unreachable = True
+                del self._not_before[node]
+                self._hedge_at = now + self._hedge_delay_s
+                self._attempts[asyncio.create_task(self._send_attempt(node))] = node
+            elif self._attempts:
+                done, _ = await asyncio.wait(
+                    self._attempts, timeout=wake_at - now, return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in done:
+                    return self._attempts.pop(attempt), attempt.result()
+            elif wake_at < self._deadline:
+                await asyncio.sleep(wake_at - now)
+            else:
+                break
+        return None
+
+    def retry_node(self, node: Node, retry_after_s: float) -> None:
+        """Record a failed attempt at `node`, and allow another after a backoff."""
+        now, backoff_s = time.monotonic(), self._backoff_s[node]
+        node.suspected_until = now + SUSPICION_PERIOD_S
+        self._hedge_at = now
+        self._not_before[node] = now + retry_after_s + backoff_s * random.uniform(0.5, 1.0)
+        self._backoff_s[node] = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def cancel_attempts(self) -> None:
+        for attempt in self._attempts:
+            attempt.cancel()

@@ -23,6 +23,7 @@ Verdict = Literal["clear", "suspicious", "known_fraud"]
 RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
 ReportOutcome = Literal["created", "duplicate", "conflict", "retracted"]
 ReportState = Literal["live", "expired", "retracted"]
+Scope = Literal["query", "report", "admin"]
 JsonObject = dict[str, Any]
 
 
@@ -37,7 +38,7 @@ class Identifier:
 
 @dataclass(frozen=True, slots=True)
 class IdentifierResult:
-    """The sum of the responders' levels, and the number of responders with a level above 0."""
+    """The sum of the counted members' levels, and how many of them have a level above 0."""
 
     verdict: Verdict
     score_sum: int = field(repr=False)
@@ -45,14 +46,35 @@ class IdentifierResult:
 
 
 @dataclass(frozen=True, slots=True)
+class SkippedIdentifier:
+    """An invalid identifier of a query with `skip_invalid`. No member was asked about it."""
+
+    code: str
+    field: str
+    detail: str
+
+
+@dataclass(frozen=True, slots=True)
 class VerdictResponse:
-    """A verdict. `verdict` is the worst in `identifiers`, which has the order of the request."""
+    """A verdict. `verdict` is the worst in `identifiers`, which has the order of the request.
+
+    `members_counted` of the consortium's `member_count` members have their reports in the sums,
+    and `responders` of those answered live. Unless `complete`, `clear` may miss a report.
+    """
 
     query_id: UUID
     verdict: Verdict
     responders: int
     min_responders: int
-    identifiers: tuple[IdentifierResult, ...]
+    identifiers: tuple[IdentifierResult | SkippedIdentifier, ...]
+    members_counted: int
+    member_count: int
+    complete: bool
+
+    def __str__(self) -> str:
+        prefix = "" if self.complete else "incomplete: "
+        counts = f"{self.members_counted} of {self.member_count} members counted"
+        return f"{self.verdict} ({prefix}{counts})"
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +106,19 @@ class SavedReport:
 
     report: Report
     state: ReportState
+
+
+@dataclass(frozen=True, slots=True)
+class TokenInfo:
+    """An API token without its secret."""
+
+    name: str
+    scopes: tuple[Scope, ...]
+    revoked: bool
+
+
+# The reports of a page, and the `after` of the next one.
+ReportPage = tuple[list[SavedReport], str | None]
 
 
 def drop_none(fields: JsonObject) -> JsonObject:
@@ -138,19 +173,37 @@ def decode_saved_report(body: JsonObject) -> SavedReport:
     return SavedReport(report, body["state"])
 
 
+def decode_report_page(page: JsonObject) -> ReportPage:
+    return [decode_saved_report(record) for record in page["reports"]], page["next_after"]
+
+
+def decode_token_info(token: JsonObject) -> TokenInfo:
+    return TokenInfo(token["name"], tuple(token["scopes"]), token["revoked"])
+
+
 def decode_outcome(receipt: JsonObject) -> ReportOutcome:
     outcome: ReportOutcome = receipt["outcome"]
     return outcome
+
+
+def decode_identifier_entry(entry: JsonObject) -> IdentifierResult | SkippedIdentifier:
+    if "error" in entry:
+        error = entry["error"]
+        return SkippedIdentifier(error["code"], error["field"], error["detail"])
+    return IdentifierResult(entry["verdict"], entry["score_sum"], entry["flagged_by"])
 
 
 def decode_query_response(body: JsonObject) -> VerdictResponse | Refusal:
     query_id = UUID(body["query_id"])
     if body["status"] != "verdict":
         return Refusal(query_id, body["final"], body["cause"], body["min_responders"])
-    results = tuple(
-        IdentifierResult(item["verdict"], item["score_sum"], item["flagged_by"])
-        for item in body["identifiers"]
-    )
     return VerdictResponse(
-        query_id, body["verdict"], body["responders"], body["min_responders"], results
+        query_id=query_id,
+        verdict=body["verdict"],
+        responders=body["responders"],
+        min_responders=body["min_responders"],
+        identifiers=tuple(map(decode_identifier_entry, body["identifiers"])),
+        members_counted=body["members_counted"],
+        member_count=body["member_count"],
+        complete=body["complete"],
     )

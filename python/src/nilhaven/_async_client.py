@@ -1,0 +1,231 @@
+"""The asyncio client for one member's nodes."""
+
+import os
+import secrets
+from collections.abc import AsyncIterator, Callable, Sequence
+from datetime import datetime
+from functools import partial
+from operator import itemgetter
+from typing import Literal
+from urllib.parse import quote, urlencode
+from uuid import UUID
+
+from ._failover import NodePool, RetryPolicy
+from ._models import (
+    Identifier,
+    Refusal,
+    Report,
+    ReportOutcome,
+    ReportPage,
+    SavedReport,
+    Scope,
+    TokenInfo,
+    VerdictResponse,
+    decode_outcome,
+    decode_query_response,
+    decode_report_page,
+    decode_saved_report,
+    decode_token_info,
+    drop_none,
+    encode_identifiers,
+    encode_report,
+    encode_time,
+)
+from ._query_id import create_query_id
+from ._transport import Request, Transport
+
+# A running node answers a query within 200 ms; the rest of an attempt is for connecting.
+DEFAULT_QUERY_POLICY = RetryPolicy(timeout_s=1.0, attempt_timeout_s=0.3)
+# Long enough for the member's store to elect a new leader.
+DEFAULT_REPORT_POLICY = RetryPolicy(timeout_s=15.0, attempt_timeout_s=5.0, hedge_delay_s=2.0)
+
+
+class AsyncClient:
+    """A client that spreads requests over one member's nodes, for use on one event loop.
+
+    A request that fails or is slow is sent to another node with the same ID, so a query has one
+    answer and a report counts once. Methods raise `ProblemError` if a node rejects the request,
+    and `UnavailableError` if no attempt succeeds in time. Cancelling a call is safe.
+
+    `urls` is a sequence, or one string of URLs separated by commas, as in `NILHAVEN_URL`.
+    Whitespace around `token`, such as the last newline of a file, is ignored.
+    `ca_file` holds PEM certificates to trust instead of the operating system's.
+    `provisional_refusal_retries` is the number of retries after a `Refusal` that is not final;
+    each may add 200 ms.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        query_policy: RetryPolicy = DEFAULT_QUERY_POLICY,
+        report_policy: RetryPolicy = DEFAULT_REPORT_POLICY,
+        provisional_refusal_retries: int = 1,
+    ) -> None:
+        if isinstance(urls, str):
+            urls = [url.strip() for url in urls.split(",")]
+        self._pool = NodePool(urls, Transport(token.strip(), ca_file))
+        self._query_policy = query_policy
+        self._report_policy = report_policy
+        self._provisional_refusal_retries = provisional_refusal_retries
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections. A later call opens new ones."""
+        await self._pool.close()
+
+    async def query(
+        self,
+        identifiers: Sequence[Identifier],
+        *,
+        query_id: UUID | None = None,
+        payment_id: str | None = None,
+        created_at: datetime | None = None,
+        deadline_ms: int | None = None,
+        skip_invalid: bool = False,
+    ) -> VerdictResponse | Refusal:
+        """Ask the consortium about 1 to 8 identifiers.
+
+        To get the same answer again later, pass `query_id`, or `payment_id` with `created_at`.
+        With neither, one new query ID is used for all attempts.
+
+        With `skip_invalid`, an invalid identifier becomes a `SkippedIdentifier` in the response
+        instead of raising `ProblemError`, unless none is valid.
+        """
+        if query_id is None and payment_id is None:
+            query_id = create_query_id()
+        body = {
+            "query_id": None if query_id is None else str(query_id),
+            "payment_id": payment_id,
+            "created_at": encode_time("created_at", created_at),
+            "identifiers": encode_identifiers(identifiers),
+            "deadline_ms": deadline_ms,
+            "skip_invalid": skip_invalid or None,
+        }
+        return await self._pool.execute(
+            Request("POST", "/v1/verdicts", decode_query_response, drop_none(body)),
+            self._query_policy,
+            is_query=True,
+            is_final=lambda response: isinstance(response, VerdictResponse) or response.final,
+            provisional_retries=self._provisional_refusal_retries,
+        )
+
+    async def save_report(self, report: Report) -> ReportOutcome:
+        """Save `report` durably.
+
+        The outcome is `duplicate` also if an earlier attempt of this call saved it. Other content
+        under the same ID raises `ProblemError` with the code `report_id_conflict`. Under a
+        retracted ID the outcome is `retracted`, and nothing is saved.
+        """
+        request = Request("POST", "/v1/reports", decode_outcome, encode_report(report))
+        return await self._pool.execute(request, self._report_policy)
+
+    async def save_reports(
+        self, reports: Sequence[Report], *, allowance: Literal["live", "import"] = "live"
+    ) -> list[ReportOutcome]:
+        """Save up to 1,000 reports, charged to the quota `allowance`.
+
+        If one is invalid, none is saved. A conflict is the outcome of its report.
+        """
+        body = {"reports": [encode_report(report) for report in reports], "allowance": allowance}
+        request = Request(
+            "POST",
+            "/v1/reports/batch",
+            lambda response: [decode_outcome(receipt) for receipt in response["results"]],
+            body,
+        )
+        return await self._pool.execute(request, self._report_policy)
+
+    async def get_report(self, report_id: str) -> SavedReport:
+        """Read a report. Raises `ProblemError` with `report_not_found` or `report_retracted`."""
+        path = f"/v1/reports/{encode_path_segment('report_id', report_id)}"
+        request = Request("GET", path, decode_saved_report)
+        return await self._pool.execute(request, self._report_policy)
+
+    async def retract_report(self, report_id: str) -> None:
+        """Retract a report and erase it. The ID cannot be used again, even if it had no report."""
+        path = f"/v1/reports/{encode_path_segment('report_id', report_id)}"
+        await self._pool.execute(Request("DELETE", path, decode_outcome), self._report_policy)
+
+    def list_reports(self) -> AsyncIterator[SavedReport]:
+        """Yield the member's reports in the order of their IDs, fetching one page at a time."""
+        return self._iterate_reports(create_export_request)
+
+    def search_reports(self, identifier: Identifier) -> AsyncIterator[SavedReport]:
+        """Yield the member's reports on `identifier`, in the order of their IDs."""
+        return self._iterate_reports(partial(create_search_request, identifier))
+
+    async def purge_reports(self, expired_before: datetime) -> int:
+        """Retract the expired reports whose `expires_at` is before `expired_before`.
+
+        Returns their number, without those of any attempt whose response was lost.
+        """
+        body = {"expired_before": encode_time("expired_before", expired_before)}
+        purged_count = 0
+        while True:
+            request = Request("POST", "/v1/report-purges", itemgetter("purged", "next_after"), body)
+            page_count, body["after"] = await self._pool.execute(request, self._report_policy)
+            purged_count += int(page_count)
+            if body["after"] is None:
+                return purged_count
+
+    async def request_compaction(self) -> int:
+        """Ask every node to remove erased content from its files now.
+
+        A node has finished once the `store.compacted_index` of its status reaches the result.
+        """
+        request = Request("POST", "/v1/compactions", lambda receipt: int(receipt["log_index"]), {})
+        return await self._pool.execute(request, self._report_policy)
+
+    async def create_token(self, name: str, scopes: Sequence[Scope]) -> str:
+        """Create an API token and return its secret, which cannot be read again."""
+        secret = f"nh_{secrets.token_hex(24)}"
+        body = {"name": name, "scopes": list(scopes), "token": secret}
+        request = Request("POST", "/v1/tokens", lambda created: str(created["token"]), body)
+        return await self._pool.execute(request, self._report_policy)
+
+    async def list_tokens(self) -> list[TokenInfo]:
+        """Return the member's API tokens, revoked ones included, without their secrets."""
+        request = Request(
+            "GET", "/v1/tokens", lambda body: [decode_token_info(item) for item in body["tokens"]]
+        )
+        return await self._pool.execute(request, self._report_policy)
+
+    async def revoke_token(self, name: str) -> None:
+        """Revoke an API token permanently. The name of `http.api_token` is `config`."""
+        path = f"/v1/tokens/{encode_path_segment('name', name)}"
+        await self._pool.execute(Request("DELETE", path, decode_token_info), self._report_policy)
+
+    async def _fetch_page(self, request: Request[ReportPage]) -> ReportPage:
+        return await self._pool.execute(request, self._report_policy)
+
+    async def _iterate_reports(
+        self, create_request: Callable[[str], Request[ReportPage]]
+    ) -> AsyncIterator[SavedReport]:
+        after: str | None = ""
+        while after is not None:
+            reports, after = await self._fetch_page(create_request(after))
+            for report in reports:
+                yield report
+
+
+def create_export_request(after: str) -> Request[ReportPage]:
+    return Request("GET", f"/v1/reports?{urlencode({'after': after})}", decode_report_page)
+
+
+def create_search_request(identifier: Identifier, after: str) -> Request[ReportPage]:
+    body = {"identifier": encode_identifiers([identifier])[0], "after": after or None}
+    return Request("POST", "/v1/report-searches", decode_report_page, body)
+
+
+def encode_path_segment(name: str, value: str) -> str:
+    if value in ("", ".", ".."):
+        raise ValueError(f"{name} {value!r} cannot be a URL path segment")
+    return quote(value, safe="")
