@@ -10,11 +10,13 @@ DEPENDENT_FIELDS = [
     "amount_minor",
     "currency",
     "expires_at",
+    "after",
 ]
 
 
 def make_request_valid(request):
-    for identifier in request["identifiers"]:
+    searched = [request["identifier"]] if "identifier" in request else []
+    for identifier in request.get("identifiers", searched):
         identifier.update(type="device", value=f"d-{len(identifier['value'])}")
     for field in DEPENDENT_FIELDS:
         request.pop(field, None)

@@ -28,6 +28,8 @@ def test_node_conforms_to_its_document(cluster, role, tmp_path):
         "--seed=1",
         # Generated faults would cut the node off, and leave the other routes only 503 to return.
         "--exclude-operation-id=setInjection",
+        # It could revoke the token of this run.
+        "--exclude-operation-id=revokeToken",
     ]
     environment = {**os.environ, "PYTHONPATH": str(CONFIG_FILE.parent)}
     result = subprocess.run(

@@ -4,14 +4,17 @@
 //! ignored option. Response types accept them, so that old clients can read newer servers.
 
 mod admin;
+mod erasure;
 mod identifier;
 pub mod limits;
 mod problem;
 mod query;
 mod report;
 mod status;
+mod token;
 
 pub use admin::{DecisionRecord, Injection, ManifestReceipt};
+pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,
 };
@@ -24,10 +27,15 @@ pub use query::{
 };
 pub use report::{
     Allowance, Category, ReportBatchRequest, ReportBatchResponse, ReportOutcome, ReportPage,
-    ReportReceipt, ReportRecord, ReportRequest, ReportState, UnknownCategory, ValidReport,
-    validate_report_id,
+    ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest, ReportState, UnknownCategory,
+    ValidReport, validate_report_id,
 };
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,
+};
+pub use token::{
+    CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, RECOVERY_TOKEN_NAME, Scope, ScopeSet,
+    TokenError, TokenFreshness, TokenInfo, TokenList, TokenName, TokenRequest, TokenSecret,
+    parse_token_name,
 };

@@ -23,3 +23,9 @@ pub const MAX_BODY_BYTES: usize = 64 * 1024;
 pub const MAX_BATCH_BODY_BYTES: usize = 4 * 1024 * 1024;
 /// How far a new report's `confirmed_at` may be ahead of the clock. It exceeds every time zone offset.
 pub const MAX_CONFIRMATION_LEAD_HOURS: i64 = 24;
+/// Most reports that one `POST /v1/report-purges` retracts.
+pub const MAX_PURGE_REPORTS: usize = 10_000;
+/// Longest name of an API token.
+pub const MAX_TOKEN_NAME_BYTES: usize = 64;
+/// Most API tokens of a member, revoked ones included.
+pub const MAX_TOKENS: usize = 4096;

@@ -40,13 +40,16 @@ macro_rules! define_problem_codes {
 define_problem_codes! {
     MalformedJson = "malformed_json", 400, "The body is not valid JSON";
     Unauthorized = "unauthorized", 401, "The bearer token is missing or wrong";
+    Forbidden = "forbidden", 403, "The bearer token lacks the route's scope";
     NotFound = "not_found", 404, "No such route";
     ReportNotFound = "report_not_found", 404, "No report has this ID";
     ReportRetracted = "report_retracted", 404, "The report was retracted";
+    TokenNotFound = "token_not_found", 404, "No API token has this name";
     MethodNotAllowed = "method_not_allowed", 405, "The route does not support this method";
     RequestTimeout = "request_timeout", 408, "The body did not arrive in time";
     QueryIdConflict = "query_id_conflict", 409, "The query ID was used with other identifiers";
     ReportIdConflict = "report_id_conflict", 409, "The report ID was used with other content";
+    TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
     QueryExpired = "query_expired", 410, "The query ID is older than the retention period";
     BodyTooLarge = "body_too_large", 413, "The body exceeds the size limit";
     InvalidRequest = "invalid_request", 422, "A field is missing, unknown or invalid";

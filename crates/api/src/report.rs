@@ -326,14 +326,28 @@ pub struct ReportRecord {
     pub tokens: Vec<String>,
 }
 
-/// One page of `GET /v1/reports?after=&limit=`, ordered by report ID.
+/// One page of an export or a search, ordered by report ID.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportPage {
-    /// The reports of this page, in any state.
+    /// The live and expired reports of this page.
     pub reports: Vec<ReportRecord>,
-    /// IDs in this page's range that were retracted without a report having been saved.
+    /// The retracted IDs in the range of this page of an export.
     #[serde(default)]
     pub retracted_ids: Vec<String>,
     /// The `after` parameter of the next page, or `None` at the end.
     pub next_after: Option<String>,
+}
+
+/// Body of `POST /v1/report-searches`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportSearchRequest {
+    /// The identifier, in any spelling.
+    pub identifier: Identifier,
+    /// The `next_after` of the previous page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+    /// Most reports in the page; by default [`crate::limits::MAX_PAGE_REPORTS`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
 }

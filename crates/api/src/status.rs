@@ -118,6 +118,9 @@ pub struct StoreState {
     pub node_count: u8,
     /// Index of the last applied log entry.
     pub applied_index: u64,
+    /// The node's files hold no content that was erased before this log index.
+    #[serde(default)]
+    pub compacted_index: u64,
     /// Number of distinct identifiers in the index.
     pub identifier_count: u64,
 }

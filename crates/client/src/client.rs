@@ -128,7 +128,10 @@ impl Client {
         self.execute(Request::new(Method::GET, "v1/status")).await
     }
 
-    async fn execute<T: DeserializeOwned>(&self, request: Request<'_>) -> Result<T, ClientError> {
+    pub(crate) async fn execute<T: DeserializeOwned>(
+        &self,
+        request: Request<'_>,
+    ) -> Result<T, ClientError> {
         self.pool
             .execute(&request, self.report_policy, |_| true, 0)
             .await

@@ -22,6 +22,7 @@
 
 mod client;
 mod config;
+mod data_management;
 mod error;
 mod failover;
 mod node;

@@ -33,6 +33,16 @@ impl ApiToken {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    fn validate(&self, setting: &'static str) -> Result<(), ConfigError> {
+        let token = self.as_str();
+        if token.len() < MIN_API_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let reason =
+                format!("expected at least {MIN_API_TOKEN_BYTES} visible ASCII characters");
+            return Err(ConfigError::describe_setting(setting, reason));
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Debug for ApiToken {
@@ -47,8 +57,10 @@ impl fmt::Debug for ApiToken {
 pub struct HttpSection {
     /// The address of the HTTP API.
     pub listen: SocketAddr,
-    /// The token that clients must present.
+    /// A token for every route. A member can revoke it under the name `config`.
     pub api_token: ApiToken,
+    /// A token for every route that cannot be revoked, to replace lost tokens. It is never generated.
+    pub recovery_token: Option<ApiToken>,
     /// The server's certificate. It is required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
 }
@@ -71,11 +83,9 @@ impl HttpSection {
     }
 
     fn validate(&self) -> Result<(), ConfigError> {
-        let token = self.api_token.as_str();
-        if token.len() < MIN_API_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            let reason =
-                format!("expected at least {MIN_API_TOKEN_BYTES} visible ASCII characters");
-            return Err(ConfigError::describe_setting("http.api_token", reason));
+        self.api_token.validate("http.api_token")?;
+        if let Some(token) = &self.recovery_token {
+            token.validate("http.recovery_token")?;
         }
         if self.tls.is_none() && !self.listen.ip().is_loopback() {
             let reason = format!(

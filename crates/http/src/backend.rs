@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, DecisionRecord, IdentifierResult, Injection, ManifestReceipt, NodeStatus,
-    NormalizedIdentifier, RefusalCause, ReportOutcome, ReportState, ValidReport,
+    Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, IdentifierResult, Injection,
+    ManifestReceipt, NodeStatus, NormalizedIdentifier, RefusalCause, ReportOutcome, ReportState,
+    TokenError, TokenFreshness, TokenInfo, TokenName, TokenSecret, ValidReport,
 };
 use uuid::Uuid;
 
@@ -27,6 +28,17 @@ pub trait NodeBackend: Send + Sync + 'static {
 
     /// Returns the node's state, for `/v1/status` and `/metrics`.
     fn get_status(&self) -> impl Future<Output = NodeStatus> + Send;
+
+    /// Returns the holder of `credential`, by a copy of the tokens that has at least `freshness`.
+    /// It runs for every query. The provided method accepts only the configured token.
+    fn find_caller(
+        &self,
+        credential: Credential<'_>,
+        _freshness: TokenFreshness,
+    ) -> impl Future<Output = Result<Option<Caller>, Unavailable>> + Send {
+        let is_valid = matches!(credential, Credential::Config);
+        async move { Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME))) }
+    }
 
     /// Returns the newest installed signed manifest, as JSON.
     fn get_manifest(&self) -> impl Future<Output = Bytes> + Send {
@@ -104,7 +116,57 @@ pub trait MemberBackend: NodeBackend {
     ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
+
+    /// Returns the first `limit` reports on `identifier` with IDs above `after`, in ID order.
+    fn search_reports(
+        &self,
+        _identifier: NormalizedIdentifier,
+        _after: Option<String>,
+        _limit: usize,
+    ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Durably retracts one page of the expired reports with an expiry time below `before_ms`.
+    /// Returns their number, and the `after` of the next page.
+    fn purge_reports(
+        &self,
+        _before_ms: i64,
+        _after: Option<PurgeCursor>,
+    ) -> impl Future<Output = Result<(u64, Option<PurgeCursor>), ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Durably asks every node to remove erased content from its files. Returns the log index.
+    fn request_compaction(&self) -> impl Future<Output = Result<u64, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Durably creates the token with which `secret` identifies `holder`.
+    fn create_token(
+        &self,
+        _holder: Caller,
+        _secret: &TokenSecret,
+    ) -> impl Future<Output = Result<Result<TokenInfo, TokenError>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Returns the member's tokens, ordered by name.
+    fn list_tokens(&self) -> impl Future<Output = Result<Vec<TokenInfo>, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Durably revokes the token `name`.
+    fn revoke_token(
+        &self,
+        _name: TokenName,
+    ) -> impl Future<Output = Result<Result<TokenInfo, TokenError>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
 }
+
+/// The expiry time and the ID of the last report of a page of a purge.
+pub type PurgeCursor = (i64, String);
 
 /// An aggregator node.
 pub trait AggregatorBackend: NodeBackend {

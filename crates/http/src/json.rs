@@ -45,7 +45,7 @@ fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {
         (_, Some(name)) => format!("{path}.{name}"),
         (_, None) => path.to_owned(),
     };
-    let code = if field.contains("identifiers[") {
+    let code = if field.contains("identifiers[") || field.starts_with("identifier.") {
         ProblemCode::InvalidIdentifier
     } else {
         ProblemCode::InvalidRequest

@@ -2,7 +2,8 @@
 //!
 //! This crate authenticates, parses, validates and answers requests. The node behind it implements
 //! [`MemberBackend`] or [`AggregatorBackend`] and receives only validated values. Request bodies,
-//! paths and problem details are never logged, since they can hold identifiers.
+//! paths and problem details are never logged, since they can hold identifiers. The audit lines name
+//! only tokens and retracted report IDs.
 
 mod backend;
 mod body;
@@ -19,8 +20,8 @@ mod server;
 mod traffic;
 
 pub use backend::{
-    AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError,
-    QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
+    AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor,
+    QueryError, QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 pub use exposition::install_metrics_recorder;
 pub use nilhaven_transport::certificates::TlsIdentity;

@@ -23,8 +23,10 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Settings of the server.
 #[derive(Clone)]
 pub struct ServerOptions {
-    /// The bearer token that the `/v1` routes require.
+    /// A bearer token for every route, unless the backend has revoked it.
     pub api_token: String,
+    /// A bearer token for every route that the backend cannot revoke.
+    pub recovery_token: Option<String>,
     /// Further connections are closed as soon as they are accepted. HTTP/1.1 needs one connection
     /// per query in progress, so the default of 8,192 allows 40,000 queries/s of 200 ms each.
     pub max_connections: usize,
@@ -41,6 +43,7 @@ impl ServerOptions {
     pub fn new(api_token: impl Into<String>) -> Self {
         Self {
             api_token: api_token.into(),
+            recovery_token: None,
             max_connections: 8192,
             header_timeout: Duration::from_secs(10),
             body_timeout: Duration::from_secs(30),

@@ -43,7 +43,11 @@ pub async fn bind_http(
         .await
         .with_context(|| format!("cannot listen on http.listen = {}", http.listen))?;
     let tls = http.load_tls()?;
-    Ok((listener, tls, ServerOptions::new(http.api_token.as_str())))
+    let options = ServerOptions {
+        recovery_token: http.recovery_token.clone().map(|token| token.0),
+        ..ServerOptions::new(http.api_token.as_str())
+    };
+    Ok((listener, tls, options))
 }
 
 /// Installs the signal handlers, and returns a future that ends on SIGTERM or SIGINT.

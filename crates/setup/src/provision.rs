@@ -104,6 +104,7 @@ impl Organization {
         let http = HttpSection {
             listen: options.http_listen,
             api_token: self.read_api_token()?,
+            recovery_token: None,
             tls: options.http_tls.clone(),
         };
         Ok(match self.find_node_id(manifest, options.number)? {

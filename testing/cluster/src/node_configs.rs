@@ -58,6 +58,7 @@ pub(crate) fn write_node_config(
     let http = HttpSection {
         listen: node.http_listen,
         api_token,
+        recovery_token: None,
         tls: (!local_cluster).then(|| TlsFiles {
             certificate: HTTP_IDENTITY_PATH.into(),
             private_key: HTTP_IDENTITY_PATH.into(),

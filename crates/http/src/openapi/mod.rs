@@ -1,5 +1,6 @@
 //! The OpenAPI 3.1 document, built from the same limits and codes that the server enforces.
 
+mod data_management;
 mod paths;
 mod schemas;
 
@@ -24,7 +25,7 @@ pub(crate) fn build_document(role: NodeRole) -> Value {
                 "bearer": {
                     "type": "http",
                     "scheme": "bearer",
-                    "description": "The `api_token` of the node's configuration.",
+                    "description": "A named token, or the `api_token` of the node's configuration.",
                 },
             },
             "schemas": schemas::build_schemas(),

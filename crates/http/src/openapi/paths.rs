@@ -1,25 +1,25 @@
 //! The operations of the OpenAPI document.
 
-use nilhaven_api::NodeRole;
 use nilhaven_api::ProblemCode::{self, *};
 use nilhaven_api::limits::{MAX_ID_CHARACTERS, MAX_PAGE_REPORTS};
+use nilhaven_api::{NodeRole, Scope};
 use serde_json::{Value, json};
 
 use super::{merge_objects, reference_schema};
 
 /// Builds one operation object.
-struct Operation {
+pub(super) struct Operation {
     value: Value,
     problem_codes: Vec<ProblemCode>,
 }
 
 impl Operation {
     /// Creates an operation that requires the bearer token.
-    fn new(operation_id: &str, summary: &str) -> Self {
+    pub(super) fn new(operation_id: &str, summary: &str) -> Self {
         let value = json!({"operationId": operation_id, "summary": summary, "responses": {}});
         Self {
             value,
-            problem_codes: vec![Unauthorized],
+            problem_codes: vec![Unauthorized, NotReady],
         }
     }
 
@@ -34,18 +34,23 @@ impl Operation {
         }
     }
 
+    pub(super) fn with_scope(self, scope: Scope) -> Self {
+        self.with_field("security", json!([{"bearer": [scope]}]))
+            .with_problems(&[Forbidden])
+    }
+
     fn with_field(mut self, name: &str, value: Value) -> Self {
         self.value[name] = value;
         self
     }
 
-    fn with_body(self, schema: &str) -> Self {
+    pub(super) fn with_body(self, schema: &str) -> Self {
         let content = json!({"application/json": {"schema": reference_schema(schema)}});
         self.with_field("requestBody", json!({"required": true, "content": content}))
             .with_problems(&[MalformedJson, RequestTimeout, BodyTooLarge, InvalidRequest])
     }
 
-    fn with_json(self, status: u16, description: &str, schema: &str) -> Self {
+    pub(super) fn with_json(self, status: u16, description: &str, schema: &str) -> Self {
         self.with_response(
             status,
             description,
@@ -64,14 +69,15 @@ impl Operation {
         self
     }
 
-    fn with_problems(mut self, codes: &[ProblemCode]) -> Self {
+    pub(super) fn with_problems(mut self, codes: &[ProblemCode]) -> Self {
         self.problem_codes.extend(codes);
         self
     }
 
-    fn build(mut self) -> Value {
+    pub(super) fn build(mut self) -> Value {
         let mut codes = std::mem::take(&mut self.problem_codes);
-        codes.sort_by_key(|code| code.get_status());
+        codes.sort_by_key(|code| (code.get_status(), code.as_str()));
+        codes.dedup();
         for group in codes.chunk_by(|left, right| left.get_status() == right.get_status()) {
             let status = group[0].get_status();
             let lines = group
@@ -99,6 +105,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
         NodeRole::Member => merge_objects([
             build_query_paths(),
             build_report_paths(),
+            super::data_management::build_paths(),
             build_node_paths(),
         ]),
         NodeRole::Aggregator => merge_objects([build_aggregator_paths(), build_node_paths()]),
@@ -114,6 +121,7 @@ fn build_query_paths() -> Value {
         "queryVerdict",
         "Ask the consortium about 1 to 8 identifiers",
     )
+    .with_scope(Scope::Query)
     .with_body("QueryRequest")
     .with_json(200, "A verdict or a refusal.", "QueryResponse")
     .with_problems(&[
@@ -133,6 +141,7 @@ fn build_query_paths() -> Value {
 
 fn build_report_paths() -> Value {
     let mut save = Operation::new("saveReport", "Report confirmed fraud")
+        .with_scope(Scope::Report)
         .with_body("ReportRequest")
         .with_json(201, "Saved on three nodes.", "ReportReceipt")
         .with_json(
@@ -152,6 +161,7 @@ fn build_report_paths() -> Value {
         "saveReportBatch",
         "Save many reports; none if one is invalid",
     )
+    .with_scope(Scope::Report)
     .with_body("ReportBatchRequest")
     .with_json(
         200,
@@ -168,13 +178,16 @@ fn build_report_paths() -> Value {
         describe_parameter("limit", "Most report IDs in the page.", limit),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
+        .with_scope(Scope::Admin)
         .with_field("parameters", parameters)
         .with_json(200, "One page.", "ReportPage")
         .with_problems(&[InvalidRequest, NotReady]);
     let get = Operation::new("getReport", "Read a report")
+        .with_scope(Scope::Report)
         .with_json(200, "A live or expired report.", "ReportRecord")
         .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);
     let retract = Operation::new("retractReport", "Retract a report permanently")
+        .with_scope(Scope::Report)
         .with_json(200, "Retracted, now or before.", "ReportReceipt")
         .with_problems(&[ReportNotFound, InvalidRequest, NotSaved]);
     json!({
@@ -217,6 +230,7 @@ fn build_node_paths() -> Value {
         "SignedManifest",
     );
     let submit_manifest = Operation::new("submitManifest", "Install the next signed manifest")
+        .with_scope(Scope::Admin)
         .with_body("SignedManifest")
         .with_json(200, "Installed, now or before.", "ManifestReceipt")
         .with_problems(&[InvalidManifest, NotSaved]);
@@ -224,6 +238,7 @@ fn build_node_paths() -> Value {
         "setInjection",
         "Replace a local cluster node's injected faults",
     )
+    .with_scope(Scope::Admin)
     .with_body("Injection")
     .with_json(200, "The faults now in effect.", "Injection")
     .with_problems(&[NotFound]);

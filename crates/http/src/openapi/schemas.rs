@@ -21,28 +21,29 @@ pub(super) fn build_schemas() -> Value {
         build_shared_schemas(),
         build_query_schemas(),
         build_report_schemas(),
+        super::data_management::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),
     ])
 }
 
-fn describe_type(json_type: &str, description: &str) -> Value {
+pub(super) fn describe_type(json_type: &str, description: &str) -> Value {
     json!({"type": json_type, "description": description})
 }
 
-fn describe_count(description: &str) -> Value {
+pub(super) fn describe_count(description: &str) -> Value {
     json!({"type": "integer", "minimum": 0, "description": description})
 }
 
-fn describe_timestamp(description: &str) -> Value {
+pub(super) fn describe_timestamp(description: &str) -> Value {
     json!({"type": "string", "format": "date-time", "description": description})
 }
 
-fn describe_enum(values: &[impl Serialize]) -> Value {
+pub(super) fn describe_enum(values: &[impl Serialize]) -> Value {
     json!({"type": "string", "enum": values})
 }
 
-fn describe_array(item_schema: &str) -> Value {
+pub(super) fn describe_array(item_schema: &str) -> Value {
     json!({"type": "array", "items": reference_schema(item_schema)})
 }
 
@@ -53,13 +54,13 @@ fn describe_nonempty_array(item_schema: &str, max_items: usize) -> Value {
     ])
 }
 
-fn allow_null(mut schema: Value) -> Value {
+pub(super) fn allow_null(mut schema: Value) -> Value {
     schema["type"] = json!([schema["type"], "null"]);
     schema
 }
 
 /// Describes an object in which all `properties` but those in `optional` are required.
-fn describe_object(properties: Value, optional: &[&str]) -> Value {
+pub(super) fn describe_object(properties: Value, optional: &[&str]) -> Value {
     let names = properties
         .as_object()
         .into_iter()
@@ -71,7 +72,7 @@ fn describe_object(properties: Value, optional: &[&str]) -> Value {
 }
 
 /// Like [`describe_object`], for a request, in which unknown fields are errors.
-fn describe_request(properties: Value, optional: &[&str]) -> Value {
+pub(super) fn describe_request(properties: Value, optional: &[&str]) -> Value {
     merge_objects([
         describe_object(properties, optional),
         json!({"additionalProperties": false}),
@@ -211,11 +212,7 @@ fn build_report_schemas() -> Value {
         "expires_at": allow_null(describe_timestamp("When the report stops counting.")),
     });
     let optional = ["amount_minor", "currency", "expires_at"];
-    let states = [
-        ReportState::Live,
-        ReportState::Retracted,
-        ReportState::Expired,
-    ];
+    let states = [ReportState::Live, ReportState::Expired];
     let record = merge_objects([
         report.clone(),
         json!({
@@ -300,6 +297,7 @@ fn build_status_schemas() -> Value {
         "connected_nodes": describe_count("Reachable nodes of the member, this one included."),
         "node_count": describe_count("Nodes of the member."),
         "applied_index": describe_count("Index of the last applied log entry."),
+        "compacted_index": describe_count("The files hold nothing erased before this log index."),
         "identifier_count": describe_count("Distinct identifiers in the index."),
     });
     let member = json!({

@@ -7,8 +7,9 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Uri};
-use nilhaven_api::NodeRole;
+use nilhaven_api::{NodeRole, Scope};
 
+use super::authorization::Access;
 use super::node::NodeRoutes;
 use super::{Request, Router, parse_integer, parse_parameters, reject_method};
 use crate::response::{Rejection, Response, append_json};
@@ -62,7 +63,11 @@ impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/v1/decisions") => {
-                self.node.authorize(&request)?;
+                let access = Access::WithoutStore(Scope::Admin);
+                self.node
+                    .authorizer
+                    .authorize(request.headers(), access)
+                    .await?;
                 self.export_decisions(request.uri())
             }
             (_, "/v1/decisions") => Ok(reject_method("GET, HEAD")),

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hyper::Method;
-use nilhaven_api::NodeRole;
+use nilhaven_api::{NodeRole, Scope};
 
+use super::authorization::Access;
 use super::node::NodeRoutes;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
-use super::{Request, Router, reject_method};
+use super::{Request, Router, erasure, reject_method, tokens};
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -18,6 +19,7 @@ pub(crate) struct MemberRouter<B> {
     node: NodeRoutes<B>,
     verdicts: VerdictRoutes<B>,
     reports: ReportRoutes<B>,
+    backend: Arc<B>,
 }
 
 impl<B: MemberBackend> MemberRouter<B> {
@@ -26,46 +28,79 @@ impl<B: MemberBackend> MemberRouter<B> {
         Self {
             node: NodeRoutes::new(backend.clone(), NodeRole::Member, options),
             verdicts: VerdictRoutes::new(backend.clone(), metrics.clone()),
-            reports: ReportRoutes::new(backend, metrics),
+            reports: ReportRoutes::new(backend.clone(), metrics),
+            backend,
         }
     }
 
     async fn route_other_request(&self, request: Request) -> Result<Response, Rejection> {
         let path = request.uri().path();
         let id_segment = path.strip_prefix("/v1/reports/");
+        let headers = request.headers();
+        let authorize = |access| self.node.authorizer.authorize(headers, access);
+        if let Some(name) = path.strip_prefix("/v1/tokens/") {
+            if request.method() != Method::DELETE {
+                return Ok(reject_method("DELETE"));
+            }
+            let caller = authorize(Access::Write(Scope::Admin)).await?;
+            return tokens::revoke_token(&*self.backend, caller, name).await;
+        }
         match (request.method(), path, id_segment) {
             (&Method::POST, "/v1/reports", _) => {
-                self.node.authorize(&request)?;
+                authorize(Access::Write(Scope::Report)).await?;
                 self.reports.save_report(request.into_body()).await
             }
             (&Method::GET, "/v1/reports", _) => {
-                self.node.authorize(&request)?;
-                self.reports.export_reports(request.uri()).await
+                let caller = authorize(Access::Read(Scope::Admin)).await?;
+                self.reports.export_reports(caller, request.uri()).await
             }
             (&Method::POST, "/v1/reports/batch", _) => {
-                self.node.authorize(&request)?;
+                authorize(Access::Write(Scope::Report)).await?;
                 self.reports.save_batch(request.into_body()).await
             }
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
-                self.node.authorize(&request)?;
+                authorize(Access::Read(Scope::Report)).await?;
                 self.reports.get_report(&decode_report_id(segment)?).await
             }
             (&Method::DELETE, _, Some(segment)) => {
-                self.node.authorize(&request)?;
+                let caller = authorize(Access::Write(Scope::Report)).await?;
                 self.reports
-                    .retract_report(decode_report_id(segment)?)
+                    .retract_report(caller, decode_report_id(segment)?)
                     .await
             }
+            (&Method::POST, "/v1/report-searches", _) => {
+                let caller = authorize(Access::Read(Scope::Report)).await?;
+                self.reports
+                    .search_reports(caller, request.into_body())
+                    .await
+            }
+            (&Method::POST, "/v1/report-purges", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                erasure::purge_reports(&*self.backend, caller, request.into_body()).await
+            }
+            (&Method::POST, "/v1/compactions", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                erasure::request_compaction(&*self.backend, caller, request.into_body()).await
+            }
+            (&Method::POST, "/v1/tokens", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                tokens::create_token(&*self.backend, caller, request.into_body()).await
+            }
+            (&Method::GET, "/v1/tokens", _) => {
+                authorize(Access::Read(Scope::Admin)).await?;
+                tokens::list_tokens(&*self.backend).await
+            }
             (&Method::GET, "/v1/traffic", _) => {
-                self.node.authorize(&request)?;
+                authorize(Access::Status).await?;
                 Ok(create_json_response(
                     &self.verdicts.traffic.get_window(Instant::now()),
                 ))
             }
-            (_, "/v1/verdicts", _) => Ok(reject_method("POST")),
+            (_, "/v1/verdicts" | "/v1/compactions", _) => Ok(reject_method("POST")),
+            (_, "/v1/report-searches" | "/v1/report-purges", _) => Ok(reject_method("POST")),
             (_, "/v1/traffic", _) => Ok(reject_method("GET, HEAD")),
-            (_, "/v1/reports", _) => Ok(reject_method("GET, HEAD, POST")),
+            (_, "/v1/reports" | "/v1/tokens", _) => Ok(reject_method("GET, HEAD, POST")),
             (_, "/v1/reports/batch", _) => Ok(reject_method("POST")),
             (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD")),
             _ => self.node.route_request(request).await,
@@ -76,7 +111,11 @@ impl<B: MemberBackend> MemberRouter<B> {
 impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
-            self.node.authorize(&request)?;
+            let access = Access::WithoutStore(Scope::Query);
+            self.node
+                .authorizer
+                .authorize(request.headers(), access)
+                .await?;
             self.verdicts.answer_query(request.into_body()).await
         } else {
             // Boxed, so that the other handlers' state does not enlarge each query's future.

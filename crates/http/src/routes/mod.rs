@@ -2,9 +2,12 @@
 
 mod aggregator;
 mod assets;
+mod authorization;
+mod erasure;
 mod member;
 mod node;
 mod reports;
+mod tokens;
 mod verdicts;
 
 use std::ops::RangeInclusive;
@@ -19,6 +22,9 @@ pub(crate) use self::member::MemberRouter;
 use crate::body::RequestBody;
 use crate::json::truncate_text;
 use crate::response::{Rejection, Response};
+
+/// The log target of the lines that say which token read or erased reports, or changed tokens.
+const AUDIT_TARGET: &str = "nilhaven_audit";
 
 pub(crate) type Request = hyper::Request<RequestBody>;
 

@@ -1,4 +1,4 @@
-//! Authentication, and the routes that both node types serve.
+//! The routes that both node types serve.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,8 +7,8 @@ use hyper::Method;
 use hyper::header::{self, HeaderValue};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
 use nilhaven_api::{Injection, NodeRole, ProblemCode, Status};
-use subtle::ConstantTimeEq;
 
+use super::authorization::{Access, Authorizer};
 use super::{Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
@@ -22,40 +22,23 @@ const PROMETHEUS_TEXT: HeaderValue =
 pub(super) struct NodeRoutes<B> {
     backend: Arc<B>,
     role: NodeRole,
-    api_token: String,
+    pub authorizer: Authorizer<B>,
     started_at: Instant,
 }
 
 impl<B: NodeBackend> NodeRoutes<B> {
     pub(super) fn new(backend: Arc<B>, role: NodeRole, options: &ServerOptions) -> Self {
         Self {
+            authorizer: Authorizer::new(backend.clone(), options),
             backend,
             role,
-            api_token: options.api_token.clone(),
             started_at: Instant::now(),
         }
     }
 
-    /// Checks the bearer token, in a time that depends only on the lengths of the two tokens.
-    pub(super) fn authorize(&self, request: &Request) -> Result<(), Rejection> {
-        const SCHEME: &[u8] = b"Bearer ";
-        let header = request
-            .headers()
-            .get(header::AUTHORIZATION)
-            .map(HeaderValue::as_bytes);
-        let detail = match header.and_then(|value| value.split_at_checked(SCHEME.len())) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => {
-                if token.trim_ascii().ct_eq(self.api_token.as_bytes()).into() {
-                    return Ok(());
-                }
-                "Authorization: the bearer token is not this node's api_token"
-            }
-            _ => "Authorization: expected a header of the form `Bearer TOKEN`",
-        };
-        Err(Rejection::new(ProblemCode::Unauthorized, detail))
-    }
-
     pub(super) async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
+        let headers = request.headers();
+        let authorize = |access| self.authorizer.authorize(headers, access);
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/healthz") => Ok(create_response(TEXT, "ok\n")),
             (&Method::GET, "/readyz") => self.check_readiness().await,
@@ -63,25 +46,25 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 // The token is optional here, but a wrong one must not silently hide series.
                 let has_token = request.headers().contains_key(header::AUTHORIZATION);
                 if has_token {
-                    self.authorize(&request)?;
+                    authorize(Access::Status).await?;
                 }
                 let text = render_metrics(&self.get_status().await, has_token);
                 Ok(create_response(PROMETHEUS_TEXT, text))
             }
             (&Method::GET, "/v1/status") => {
-                self.authorize(&request)?;
+                authorize(Access::Status).await?;
                 Ok(create_json_response(&self.get_status().await))
             }
             (&Method::GET, "/v1/manifest") => {
-                self.authorize(&request)?;
+                authorize(Access::Status).await?;
                 Ok(create_response(JSON, self.backend.get_manifest().await))
             }
             (&Method::PUT, "/v1/manifest") => {
-                self.authorize(&request)?;
+                authorize(Access::Operation).await?;
                 self.submit_manifest(request).await
             }
             (&Method::PUT, "/v1/injection") => {
-                self.authorize(&request)?;
+                authorize(Access::Operation).await?;
                 self.set_injection(request).await
             }
             (_, "/healthz" | "/readyz" | "/metrics" | "/v1/status") => {

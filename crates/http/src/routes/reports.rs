@@ -1,4 +1,4 @@
-//! The `/v1/reports` routes.
+//! The `/v1/reports` routes, and `POST /v1/report-searches`.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,14 +9,14 @@ use nilhaven_api::limits::{
     MAX_PAGE_REPORTS,
 };
 use nilhaven_api::{
-    Allowance, FieldError, ProblemCode, ReportBatchRequest, ReportBatchResponse, ReportOutcome,
-    ReportPage, ReportReceipt, ReportRecord, ReportRequest, ReportState, ValidReport,
-    validate_report_id,
+    Allowance, Caller, FieldError, ProblemCode, ReportBatchRequest, ReportBatchResponse,
+    ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest,
+    ReportState, ValidReport, normalize_identifier, validate_report_id,
 };
 use percent_encoding::percent_decode_str;
 use tokio::sync::Semaphore;
 
-use super::{parse_integer, parse_parameters};
+use super::{AUDIT_TARGET, parse_integer, parse_parameters};
 use crate::body::RequestBody;
 use crate::json::parse_json;
 use crate::request_metrics::RequestMetrics;
@@ -58,7 +58,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             ReportOutcome::Created => StatusCode::CREATED,
             ReportOutcome::Duplicate | ReportOutcome::Retracted => StatusCode::OK,
             ReportOutcome::Conflict => {
-                let cause = "this ID belongs to a saved or retracted report with other content, which is unchanged; use a new ID";
+                let cause = "this ID belongs to a saved report with other content, which is unchanged; use a new ID";
                 return Err(reject_report_id(ProblemCode::ReportIdConflict, cause));
             }
         };
@@ -154,7 +154,13 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
-    pub(super) async fn retract_report(&self, report_id: String) -> Result<Response, Rejection> {
+    pub(super) async fn retract_report(
+        &self,
+        caller: Caller,
+        report_id: String,
+    ) -> Result<Response, Rejection> {
+        // Logged first, because a write that fails or is cancelled may still take effect.
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         match self.backend.retract_report(&report_id).await? {
             RetractOutcome::Retracted => {
                 let outcome = ReportOutcome::Retracted;
@@ -167,17 +173,60 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
-    pub(super) async fn export_reports(&self, uri: &Uri) -> Result<Response, Rejection> {
+    pub(super) async fn export_reports(
+        &self,
+        caller: Caller,
+        uri: &Uri,
+    ) -> Result<Response, Rejection> {
         let [after, limit] = parse_parameters(uri, ["after", "limit"])?;
-        let after = after.filter(|after| !after.is_empty());
-        if let Some(after) = &after {
-            validate_report_id(after).map_err(|error| FieldError::new("after", error.cause))?;
-        }
+        let after = validate_after(after)?;
         let limit = parse_integer("limit", limit, 1..=MAX_PAGE_REPORTS as u64)?;
         let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
         let saved = self.backend.export_reports(after, limit).await?;
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
         run_blocking(move || create_json_response(&build_page(saved))).await
     }
+
+    pub(super) async fn search_reports(
+        &self,
+        caller: Caller,
+        body: RequestBody,
+    ) -> Result<Response, Rejection> {
+        let request: ReportSearchRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        let identifier =
+            normalize_identifier(&request.identifier, 0).map_err(|error| FieldError {
+                field: error.field.replace("identifiers[0]", "identifier"),
+                ..error
+            })?;
+        let after = validate_after(request.after)?;
+        let limit = request.limit.unwrap_or(MAX_PAGE_REPORTS);
+        if !(1..=MAX_PAGE_REPORTS).contains(&limit) {
+            let cause = format!("expected an integer from 1 to {MAX_PAGE_REPORTS}");
+            return Err(FieldError::new("limit", cause).into());
+        }
+        // One more report shows whether another page follows.
+        let mut saved = self
+            .backend
+            .search_reports(identifier, after, limit + 1)
+            .await?;
+        let is_last_page = saved.len() <= limit;
+        saved.truncate(limit);
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports searched");
+        let create_response = move || {
+            let mut page = build_page(saved);
+            page.next_after.take_if(|_| is_last_page);
+            create_json_response(&page)
+        };
+        run_blocking(create_response).await
+    }
+}
+
+fn validate_after(after: Option<String>) -> Result<Option<String>, FieldError> {
+    let after = after.filter(|after| !after.is_empty());
+    if let Some(after) = &after {
+        validate_report_id(after).map_err(|error| FieldError::new("after", error.cause))?;
+    }
+    Ok(after)
 }
 
 /// Runs milliseconds of work on the blocking pool, since the calling thread also serves queries.

@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod ceremony;
 mod cluster;
+mod compact;
 mod config;
 mod demo;
 mod export;
@@ -15,6 +16,7 @@ mod query;
 mod repair;
 mod report;
 mod status;
+mod token;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,8 +35,12 @@ pub enum Command {
     Bench(bench::Args),
     /// Ask the consortium about identifiers.
     Query(query::QueryArgs),
-    /// Save a fraud report, or get or retract one.
+    /// Save a fraud report, or get, search for, retract or purge reports.
     Report(report::ReportArgs),
+    /// Remove retracted and purged reports from the files of a member's nodes now.
+    Compact(compact::CompactArgs),
+    /// Create, list or revoke a member's API tokens.
+    Token(token::TokenArgs),
     /// Load reports from a CSV or JSON Lines file.
     Import(import::ImportArgs),
     /// Write a member's reports as CSV or JSON Lines.
@@ -70,6 +76,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run_bench(args),
         Command::Query(args) => query::run_query(args),
         Command::Report(args) => report::run_report(args),
+        Command::Compact(args) => compact::run_compact(args),
+        Command::Token(args) => token::run_token(args),
         Command::Import(args) => import::run_import(args),
         Command::Export(args) => export::run_export(args),
         Command::Backup(args) => backup::run_backup(args),

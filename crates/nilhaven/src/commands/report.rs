@@ -1,15 +1,21 @@
-//! `nilhaven report`: saves, reads or retracts one report.
+//! `nilhaven report`: saves, reads, searches for, retracts or purges reports.
 
-use anyhow::Context;
+use std::collections::HashSet;
+
+use anyhow::{Context, ensure};
 use jiff::{Timestamp, tz::TimeZone};
-use nilhaven_client::api::{Category, ReportOutcome, ReportReceipt, ReportRequest};
+use nilhaven_client::api::{
+    Category, Identifier, PurgeRequest, ReportOutcome, ReportReceipt, ReportRequest,
+    ReportSearchRequest, ReportState,
+};
 use nilhaven_client::{Client, ClientError};
 use nilhaven_import::{parse_category, parse_timestamp};
+use serde_json::json;
 use uuid::Uuid;
 
 use super::query::IdentifierArgs;
 use crate::connection::{ConnectionArgs, block_on};
-use crate::output::print_result;
+use crate::output::{create_progress_bar, print_result};
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true)]
@@ -48,8 +54,16 @@ pub struct ReportArgs {
 enum Action {
     /// Print a saved report.
     Get { report_id: String },
-    /// Retract a report permanently. Its ID cannot be used again.
+    /// List your own reports on each identifier; with --json, one report per line.
+    Search(IdentifierArgs),
+    /// Retract a report and erase its content. Its ID cannot be used again.
     Retract { report_id: String },
+    /// Retract and erase the reports that have expired.
+    Purge {
+        /// Only reports whose expiry is before this time, or `now`.
+        #[arg(long, value_name = "TIME", value_parser = parse_time_or_now)]
+        expired_before: Timestamp,
+    },
 }
 
 pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
@@ -58,16 +72,29 @@ pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
         .context("expected a date such as 2024-01-31, or a time such as 2024-01-31T09:30:00Z")
 }
 
+fn parse_time_or_now(text: &str) -> anyhow::Result<Timestamp> {
+    if text == "now" {
+        return Ok(Timestamp::now());
+    }
+    parse_time(text)
+}
+
 pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
     let is_json = args.json;
     block_on(async {
-        let receipt = match &args.action {
+        let receipt = match args.action {
             Some(Action::Get { report_id }) => {
-                let record = client.get_report(report_id).await?;
+                let record = client.get_report(&report_id).await?;
                 return print_result(is_json, &record, &serde_json::to_string_pretty(&record)?);
             }
-            Some(Action::Retract { report_id }) => client.retract_report(report_id).await?,
+            Some(Action::Search(identifiers)) => {
+                return search_reports(&client, identifiers.into_identifiers(), is_json).await;
+            }
+            Some(Action::Purge { expired_before }) => {
+                return purge_reports(&client, expired_before, is_json).await;
+            }
+            Some(Action::Retract { report_id }) => client.retract_report(&report_id).await?,
             None => save_report(&client, args).await?,
         };
         let outcome = match receipt.outcome {
@@ -82,6 +109,71 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
             &format!("report {} {outcome}", receipt.report_id),
         )
     })
+}
+
+async fn search_reports(
+    client: &Client,
+    identifiers: Vec<Identifier>,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let mut printed_ids = HashSet::new();
+    for identifier in identifiers {
+        let mut request = ReportSearchRequest {
+            identifier,
+            after: None,
+            limit: None,
+        };
+        loop {
+            let page = client.search_reports(&request).await?;
+            for record in page.reports {
+                let ReportRequest {
+                    report_id,
+                    category,
+                    confirmed_at,
+                    ..
+                } = &record.report;
+                if printed_ids.insert(report_id.clone()) {
+                    let state = if record.state == ReportState::Live {
+                        "live"
+                    } else {
+                        "expired"
+                    };
+                    let text = format!("{report_id}\t{state}\t{category}\t{confirmed_at}");
+                    print_result(is_json, &record, &text)?;
+                }
+            }
+            let Some(after) = page.next_after else { break };
+            request.after = Some(after);
+        }
+    }
+    if printed_ids.is_empty() {
+        eprintln!("no report found");
+    }
+    Ok(())
+}
+
+async fn purge_reports(
+    client: &Client,
+    expired_before: Timestamp,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let progress = create_progress_bar("{spinner} {human_pos} reports");
+    let mut request = PurgeRequest {
+        expired_before,
+        after: None,
+    };
+    loop {
+        let response = client.purge_reports(&request).await?;
+        progress.inc(response.purged);
+        let Some(after) = response.next_after else {
+            break;
+        };
+        request.after = Some(after);
+    }
+    let purged_count = progress.position();
+    drop(progress);
+    let text = format!("purged {purged_count} expired reports");
+    print_result(is_json, &json!({"purged": purged_count}), &text)
 }
 
 async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<ReportReceipt> {
@@ -104,10 +196,16 @@ async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<Report
     {
         report.confirmed_at = saved.report.confirmed_at;
     }
-    client
+    let receipt = client
         .save_report(&report)
         .await
-        .map_err(|error| add_retry_hint(error, &report))
+        .map_err(|error| add_retry_hint(error, &report))?;
+    ensure!(
+        receipt.outcome != ReportOutcome::Retracted,
+        "the report is not saved, because the ID {:?} is retracted; use a new ID",
+        receipt.report_id
+    );
+    Ok(receipt)
 }
 
 fn add_retry_hint(error: ClientError, report: &ReportRequest) -> anyhow::Error {

@@ -51,6 +51,7 @@ impl Node {
             connected_nodes: status.connected_peers.len() as u8 + 1,
             node_count: self.replica_count as u8,
             applied_index: status.applied_index.unwrap_or_default(),
+            compacted_index: 0,
             identifier_count: status.token_count,
         }
     }

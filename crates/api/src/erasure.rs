@@ -1,0 +1,37 @@
+//! Bodies of `POST /v1/report-purges` and `POST /v1/compactions`.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// Body of `POST /v1/report-purges`, which retracts one page of expired reports.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PurgeRequest {
+    /// Only reports with an earlier `expires_at` are purged. It is required, so that the nodes'
+    /// clocks alone cannot cause an erasure.
+    pub expired_before: Timestamp,
+    /// The `next_after` of the previous response.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+}
+
+/// The answer to `POST /v1/report-purges`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeResponse {
+    /// Number of reports that this request retracted.
+    pub purged: u64,
+    /// The `after` of the next request, or `None` at the end.
+    pub next_after: Option<String>,
+}
+
+/// Body of `POST /v1/compactions`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CompactionRequest {}
+
+/// The answer to `POST /v1/compactions`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionReceipt {
+    /// A node has finished once the `store.compacted_index` of its status is at least this.
+    pub log_index: u64,
+}

@@ -1,0 +1,230 @@
+//! Bodies of the `/v1/tokens` routes, and the types with which a node checks a bearer token.
+
+use std::fmt;
+
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+use crate::FieldError;
+use crate::limits::MAX_TOKEN_NAME_BYTES;
+
+/// The name of the `http.api_token` in the configuration of each of a member's nodes.
+pub const CONFIG_TOKEN_NAME: &str = "config";
+/// The name of the `http.recovery_token` in a node's configuration.
+pub const RECOVERY_TOKEN_NAME: &str = "recovery";
+
+/// A token's name. It is stored inline, so that checking a token allocates nothing.
+pub type TokenName = ArrayString<MAX_TOKEN_NAME_BYTES>;
+
+/// Checks that `name` is safe in a URL path and in a log line.
+pub fn parse_token_name(name: &str) -> Result<TokenName, FieldError> {
+    let is_valid = name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    TokenName::from(name)
+        .ok()
+        .filter(|_| is_valid)
+        .ok_or_else(|| {
+            let cause = format!(
+                "expected 1 to {MAX_TOKEN_NAME_BYTES} ASCII letters, digits, `.`, `_` and `-`, \
+             starting with a letter or a digit"
+            );
+            FieldError::new("name", cause)
+        })
+}
+
+/// What a token permits. The order of the variants is part of the disk format: only append.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Ask for verdicts.
+    Query,
+    /// Save, read, search for and retract single reports.
+    Report,
+    /// Every route.
+    Admin,
+}
+
+impl Scope {
+    /// All scopes, in declaration order.
+    pub const ALL: [Self; 3] = [Self::Query, Self::Report, Self::Admin];
+
+    /// Returns the scope as it appears in JSON.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Query => "query",
+            Self::Report => "report",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+/// A set of scopes, one bit each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScopeSet(u8);
+
+impl ScopeSet {
+    /// Creates the set of `scopes`.
+    pub fn new(scopes: &[Scope]) -> Self {
+        Self(
+            scopes
+                .iter()
+                .fold(0, |bits, &scope| bits | 1 << scope as u8),
+        )
+    }
+
+    /// Returns whether the set has `scope` or [`Scope::Admin`].
+    pub fn permits(self, scope: Scope) -> bool {
+        self.contains(scope) || self.contains(Scope::Admin)
+    }
+
+    /// Returns the scopes in declaration order.
+    pub fn to_vec(self) -> Vec<Scope> {
+        Scope::ALL
+            .into_iter()
+            .filter(|&scope| self.contains(scope))
+            .collect()
+    }
+
+    fn contains(self, scope: Scope) -> bool {
+        self.0 & 1 << scope as u8 != 0
+    }
+}
+
+/// The secret of a named token: `nh_` and 192 random bits in hexadecimal. `Debug` omits it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TokenSecret(String);
+
+impl TokenSecret {
+    /// The regular expression that [`Self::is_well_formed`] implements.
+    pub const PATTERN: &str = "^nh_[0-9a-f]{48}$";
+
+    /// Generates a random secret.
+    pub fn generate() -> Self {
+        Self(format!("nh_{}", hex::encode(rand::random::<[u8; 24]>())))
+    }
+
+    /// Returns whether `text` matches [`Self::PATTERN`].
+    pub fn is_well_formed(text: &[u8]) -> bool {
+        text.strip_prefix(b"nh_").is_some_and(|digits| {
+            digits.len() == 48
+                && digits
+                    .iter()
+                    .all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+        })
+    }
+
+    /// Returns the secret text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for TokenSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("TokenSecret(<redacted>)")
+    }
+}
+
+/// Body of `POST /v1/tokens`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    /// Unique within the member, also among revoked tokens.
+    pub name: String,
+    /// One or more scopes.
+    pub scopes: Vec<Scope>,
+    /// A secret that the client generated, which makes a retry safe. Otherwise the node generates it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<TokenSecret>,
+}
+
+/// The answer to `POST /v1/tokens`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CreatedToken {
+    /// The name from the request.
+    pub name: String,
+    /// What the token permits.
+    pub scopes: Vec<Scope>,
+    /// The secret. Nodes keep only its hash.
+    pub token: TokenSecret,
+}
+
+/// A token without its secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    /// The token's name.
+    pub name: String,
+    /// What the token permits.
+    pub scopes: Vec<Scope>,
+    /// Whether the token is revoked, which is permanent.
+    pub revoked: bool,
+}
+
+/// The answer to `GET /v1/tokens`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenList {
+    /// The member's tokens, ordered by name.
+    pub tokens: Vec<TokenInfo>,
+}
+
+/// Why the tokens are unchanged. The order of the variants is part of the store's wire format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum TokenError {
+    /// The name or the secret was used before.
+    #[error("this name or secret belongs to another token, possibly a revoked one; use a new one")]
+    AlreadyUsed,
+    /// The member has reached [`crate::limits::MAX_TOKENS`].
+    #[error(
+        "the member has {} tokens, revoked ones included",
+        crate::limits::MAX_TOKENS
+    )]
+    TooMany,
+    /// No token has the name.
+    #[error("no token has this name")]
+    NotFound,
+    /// The revocation would leave no token that can create others.
+    #[error("this is the last token with the scope admin; create another one first")]
+    LastAdmin,
+}
+
+/// The holder of a valid token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    /// The token's name.
+    pub name: TokenName,
+    /// What the token permits.
+    pub scopes: ScopeSet,
+}
+
+impl Caller {
+    /// Creates the holder of [`CONFIG_TOKEN_NAME`] or [`RECOVERY_TOKEN_NAME`].
+    pub fn from_reserved_name(name: &'static str) -> Self {
+        Self {
+            name: TokenName::from(name).expect("reserved names are short"),
+            scopes: ScopeSet::new(&[Scope::Admin]),
+        }
+    }
+}
+
+/// The bearer token of a request.
+#[derive(Clone, Copy)]
+pub enum Credential<'a> {
+    /// It equals the node's `http.api_token`.
+    Config,
+    /// Any other text.
+    Secret(&'a [u8]),
+}
+
+/// How recent a node's copy of its member's tokens is, or must be for a route.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TokenFreshness {
+    /// It is from the node's own disk, which may be old or empty.
+    Local,
+    /// Other nodes of the member have confirmed it since this node started.
+    Confirmed,
+    /// The store's leader has confirmed it within the last few seconds.
+    Current,
+}

@@ -1,0 +1,59 @@
+//! The calls for searching, erasure and API tokens.
+
+use nilhaven_api::{
+    CompactionReceipt, CompactionRequest, CreatedToken, PurgeRequest, PurgeResponse, ReportPage,
+    ReportSearchRequest, Scope, TokenInfo, TokenList, TokenRequest, TokenSecret, parse_token_name,
+};
+use reqwest::Method;
+
+use crate::request::Request;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns one page of the member's own reports on an identifier.
+    pub async fn search_reports(
+        &self,
+        search: &ReportSearchRequest,
+    ) -> Result<ReportPage, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/report-searches").with_json(search))
+            .await
+    }
+
+    /// Retracts one page of expired reports. The count omits any attempt whose response was lost.
+    pub async fn purge_reports(&self, purge: &PurgeRequest) -> Result<PurgeResponse, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/report-purges").with_json(purge))
+            .await
+    }
+
+    /// Asks every node of the member to remove erased content from its files now.
+    pub async fn request_compaction(&self) -> Result<CompactionReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/compactions").with_json(&CompactionRequest {}))
+            .await
+    }
+
+    /// Creates an API token. All attempts carry one new secret, which cannot be read again.
+    pub async fn create_token(
+        &self,
+        name: &str,
+        scopes: &[Scope],
+    ) -> Result<CreatedToken, ClientError> {
+        let token = TokenRequest {
+            name: name.to_owned(),
+            scopes: scopes.to_vec(),
+            token: Some(TokenSecret::generate()),
+        };
+        self.execute(Request::new(Method::POST, "v1/tokens").with_json(&token))
+            .await
+    }
+
+    /// Returns the member's API tokens, revoked ones included.
+    pub async fn list_tokens(&self) -> Result<TokenList, ClientError> {
+        self.execute(Request::new(Method::GET, "v1/tokens")).await
+    }
+
+    /// Revokes an API token permanently. The name of `http.api_token` is `config`.
+    pub async fn revoke_token(&self, name: &str) -> Result<TokenInfo, ClientError> {
+        let path = format!("v1/tokens/{}", parse_token_name(name)?);
+        self.execute(Request::new(Method::DELETE, &path)).await
+    }
+}

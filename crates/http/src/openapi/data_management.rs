@@ -1,0 +1,116 @@
+//! The operations and schemas for searching, erasure and API tokens.
+
+use nilhaven_api::ProblemCode::*;
+use nilhaven_api::limits::{MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_TOKEN_NAME_BYTES};
+use nilhaven_api::{Scope, TokenSecret};
+use serde_json::{Value, json};
+
+use super::paths::Operation;
+use super::reference_schema;
+use super::schemas::{
+    allow_null, describe_array, describe_count, describe_enum, describe_object, describe_request,
+    describe_timestamp, describe_type,
+};
+
+pub(super) fn build_paths() -> Value {
+    let search = Operation::new(
+        "searchReports",
+        "List the member's reports on one identifier",
+    )
+    .with_scope(Scope::Report)
+    .with_body("ReportSearchRequest")
+    .with_json(200, "One page, in ID order.", "ReportPage")
+    .with_problems(&[InvalidIdentifier, NotReady]);
+    let purge = Operation::new("purgeReports", "Retract one page of expired reports")
+        .with_scope(Scope::Admin)
+        .with_body("PurgeRequest")
+        .with_json(200, "Retracted on three nodes.", "PurgeResponse")
+        .with_problems(&[NotSaved]);
+    let compact = Operation::new(
+        "requestCompaction",
+        "Remove erased content from the files of every node",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("CompactionRequest")
+    .with_json(
+        202,
+        "Requested; the nodes compact in the background.",
+        "CompactionReceipt",
+    )
+    .with_problems(&[NotSaved]);
+    let create_token = Operation::new("createToken", "Create a named API token")
+        .with_scope(Scope::Admin)
+        .with_body("TokenRequest")
+        .with_json(
+            201,
+            "Created, now or by an identical request.",
+            "CreatedToken",
+        )
+        .with_problems(&[TokenConflict, NotSaved]);
+    let list_tokens = Operation::new("listTokens", "List the member's API tokens")
+        .with_scope(Scope::Admin)
+        .with_json(200, "The tokens, without their secrets.", "TokenList")
+        .with_problems(&[NotReady]);
+    let revoke_token = Operation::new("revokeToken", "Revoke an API token permanently")
+        .with_scope(Scope::Admin)
+        .with_json(200, "Revoked, now or before.", "TokenInfo")
+        .with_problems(&[TokenNotFound, TokenConflict, InvalidRequest, NotSaved]);
+    json!({
+        "/v1/report-searches": {"post": search.build()},
+        "/v1/report-purges": {"post": purge.build()},
+        "/v1/compactions": {"post": compact.build()},
+        "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
+        "/v1/tokens/{name}": {
+            "parameters": [{
+                "name": "name", "in": "path", "required": true,
+                "schema": reference_schema("TokenName"),
+            }],
+            "delete": revoke_token.build(),
+        },
+    })
+}
+
+pub(super) fn build_schemas() -> Value {
+    let search = json!({
+        "identifier": reference_schema("Identifier"),
+        "after": {
+            "type": ["string", "null"], "maxLength": MAX_ID_CHARACTERS,
+            "description": "The `next_after` of the previous page.",
+        },
+        "limit": {"type": ["integer", "null"], "minimum": 1, "maximum": MAX_PAGE_REPORTS},
+    });
+    let purge = json!({
+        "expired_before": describe_timestamp("Only reports with an earlier `expires_at` are purged."),
+        "after": allow_null(describe_type("string", "The `next_after` of the previous response.")),
+    });
+    let purged = json!({
+        "purged": describe_count("Reports that this request retracted."),
+        "next_after": allow_null(describe_type("string", "Null after the last page.")),
+    });
+    let compaction = json!({
+        "log_index": describe_count("A node has finished once its `store.compacted_index` reaches this."),
+    });
+    let name = reference_schema("TokenName");
+    let scopes = json!({"type": "array", "minItems": 1, "items": describe_enum(&Scope::ALL)});
+    let secret = json!({"type": "string", "pattern": TokenSecret::PATTERN});
+    let revoked = describe_type("boolean", "A revocation is permanent.");
+    let token_request =
+        json!({"name": name, "scopes": scopes, "token": allow_null(secret.clone())});
+    json!({
+        "ReportSearchRequest": describe_request(search, &["after", "limit"]),
+        "PurgeRequest": describe_request(purge, &["after"]),
+        "PurgeResponse": describe_object(purged, &[]),
+        "CompactionRequest": describe_request(json!({}), &[]),
+        "CompactionReceipt": describe_object(compaction, &[]),
+        "TokenName": {
+            "type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]*$",
+            "maxLength": MAX_TOKEN_NAME_BYTES,
+        },
+        "TokenRequest": describe_request(token_request, &["token"]),
+        "CreatedToken":
+            describe_object(json!({"name": name, "scopes": scopes, "token": secret}), &[]),
+        "TokenInfo":
+            describe_object(json!({"name": name, "scopes": scopes, "revoked": revoked}), &[]),
+        "TokenList": describe_object(json!({"tokens": describe_array("TokenInfo")}), &[]),
+    })
+}

@@ -1,0 +1,106 @@
+//! Checks a request's bearer token against what its route requires.
+
+use std::sync::Arc;
+
+use hyper::header::{self, HeaderMap, HeaderValue};
+use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
+use subtle::ConstantTimeEq;
+
+use crate::response::Rejection;
+use crate::{NodeBackend, ServerOptions};
+
+/// What a route requires of a token.
+#[derive(Clone, Copy)]
+pub(super) enum Access {
+    /// Any token, by the node's own disk: operators must be able to diagnose an isolated node.
+    Status,
+    /// Like `Status`, with the scope admin. A manifest has its own signatures, and faults can be
+    /// injected only in a local cluster.
+    Operation,
+    /// Works while the store waits or is stale.
+    WithoutStore(Scope),
+    /// Reads from the store.
+    Read(Scope),
+    /// Writes to the store.
+    Write(Scope),
+}
+
+pub(super) struct Authorizer<B> {
+    backend: Arc<B>,
+    api_token: String,
+    recovery_token: Option<String>,
+}
+
+impl<B: NodeBackend> Authorizer<B> {
+    pub(super) fn new(backend: Arc<B>, options: &ServerOptions) -> Self {
+        if options.recovery_token.is_some() {
+            tracing::warn!(
+                "http.recovery_token is set, and cannot be revoked; remove it after use"
+            );
+        }
+        Self {
+            backend,
+            api_token: options.api_token.clone(),
+            recovery_token: options.recovery_token.clone(),
+        }
+    }
+
+    pub(super) async fn authorize(
+        &self,
+        headers: &HeaderMap,
+        access: Access,
+    ) -> Result<Caller, Rejection> {
+        let token = parse_bearer_token(headers)?;
+        let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
+        if self.recovery_token.as_deref().is_some_and(is_equal) {
+            return Ok(Caller::from_reserved_name(RECOVERY_TOKEN_NAME));
+        }
+        let credential = if is_equal(&self.api_token) {
+            Credential::Config
+        } else {
+            Credential::Secret(token)
+        };
+        let (scope, freshness) = match access {
+            Access::Status => (None, TokenFreshness::Local),
+            Access::Operation => (Some(Scope::Admin), TokenFreshness::Local),
+            Access::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
+            Access::Read(scope) | Access::Write(scope) => (Some(scope), TokenFreshness::Current),
+        };
+        match (self.backend.find_caller(credential, freshness).await, scope) {
+            (Ok(Some(caller)), Some(scope)) if !caller.scopes.permits(scope) => {
+                let detail = format!(
+                    "the token {} lacks the scope {}",
+                    caller.name,
+                    scope.as_str()
+                );
+                Err(Rejection::new(ProblemCode::Forbidden, detail))
+            }
+            (Ok(Some(caller)), _) => Ok(caller),
+            (Ok(None), _) => Err(Rejection::new(
+                ProblemCode::Unauthorized,
+                "Authorization: the bearer token is revoked, or is neither a named token nor this node's api_token",
+            )),
+            (Err(cause), _) => {
+                let code = match access {
+                    Access::Write(_) => ProblemCode::NotSaved,
+                    _ => ProblemCode::NotReady,
+                };
+                Err(Rejection::new(code, cause.0))
+            }
+        }
+    }
+}
+
+fn parse_bearer_token(headers: &HeaderMap) -> Result<&[u8], Rejection> {
+    const SCHEME: &[u8] = b"Bearer ";
+    let header = headers
+        .get(header::AUTHORIZATION)
+        .map(HeaderValue::as_bytes);
+    match header.and_then(|value| value.split_at_checked(SCHEME.len())) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => Ok(token.trim_ascii()),
+        _ => Err(Rejection::new(
+            ProblemCode::Unauthorized,
+            "Authorization: expected a header of the form `Bearer TOKEN`",
+        )),
+    }
+}

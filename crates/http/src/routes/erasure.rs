@@ -1,0 +1,52 @@
+//! `POST /v1/report-purges` and `POST /v1/compactions`.
+
+use hyper::StatusCode;
+use nilhaven_api::limits::MAX_BODY_BYTES;
+use nilhaven_api::{
+    Caller, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest, PurgeResponse,
+    validate_report_id,
+};
+
+use super::AUDIT_TARGET;
+use crate::body::RequestBody;
+use crate::json::parse_json;
+use crate::response::{Rejection, Response, create_json_response};
+use crate::{MemberBackend, PurgeCursor};
+
+pub(super) async fn purge_reports(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let PurgeRequest {
+        expired_before,
+        after,
+    } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    let after = after.as_deref().map(parse_cursor).transpose()?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %expired_before, "purge requested");
+    let (purged, next) = backend
+        .purge_reports(expired_before.as_millisecond(), after)
+        .await?;
+    let next_after = next.map(|(expires_at_ms, report_id)| format!("{expires_at_ms}:{report_id}"));
+    Ok(create_json_response(&PurgeResponse { purged, next_after }))
+}
+
+fn parse_cursor(text: &str) -> Result<PurgeCursor, FieldError> {
+    text.split_once(':')
+        .filter(|(_, report_id)| validate_report_id(report_id).is_ok())
+        .and_then(|(time, report_id)| Some((time.parse().ok()?, report_id.to_owned())))
+        .ok_or_else(|| FieldError::new("after", "expected the next_after of a previous response"))
+}
+
+pub(super) async fn request_compaction(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let CompactionRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "compaction requested");
+    let log_index = backend.request_compaction().await?;
+    let mut response = create_json_response(&CompactionReceipt { log_index });
+    *response.status_mut() = StatusCode::ACCEPTED;
+    Ok(response)
+}

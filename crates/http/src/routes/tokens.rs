@@ -1,0 +1,75 @@
+//! The `/v1/tokens` routes.
+
+use hyper::StatusCode;
+use nilhaven_api::limits::MAX_BODY_BYTES;
+use nilhaven_api::{
+    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, ScopeSet, TokenError,
+    TokenList, TokenRequest, TokenSecret, parse_token_name,
+};
+
+use super::AUDIT_TARGET;
+use crate::MemberBackend;
+use crate::body::RequestBody;
+use crate::json::parse_json;
+use crate::response::{Rejection, Response, create_json_response};
+
+pub(super) async fn create_token(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let request: TokenRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    let name = parse_token_name(&request.name)?;
+    if request.name == RECOVERY_TOKEN_NAME {
+        return Err(TokenError::AlreadyUsed.into());
+    }
+    if request.scopes.is_empty() {
+        return Err(FieldError::new("scopes", "expected at least one scope").into());
+    }
+    let token = request.token.unwrap_or_else(TokenSecret::generate);
+    if !TokenSecret::is_well_formed(token.as_str().as_bytes()) {
+        let cause = "expected `nh_` and 48 random lower-case hexadecimal digits";
+        return Err(FieldError::new("token", cause).into());
+    }
+    let scopes = ScopeSet::new(&request.scopes);
+    backend
+        .create_token(Caller { name, scopes }, &token)
+        .await??;
+    let scopes = scopes.to_vec();
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token created");
+    let mut response = create_json_response(&CreatedToken {
+        name: request.name,
+        scopes,
+        token,
+    });
+    *response.status_mut() = StatusCode::CREATED;
+    Ok(response)
+}
+
+pub(super) async fn list_tokens(backend: &impl MemberBackend) -> Result<Response, Rejection> {
+    let tokens = backend.list_tokens().await?;
+    Ok(create_json_response(&TokenList { tokens }))
+}
+
+pub(super) async fn revoke_token(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    name: &str,
+) -> Result<Response, Rejection> {
+    let name = parse_token_name(name)?;
+    let token = backend.revoke_token(name).await??;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revoked");
+    Ok(create_json_response(&token))
+}
+
+impl From<TokenError> for Rejection {
+    fn from(error: TokenError) -> Self {
+        let code = match error {
+            TokenError::NotFound => ProblemCode::TokenNotFound,
+            _ => ProblemCode::TokenConflict,
+        };
+        FieldError::new("name", error.to_string())
+            .with_code(code)
+            .into()
+    }
+}

@@ -1,0 +1,68 @@
+//! `nilhaven token`: creates, lists and revokes a member's API tokens.
+
+use anyhow::Context;
+use nilhaven_client::api::{Scope, TokenInfo};
+
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::print_result;
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
+    #[command(subcommand)]
+    action: Action,
+    /// Print the response of the HTTP API.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a token and print its secret, which cannot be shown again.
+    Create {
+        /// A name that no token has had before, such as payments-2027.
+        name: String,
+        /// query, report or admin. Repeat it, or separate scopes with commas.
+        #[arg(long, required = true, value_delimiter = ',', value_parser = parse_scope)]
+        scope: Vec<Scope>,
+    },
+    /// List the tokens, without their secrets.
+    List,
+    /// Revoke a token permanently. The name of `http.api_token` is `config`.
+    Revoke { name: String },
+}
+
+fn parse_scope(text: &str) -> anyhow::Result<Scope> {
+    Scope::ALL
+        .into_iter()
+        .find(|scope| scope.as_str() == text)
+        .context("expected query, report or admin")
+}
+
+pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {
+    let client = args.connection.create_client()?;
+    block_on(async {
+        match args.action {
+            Action::Create { name, scope } => {
+                let created = client.create_token(&name, &scope).await?;
+                print_result(args.json, &created, created.token.as_str())
+            }
+            Action::List => {
+                let list = client.list_tokens().await?;
+                let lines: Vec<_> = list.tokens.iter().map(format_token).collect();
+                print_result(args.json, &list, &lines.join("\n"))
+            }
+            Action::Revoke { name } => {
+                let token = client.revoke_token(&name).await?;
+                print_result(args.json, &token, &format!("token {name} is revoked"))
+            }
+        }
+    })
+}
+
+fn format_token(token: &TokenInfo) -> String {
+    let scopes: Vec<_> = token.scopes.iter().map(|scope| scope.as_str()).collect();
+    let state = if token.revoked { "revoked" } else { "active" };
+    format!("{:24} {state:7} {}", token.name, scopes.join(","))
+}
