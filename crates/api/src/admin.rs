@@ -39,6 +39,18 @@ pub struct DecisionRecord {
     pub digest: Option<String>,
     /// IDs of the members that answered the batch.
     pub answered: Vec<u16>,
+    /// The members for which their holders answered.
+    #[serde(default)]
+    pub covered: Vec<Cover>,
     /// The querying member's ID and the query ID of each query.
     pub queries: Vec<(u16, Uuid)>,
+}
+
+/// A covered member in a [`DecisionRecord`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cover {
+    /// ID of the covered member.
+    pub owner: u16,
+    /// ID of the key holder whose masked share is in the sums.
+    pub key_holder: u16,
 }

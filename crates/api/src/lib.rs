@@ -13,7 +13,7 @@ mod report;
 mod status;
 mod token;
 
-pub use admin::{DecisionRecord, Injection, ManifestReceipt};
+pub use admin::{Cover, DecisionRecord, Injection, ManifestReceipt};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,

@@ -21,6 +21,15 @@ pub struct Status {
     pub uptime_s: u64,
     /// User and system CPU time of the process.
     pub cpu_us: u64,
+    /// The system part of `cpu_us`.
+    #[serde(default)]
+    pub kernel_cpu_us: u64,
+    /// Times that a thread of the process blocked.
+    #[serde(default)]
+    pub voluntary_context_switches: u64,
+    /// Times that a thread of the process was preempted.
+    #[serde(default)]
+    pub involuntary_context_switches: u64,
     /// Current resident set size of the process.
     pub rss_bytes: u64,
     /// Largest resident set size of the process so far.

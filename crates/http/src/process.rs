@@ -1,11 +1,29 @@
 //! Resource usage of this process.
 
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Returns the user and system CPU time of all threads.
 pub(crate) fn get_cpu_us() -> u64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+/// Totals over all threads, including those that have exited.
+pub(crate) struct ResourceUsage {
+    pub kernel_cpu_us: u64,
+    pub voluntary_context_switches: u64,
+    pub involuntary_context_switches: u64,
+}
+
+pub(crate) fn get_resource_usage() -> ResourceUsage {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).expect("RUSAGE_SELF is a valid argument");
+    ResourceUsage {
+        kernel_cpu_us: usage.system_time().num_microseconds() as u64,
+        voluntary_context_switches: usage.voluntary_context_switches() as u64,
+        involuntary_context_switches: usage.involuntary_context_switches() as u64,
+    }
 }
 
 /// Returns the current resident set size and the largest so far, in bytes.

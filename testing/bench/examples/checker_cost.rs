@@ -11,8 +11,8 @@ use anyhow::{Context, ensure};
 use nilhaven_api::Verdict;
 use nilhaven_bench::workload::{Namespace, Traffic, load_workload};
 use nilhaven_bench::{
-    LoadRecord, NodeRecord, Outcome, Proposal, QueryIds, QueryRecord, Rules, RunContext,
-    RunHistory, Value,
+    LoadRecord, MemberCounts, NodeRecord, Outcome, Proposal, QueryIds, QueryRecord, Rules,
+    RunContext, RunHistory, Value,
 };
 use nilhaven_scoring::ScorerConfig;
 
@@ -47,8 +47,7 @@ fn main() -> anyhow::Result<()> {
         let identifier_count = identifiers.len() as u8;
         let outcome = Outcome::Verdict {
             verdict: Verdict::Clear,
-            responders: 40,
-            min_responders: 20,
+            counts: MemberCounts::new(40, 20, 40, 40),
             identifier_count,
             sums: [].into(),
         };
@@ -56,6 +55,7 @@ fn main() -> anyhow::Result<()> {
         queries.push(QueryRecord {
             arrival,
             is_first: true,
+            first_node: 0,
             latency_us,
             lag_us: 0,
             body_checksum: 0,
@@ -68,6 +68,7 @@ fn main() -> anyhow::Result<()> {
         value: Value::Batch {
             digest,
             answered: (0..40).collect(),
+            covered: Box::default(),
         },
         acceptors: 0b11111,
         queries: batch.iter().map(|record| record.arrival.into()).collect(),
@@ -88,6 +89,7 @@ fn main() -> anyhow::Result<()> {
         policy: Default::default(),
         scorers: (0..40).map(ScorerConfig::create_for_member).collect(),
         reference_unix_day: 20_000,
+        has_fresh_lane: false,
     };
     let query_ids = QueryIds {
         start_unix_ms: 20_000 * 86_400_000,

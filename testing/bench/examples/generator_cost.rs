@@ -126,11 +126,7 @@ fn main() -> anyhow::Result<()> {
             let measured = traffic.workload.get_measured_interval();
             let process_cpu = thread::spawn(move || {
                 [measured.start_us, measured.end_us].map(|time_us| {
-                    thread::sleep(
-                        clock
-                            .convert_to_instant(time_us)
-                            .saturating_duration_since(Instant::now()),
-                    );
+                    clock.block_until(time_us);
                     read_process_cpu_us()
                 })
             });

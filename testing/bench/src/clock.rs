@@ -40,6 +40,12 @@ impl RunClock {
         self.start + Duration::from_micros(time_us)
     }
 
+    /// Blocks the thread until the clock reads `time_us`.
+    pub fn block_until(self, time_us: u64) {
+        let deadline = self.convert_to_instant(time_us);
+        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    }
+
     /// Returns once the clock reads `time_us`. A time in the past costs no timer.
     pub async fn sleep_until(self, time_us: u64) {
         let deadline = self.convert_to_instant(time_us);

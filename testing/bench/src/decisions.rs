@@ -7,7 +7,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use http::Method;
-use nilhaven_api::DecisionRecord;
+use nilhaven_api::{Cover, DecisionRecord};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +32,10 @@ pub enum Value {
     Batch {
         /// A checksum of the manifest version and the batch digest.
         digest: u64,
-        /// The members that answered, in ascending order.
+        /// The live members, in ascending order.
         answered: Box<[u16]>,
+        /// The covered members, in ascending order.
+        covered: Box<[Cover]>,
     },
 }
 
@@ -212,6 +214,7 @@ impl DecisionCollector {
 
     fn convert_record(&self, mut record: DecisionRecord, committee: u8) -> Proposal {
         record.answered.sort_unstable();
+        record.covered.sort_unstable();
         let value = record.digest.map_or(Value::Refusal, |digest| {
             let hash = blake3::Hasher::new()
                 .update(&record.manifest_version.to_le_bytes())
@@ -222,6 +225,7 @@ impl DecisionCollector {
             Value::Batch {
                 digest,
                 answered: record.answered.into(),
+                covered: record.covered.into(),
             }
         });
         let queries = record

@@ -95,6 +95,7 @@ impl Rules {
             policy: manifest.policy,
             scorers: cluster.scorers.clone(),
             reference_unix_day,
+            has_fresh_lane: true,
         }
     }
 }

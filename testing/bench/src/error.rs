@@ -47,6 +47,9 @@ pub enum BenchError {
     /// The operating system refused the resources for a runtime.
     #[error("cannot create an asynchronous runtime")]
     Runtime(#[source] io::Error),
+    /// `/proc/stat`, `/proc/net/snmp` or a performance counter could not be read.
+    #[error("cannot read the machine's counters")]
+    MachineCounters(#[source] io::Error),
     /// The collector's listener or a shard's connection to it failed.
     #[error("the connection with the collector failed")]
     Collector(#[source] io::Error),

@@ -1,8 +1,11 @@
 //! Counts and latency percentiles of a set of queries.
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::LossCause;
 use crate::record::{DEADLINE_US, Outcome, QueryRecord};
 use crate::workload::{Interval, Target, Traffic};
 
@@ -37,6 +40,14 @@ pub struct QueryFigures {
     pub max_ms: f64,
     /// Mean responder count of the verdicts.
     pub mean_responders: f64,
+    /// Mean `members_counted` of the verdicts.
+    pub mean_members_counted: f64,
+    /// Fraction of the verdicts with `complete` true.
+    pub complete_fraction: f64,
+    /// The queries without a verdict within the deadline, by cause.
+    pub lost: BTreeMap<LossCause, u64>,
+    /// The same queries, by the index of their member.
+    pub lost_by_member: BTreeMap<u16, u64>,
 }
 
 /// Divides, with 0 for an empty denominator, so that the summary holds only numbers.
@@ -63,14 +74,13 @@ pub(crate) fn compute_percentiles_ms<const N: usize>(
 }
 
 /// Computes [`QueryFigures`], given when nodes were down.
-pub(crate) struct FigureCalculator<'a> {
-    traffic: &'a Traffic,
+pub(crate) struct FigureCalculator {
     /// By member and node.
     downtime: Vec<Vec<Vec<Interval>>>,
 }
 
-impl<'a> FigureCalculator<'a> {
-    pub(crate) fn new(traffic: &'a Traffic, intervals: &[(Target, Interval)]) -> Self {
+impl FigureCalculator {
+    pub(crate) fn new(traffic: &Traffic, intervals: &[(Target, Interval)]) -> Self {
         let consortium = &traffic.workload.consortium;
         let mut downtime =
             vec![vec![Vec::new(); consortium.nodes_per_member.into()]; consortium.members.into()];
@@ -79,23 +89,31 @@ impl<'a> FigureCalculator<'a> {
                 downtime[usize::from(member)][usize::from(node)].push(interval);
             }
         }
-        Self { traffic, downtime }
+        Self { downtime }
     }
 
-    pub(crate) fn compute_figures<'b>(
+    pub(crate) fn compute_figures<'a>(
         &self,
-        records: impl Iterator<Item = &'b QueryRecord>,
+        records: impl Iterator<Item = &'a QueryRecord>,
     ) -> QueryFigures {
         let mut figures = QueryFigures::default();
         let (mut latencies_us, mut responder_sum, mut verdict_count) = (Vec::new(), 0, 0);
+        let (mut counted_sum, mut complete_count) = (0, 0);
         for record in records {
+            if let Some(cause) = LossCause::from_record(record) {
+                let member = record.arrival.member;
+                *figures.lost.entry(cause).or_default() += 1;
+                *figures.lost_by_member.entry(member).or_default() += 1;
+            }
             figures.queries += 1;
             latencies_us.push(record.latency_us);
             let mut is_on_time = record.latency_us <= DEADLINE_US;
             match record.outcome {
-                Outcome::Verdict { responders, .. } => {
+                Outcome::Verdict { counts, .. } => {
                     figures.verdicts += u64::from(is_on_time);
-                    responder_sum += u64::from(responders);
+                    responder_sum += u64::from(counts.responders);
+                    counted_sum += u64::from(counts.members_counted);
+                    complete_count += u64::from(counts.is_complete);
                     verdict_count += 1;
                 }
                 Outcome::Refusal { is_final: true, .. } => figures.final_refusals += 1,
@@ -114,6 +132,8 @@ impl<'a> FigureCalculator<'a> {
         }
         figures.verdict_fraction = divide(figures.verdicts, figures.queries);
         figures.mean_responders = divide(responder_sum, verdict_count);
+        figures.mean_members_counted = divide(counted_sum, verdict_count);
+        figures.complete_fraction = divide(complete_count, verdict_count);
         [
             figures.p50_ms,
             figures.p99_ms,
@@ -133,8 +153,7 @@ impl<'a> FigureCalculator<'a> {
             |intervals: &Vec<Interval>| !intervals.iter().any(|interval| interval.overlaps(window));
         let nodes = &self.downtime[usize::from(record.arrival.member)];
         figures.late += u64::from(nodes.iter().any(is_running));
-        figures.late_at_running_node += u64::from(is_running(
-            &nodes[usize::from(self.traffic.plan_query(record.arrival).node)],
-        ));
+        figures.late_at_running_node +=
+            u64::from(is_running(&nodes[usize::from(record.first_node)]));
     }
 }

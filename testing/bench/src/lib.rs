@@ -15,6 +15,8 @@ mod latency;
 mod load;
 mod loader;
 mod local;
+mod losses;
+mod machine;
 mod minutes;
 mod monitor;
 mod rate_search;
@@ -35,10 +37,14 @@ pub use latency::QueryFigures;
 pub use load::{LoadOptions, read_back_reports, run_load};
 pub use loader::{HistoryParameters, load_history};
 pub use local::LocalBench;
+pub use losses::LossCause;
+pub use machine::{MachineFigures, MachineSample, record_machine};
 pub use minutes::{MinuteEntry, RolePeak};
 pub use monitor::{Monitor, NodeRecord, ResourceSample, RoleSample};
 pub use rate_search::RateSearch;
-pub use record::{LoadRecord, Outcome, QueryKey, QueryRecord, ReadBack, ReportRecord, Sums};
+pub use record::{
+    LoadRecord, MemberCounts, Outcome, QueryKey, QueryRecord, ReadBack, ReportRecord, Sums,
+};
 pub use remote::RemoteRun;
 pub use scoring_services::ScoringServices;
 pub use summary::{Measurements, Summary, TimelineEntry};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{HttpVersion, NodeClient};
 use crate::workload::{Interval, Target};
-use crate::{BenchError, Deployment, RunClock};
+use crate::{BenchError, Deployment, MachineSample, RunClock};
 
 pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
@@ -20,6 +20,9 @@ struct NodeCounters {
     ready: bool,
     uptime_s: u64,
     cpu_us: u64,
+    kernel_cpu_us: u64,
+    voluntary_context_switches: u64,
+    involuntary_context_switches: u64,
     external_bytes_sent: u64,
     rss_bytes: u64,
     peak_rss_bytes: u64,
@@ -30,6 +33,12 @@ struct NodeCounters {
 pub struct RoleSample {
     /// CPU time.
     pub cpu_us: u64,
+    /// The part of it in the kernel.
+    pub kernel_cpu_us: u64,
+    /// Voluntary context switches. Each is followed by one wake-up.
+    pub wake_ups: u64,
+    /// Involuntary context switches.
+    pub preemptions: u64,
     /// Bytes sent to other organizations.
     pub external_bytes: u64,
     /// Resident memory at the end of the second.
@@ -61,6 +70,8 @@ impl ResourceSample {
 pub struct NodeRecord {
     /// One sample for each second of the measured interval.
     pub samples: Vec<ResourceSample>,
+    /// The same for the machine of a local cluster.
+    pub machine_samples: Vec<MachineSample>,
     /// Sum over nodes of the largest resident set size.
     pub peak_rss_bytes: u64,
     /// When nodes were not running: exact for a local cluster, and otherwise inferred from unanswered status requests.
@@ -151,10 +162,14 @@ impl Monitor {
                 let baseline = select_baseline(previous, current, measured_s);
                 let mut record = record.lock();
                 let sample = record.samples[index].get_role_mut(*target);
-                sample.cpu_us += current.cpu_us - baseline.cpu_us;
-                sample.external_bytes += current
-                    .external_bytes_sent
-                    .saturating_sub(baseline.external_bytes_sent);
+                let get_increase = |get_value: fn(NodeCounters) -> u64| {
+                    get_value(current).saturating_sub(get_value(baseline))
+                };
+                sample.cpu_us += get_increase(|node| node.cpu_us);
+                sample.kernel_cpu_us += get_increase(|node| node.kernel_cpu_us);
+                sample.wake_ups += get_increase(|node| node.voluntary_context_switches);
+                sample.preemptions += get_increase(|node| node.involuntary_context_switches);
+                sample.external_bytes += get_increase(|node| node.external_bytes_sent);
                 sample.rss_bytes += current.rss_bytes;
                 peak_rss_bytes = peak_rss_bytes.max(current.peak_rss_bytes);
                 previous = Some(current);

@@ -56,6 +56,8 @@ pub struct QueryRecord {
     pub arrival: Arrival,
     /// Whether this is the first response to the first attempt. Only that one is measured, and all are checked.
     pub is_first: bool,
+    /// The node to which the client sent this attempt first.
+    pub first_node: u8,
     /// Time from the arrival to the last byte of this response, or to the timeout.
     pub latency_us: u32,
     /// How long after its scheduled time the generator sent the request.
@@ -80,10 +82,8 @@ pub enum Outcome {
     Verdict {
         /// The top-level verdict.
         verdict: Verdict,
-        /// The stated responder count.
-        responders: u16,
-        /// The stated threshold.
-        min_responders: u16,
+        /// The stated counts.
+        counts: MemberCounts,
         /// Number of per-identifier results.
         identifier_count: u8,
         /// The per-identifier results; empty, and so not allocated, if all are [`Sums::CLEAR`].
@@ -111,6 +111,39 @@ impl Outcome {
             self,
             Self::Verdict { .. } | Self::Refusal { is_final: true, .. }
         )
+    }
+}
+
+/// What a verdict states about the members in its sums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberCounts {
+    /// Live members in the sums.
+    pub responders: u16,
+    /// The threshold k.
+    pub min_responders: u16,
+    /// Live and covered members in the sums.
+    pub members_counted: u16,
+    /// Members in the manifest.
+    pub member_count: u16,
+    /// The `complete` field.
+    pub is_complete: bool,
+}
+
+impl MemberCounts {
+    /// Derives `is_complete` from the counts.
+    pub fn new(
+        responders: u16,
+        min_responders: u16,
+        members_counted: u16,
+        member_count: u16,
+    ) -> Self {
+        Self {
+            responders,
+            min_responders,
+            members_counted,
+            member_count,
+            is_complete: members_counted == member_count,
+        }
     }
 }
 

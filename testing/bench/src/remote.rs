@@ -21,7 +21,7 @@ use crate::{
     RunClock, RunContext, RunHistory, create_runtime, read_back_reports, run_load,
 };
 
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 const MAX_CONTROL_MESSAGE_BYTES: u64 = 4096;
 /// About 400 million query records.
 const MAX_RECORD_BYTES: u64 = 8 << 30;
@@ -338,8 +338,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hello_of_version_1_has_a_fixed_encoding() {
-        let expected = [&[35, 0, 0, 0, 0, 0, 0, 0, 1, 2, 4][..], &[7; 32]].concat();
+    fn hello_of_version_2_has_a_fixed_encoding() {
+        let expected = [&[35, 0, 0, 0, 0, 0, 0, 0, 2, 2, 4][..], &[7; 32]].concat();
         let mut frame = Vec::new();
         write_message(
             &mut frame,

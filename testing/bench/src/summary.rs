@@ -11,7 +11,10 @@ use crate::minutes::{MinuteEntry, list_minutes};
 use crate::monitor::{SAMPLE_INTERVAL_US, list_sample_times};
 use crate::record::{PROBE_STREAM, QueryRecord};
 use crate::workload::{StreamKind, Traffic, Workload};
-use crate::{Findings, LoadRecord, NodeRecord, ResourceSample, ViolationKind};
+use crate::{
+    Findings, LoadRecord, MachineFigures, MachineSample, NodeRecord, ResourceSample, RoleSample,
+    ViolationKind,
+};
 
 /// Version of the summary's JSON. Adding a key does not change it.
 const SUMMARY_VERSION: u32 = 1;
@@ -32,6 +35,17 @@ pub struct Measurements {
     pub member_cpu_us_per_query: f64,
     /// The part of it on aggregator nodes.
     pub aggregator_cpu_us_per_query: f64,
+    /// The part of it in user mode.
+    pub user_cpu_us_per_query: f64,
+    /// The part of it in the kernel.
+    pub kernel_cpu_us_per_query: f64,
+    /// Voluntary context switches of all nodes per query.
+    pub wake_ups_per_query: f64,
+    /// Involuntary context switches of all nodes per query.
+    pub preemptions_per_query: f64,
+    /// The whole machine. Known only for a local cluster.
+    #[serde(flatten)]
+    pub machine: Option<MachineFigures>,
     /// Mean number of cores that the nodes used.
     pub node_cores: f64,
     /// Bytes between organizations per query.
@@ -77,6 +91,8 @@ pub struct TimelineEntry {
     /// The nodes' resource use.
     #[serde(flatten)]
     pub resources: ResourceSample,
+    /// The whole machine. Known only for a local cluster.
+    pub machine: Option<MachineSample>,
 }
 
 impl Measurements {
@@ -118,6 +134,7 @@ impl Measurements {
             time_s: index as u32,
             queries: calculator.compute_figures(records.iter().copied()),
             resources: nodes.samples.get(index).copied().unwrap_or_default(),
+            machine: nodes.machine_samples.get(index).copied(),
         };
 
         let all = calculator.compute_figures(iter_records());
@@ -126,8 +143,16 @@ impl Measurements {
         };
         let member_cpu_us = sum_samples(|sample| sample.members.cpu_us);
         let aggregator_cpu_us = sum_samples(|sample| sample.aggregators.cpu_us);
-        let external_bytes =
-            sum_samples(|sample| sample.members.external_bytes + sample.aggregators.external_bytes);
+        let sum_roles = |get_value: fn(&RoleSample) -> u64| {
+            let roles = nodes
+                .samples
+                .iter()
+                .flat_map(|sample| [&sample.members, &sample.aggregators]);
+            roles.map(get_value).sum::<u64>()
+        };
+        let cpu_us = member_cpu_us + aggregator_cpu_us;
+        let kernel_cpu_us = sum_roles(|role| role.kernel_cpu_us);
+        let duration_us = measured.end_us - measured.start_us;
         let [generator_lag_p50_ms, generator_lag_p999_ms] = compute_percentiles_ms(
             iter_records().map(|record| record.lag_us).collect(),
             [0.5, 0.999],
@@ -150,14 +175,16 @@ impl Measurements {
         Self {
             queries_per_s: all.queries as f64 / traffic.workload.duration_s,
             verdicts_per_s: all.verdicts as f64 / traffic.workload.duration_s,
-            cpu_us_per_query: divide(member_cpu_us + aggregator_cpu_us, all.queries),
+            cpu_us_per_query: divide(cpu_us, all.queries),
             member_cpu_us_per_query: divide(member_cpu_us, all.queries),
             aggregator_cpu_us_per_query: divide(aggregator_cpu_us, all.queries),
-            node_cores: divide(
-                member_cpu_us + aggregator_cpu_us,
-                measured.end_us - measured.start_us,
-            ),
-            bytes_per_query: divide(external_bytes, all.queries),
+            user_cpu_us_per_query: divide(cpu_us.saturating_sub(kernel_cpu_us), all.queries),
+            kernel_cpu_us_per_query: divide(kernel_cpu_us, all.queries),
+            wake_ups_per_query: divide(sum_roles(|role| role.wake_ups), all.queries),
+            preemptions_per_query: divide(sum_roles(|role| role.preemptions), all.queries),
+            machine: MachineFigures::new(&nodes.machine_samples, duration_us, all.queries),
+            node_cores: divide(cpu_us, duration_us),
+            bytes_per_query: divide(sum_roles(|role| role.external_bytes), all.queries),
             peak_rss_bytes: nodes.peak_rss_bytes,
             reports_acknowledged: acknowledgement_times_us.len() as u64,
             reports_unacknowledged,
@@ -185,7 +212,8 @@ impl fmt::Display for Measurements {
         write!(
             formatter,
             "{:.0} queries/s verdict_fraction={:.5} late={}/{} refusals={}+{} p50={:.1} p99={:.1} p99.9={:.1} max={:.0} ms \
-             responders={:.2} cpu={:.0} us ({:.0} member + {:.0} aggregator; {:.1} cores) bytes={:.0} rss={:.2} GB \
+             responders={:.2} counted={:.2} complete={:.4} \
+             cpu={:.0} us ({:.0} member + {:.0} aggregator; {:.0} kernel; {:.1} cores) wake_ups={:.1} bytes={:.0} rss={:.2} GB \
              generator={:.1} us lag_p99.9={:.1} ms reports={} ack_p99={:.0} ms",
             self.queries_per_s,
             all.verdict_fraction,
@@ -198,17 +226,25 @@ impl fmt::Display for Measurements {
             all.p999_ms,
             all.max_ms,
             all.mean_responders,
+            all.mean_members_counted,
+            all.complete_fraction,
             self.cpu_us_per_query,
             self.member_cpu_us_per_query,
             self.aggregator_cpu_us_per_query,
+            self.kernel_cpu_us_per_query,
             self.node_cores,
+            self.wake_ups_per_query,
             self.bytes_per_query,
             self.peak_rss_bytes as f64 / 1e9,
             self.generator_cpu_us_per_query,
             self.generator_lag_p999_ms,
             self.reports_acknowledged,
             self.report_ack_p99_ms,
-        )
+        )?;
+        if let Some(machine) = &self.machine {
+            write!(formatter, " {machine}")?;
+        }
+        (all.lost.iter()).try_for_each(|(cause, count)| write!(formatter, " lost.{cause}={count}"))
     }
 }
 
@@ -231,7 +267,7 @@ pub struct Summary {
     pub unconfirmed_answers: u64,
     /// Fraction of flagged identifiers in verdicts, hot ones aside, with `flagged_by` above 0.
     pub recall: f64,
-    /// The longest time from a report's acknowledgement until it counted, while its member answered.
+    /// The longest time from a report's acknowledgement until it counted, while its member was counted.
     pub report_visibility_max_ms: f64,
     /// How many of the history's pairs are random tokens, which no query names.
     pub filler_identifiers: u64,
@@ -271,7 +307,7 @@ impl fmt::Display for Summary {
         let (recall, visibility_ms) = (self.recall, self.report_visibility_max_ms);
         write!(
             formatter,
-            "{} visibility={visibility_ms:.0} ms recall={recall:.3}",
+            "{} visibility={visibility_ms:.0} ms recall={recall:.4}",
             self.measurements
         )?;
         if self.filler_identifiers > 0 {

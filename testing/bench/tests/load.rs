@@ -49,7 +49,8 @@ async fn serve_connection(stream: TcpStream, behavior: Behavior) -> anyhow::Resu
             let result = serde_json::json!({"verdict": "clear", "score_sum": 0, "flagged_by": 0});
             let answer = serde_json::json!({
                 "query_id": query.query_id, "status": "verdict", "final": true, "verdict": "clear",
-                "responders": 2, "min_responders": 1, "identifiers": vec![result; query.identifiers.len()],
+                "responders": 2, "min_responders": 1, "members_counted": 2, "member_count": 2, "complete": true,
+                "identifiers": vec![result; query.identifiers.len()],
             });
             let mut response_stream = responder
                 .send_response(http::Response::builder().status(status).body(())?, false)?;

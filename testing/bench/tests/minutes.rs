@@ -4,7 +4,9 @@ use std::path::Path;
 
 use nilhaven_api::Verdict;
 use nilhaven_bench::workload::{Arrival, Traffic, load_workload};
-use nilhaven_bench::{LoadRecord, Measurements, NodeRecord, Outcome, QueryRecord, ResourceSample};
+use nilhaven_bench::{
+    LoadRecord, Measurements, MemberCounts, NodeRecord, Outcome, QueryRecord, ResourceSample,
+};
 
 #[test]
 fn each_minute_has_its_own_queries_and_peak_sizes() {
@@ -14,13 +16,13 @@ fn each_minute_has_its_own_queries_and_peak_sizes() {
     let create_record = |arrival: Arrival| QueryRecord {
         arrival,
         is_first: true,
+        first_node: 0,
         latency_us: [100_000, 250_000, 150_000][(arrival.time_us / 60_000_000) as usize],
         lag_us: 0,
         body_checksum: 0,
         outcome: Outcome::Verdict {
             verdict: Verdict::Clear,
-            responders: 30,
-            min_responders: 20,
+            counts: MemberCounts::new(30, 20, 40, 40),
             identifier_count: 1,
             sums: Box::default(),
         },

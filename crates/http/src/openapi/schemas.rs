@@ -272,6 +272,9 @@ fn build_status_schemas() -> Value {
         "min_responders": describe_count("The threshold k in that manifest."),
         "uptime_s": describe_count("Time since the server started."),
         "cpu_us": describe_count("User and system CPU time of the process."),
+        "kernel_cpu_us": describe_count("The system part of `cpu_us`."),
+        "voluntary_context_switches": describe_count("Times that a thread of the process blocked."),
+        "involuntary_context_switches": describe_count("Times that a thread of the process was preempted."),
         "rss_bytes": describe_count("Current resident set size."),
         "peak_rss_bytes": describe_count("Largest resident set size so far."),
         "external_bytes_sent": describe_count("Bytes sent to other organizations."),
@@ -337,11 +340,16 @@ fn build_admin_schemas() -> Value {
     });
     let delay = json!({"type": "integer", "minimum": 0, "maximum": u32::MAX, "default": 0});
     let flag = json!({"type": "boolean", "default": false});
+    let cover = json!({
+        "owner": describe_count("ID of the covered member."),
+        "key_holder": describe_count("ID of the key holder whose masked share is in the sums."),
+    });
     let decision = json!({
         "ballot": {"type": "array", "items": {"type": "integer"}, "minItems": 3, "maxItems": 3},
         "manifest_version": describe_count("Version under which the batch ran."),
         "digest": allow_null(describe_type("string", "The batch digest; null for a refusal.")),
         "answered": {"type": "array", "items": describe_count("A member ID.")},
+        "covered": {"type": "array", "items": describe_object(cover, &[])},
         "queries": {
             "type": "array",
             "items": {

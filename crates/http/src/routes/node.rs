@@ -94,12 +94,16 @@ impl<B: NodeBackend> NodeRoutes<B> {
 
     async fn get_status(&self) -> Status {
         let (rss_bytes, peak_rss_bytes) = process::get_rss_bytes().unwrap_or_default();
+        let usage = process::get_resource_usage();
         Status {
             node: self.backend.get_status().await,
             role: self.role,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: self.started_at.elapsed().as_secs(),
             cpu_us: process::get_cpu_us(),
+            kernel_cpu_us: usage.kernel_cpu_us,
+            voluntary_context_switches: usage.voluntary_context_switches,
+            involuntary_context_switches: usage.involuntary_context_switches,
             rss_bytes,
             peak_rss_bytes,
         }

@@ -1,7 +1,7 @@
 //! Authentication, and the routes for operators.
 
 use hyper::Version;
-use nilhaven_api::{DecisionRecord, Injection, MemberHealth, NodeRole, Status};
+use nilhaven_api::{Cover, DecisionRecord, Injection, MemberHealth, NodeRole, Status};
 use nilhaven_http::Unavailable;
 use serde_json::json;
 use uuid::Uuid;
@@ -183,13 +183,17 @@ async fn decisions_stream_as_lines_and_a_read_error_aborts_them() {
         manifest_version: 1,
         digest: None,
         answered: vec![0, 1],
+        covered: vec![Cover {
+            owner: 2,
+            key_holder: 0,
+        }],
         queries: vec![(1, Uuid::nil())],
     };
     *node.backend.decisions.lock() = vec![Ok(record); 100];
     let reply = node
         .send_request("GET /v1/decisions?from_ms=5&to_ms=9", "")
         .await;
-    let line = r#"{"ballot":[1,2,3],"manifest_version":1,"digest":null,"answered":[0,1],"queries":[[1,"00000000-0000-0000-0000-000000000000"]]}"#;
+    let line = r#"{"ballot":[1,2,3],"manifest_version":1,"digest":null,"answered":[0,1],"covered":[{"owner":2,"key_holder":0}],"queries":[[1,"00000000-0000-0000-0000-000000000000"]]}"#;
     assert_eq!(reply.text, format!("{line}\n").repeat(100));
     assert_eq!(*node.backend.decision_ranges.lock(), [(5, 9)]);
 

@@ -188,6 +188,7 @@ fn create_record(
         answered: answered
             .filter_map(|index| Some(members.get(index)?.id.0))
             .collect(),
+        covered: Vec::new(),
         queries: entries
             .iter()
             .map(|entry| (entry.key.member.0, Uuid::from_bytes(entry.key.query_id.0)))

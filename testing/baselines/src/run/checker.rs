@@ -27,11 +27,11 @@ impl Checker {
     pub fn is_consistent(&self, traffic: &Traffic, record: &QueryRecord) -> bool {
         let (responders, identifier_count, sums) = match &record.outcome {
             Outcome::Verdict {
-                responders,
+                counts,
                 identifier_count,
                 sums,
                 ..
-            } => (*responders, *identifier_count, sums),
+            } => (counts.responders, *identifier_count, sums),
             Outcome::Refusal { .. } | Outcome::NoResponse => return true,
             Outcome::HttpError(_) | Outcome::Malformed => return false,
         };

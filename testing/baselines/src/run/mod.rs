@@ -4,13 +4,14 @@ mod checker;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{bail, ensure};
 use nilhaven_bench::workload::{EventKind, EventPlan, History, Traffic, Workload};
 use nilhaven_bench::{
-    Deployment, LoadOptions, Measurements, Monitor, RunClock, create_cluster_spec, run_load,
+    Deployment, LoadOptions, Measurements, Monitor, RunClock, create_cluster_spec, record_machine,
+    run_load,
 };
 use nilhaven_cluster::{LocalCluster, PreparedCluster, prepare};
 use nilhaven_config::MemberConfig;
@@ -151,8 +152,10 @@ fn run_traffic(
                 LoadOptions::default(),
             )
         });
-        let nodes =
-            runtime.block_on(monitor.record_run(clock, traffic.workload.get_measured_interval()));
+        let measured = traffic.workload.get_measured_interval();
+        let machine = scope.spawn(move || record_machine(clock, measured));
+        let mut nodes = runtime.block_on(monitor.record_run(clock, measured));
+        nodes.machine_samples = machine.join().expect("reading counters does not panic")?;
         outages.join().expect("the outage thread panicked")?;
         anyhow::Ok((load.join().expect("the load generator panicked")?, nodes))
     })?;
@@ -175,11 +178,7 @@ fn apply_outages(cluster: &LocalCluster, plan: &EventPlan, clock: RunClock) -> a
         .flat_map(|event| [event.interval.start_us, event.interval.end_us])
         .collect();
     for time_us in change_times_us {
-        thread::sleep(
-            clock
-                .convert_to_instant(time_us)
-                .saturating_duration_since(Instant::now()),
-        );
+        clock.block_until(time_us);
         for (member, index) in cluster.get_prepared().file.members.iter().zip(0..) {
             let is_down = outages()
                 .any(|event| event.interval.contains(time_us) && event.members.contains(&index));

@@ -4,20 +4,15 @@ use std::fmt::Write;
 
 use nilhaven_api::Verdict;
 
-use super::cohorts::{Cohorts, Participation, ResponderSet};
-use super::levels::{LevelModel, LevelRange, MemberLevel, is_sum_possible};
-use super::presence::Presence;
+use super::cohorts::{Cohorts, CountedSet};
+use super::levels::{LevelModel, LevelRange, is_sum_possible};
 use super::registers::Registers;
 use super::{Findings, Rules, ViolationKind};
-use crate::record::{DEADLINE_US, Outcome, QueryRecord, Sums, get_probed_report, list_identifiers};
+use crate::record::{
+    DEADLINE_US, MemberCounts, Outcome, QueryRecord, Sums, get_probed_report, list_identifiers,
+};
 use crate::workload::{IdentifierKey, Interval, Namespace, Traffic};
 use crate::{QueryIds, Value};
-
-/// The fresh lane covers reports saved from 5 s before an outage. The rest allows for whole-second store time and
-/// for the uncertainty of when an outage began.
-const FRESH_LANE_LOOKBACK_US: u64 = 5_000_000 + 3_000_000;
-/// How long after its end a member may still consider an outage to be ongoing.
-const OUTAGE_END_DELAY_US: u64 = 3_000_000;
 
 /// What one probe showed about its report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +21,7 @@ pub(super) struct ProbeResult {
     pub(super) sent_us: u64,
     /// Upper bound on when the members scored it.
     pub(super) scored_us: u64,
-    /// The report's member answered the batch, and the identifier was not flagged.
+    /// The report's member was counted, and the identifier was not flagged.
     pub(super) is_miss: bool,
 }
 
@@ -40,7 +35,6 @@ pub(super) struct AnswerChecker<'a> {
     pub(super) clock_error_us: u64,
     pub(super) cohorts: Cohorts<'a>,
     pub(super) registers: Registers<'a>,
-    pub(super) presence: Presence,
     pub(super) levels: LevelModel,
 }
 
@@ -122,6 +116,25 @@ impl AnswerChecker<'_> {
         );
     }
 
+    /// Returns the set of `querier`'s query under `value`, or `None` if `value` is a refusal.
+    fn derive_set(&self, value: &Value, querier: u16) -> Result<Option<CountedSet>, Mismatch> {
+        let Value::Batch {
+            answered, covered, ..
+        } = value
+        else {
+            return Ok(None);
+        };
+        let reject = |cause| Mismatch(ViolationKind::InvalidDecision, cause);
+        if let Some(cover) = covered.iter().find(|cover| cover.owner == cover.key_holder) {
+            return Err(reject(format!(
+                "{cover:?} names no key holder of the owner"
+            )));
+        }
+        let set = self.cohorts.derive_set(answered, covered, querier);
+        set.map(Some)
+            .map_err(|member| reject(format!("member {member} is unknown or listed twice")))
+    }
+
     fn match_value(
         &self,
         answer: &QueryRecord,
@@ -130,45 +143,41 @@ impl AnswerChecker<'_> {
     ) -> Result<(), Mismatch> {
         let reject = |kind, cause: String| Err(Mismatch(kind, cause));
         let k = self.rules.min_responders;
-        let set = match value {
-            Value::Refusal => None,
-            Value::Batch { answered, .. } => {
-                Some(self.cohorts.derive_set(answered, answer.arrival.member))
-            }
-        };
-        let counted = set.as_ref().map_or(0, ResponderSet::count_responders);
+        let set = self.derive_set(value, answer.arrival.member)?;
+        let responders = set.as_ref().map_or(0, CountedSet::count_responders);
         let Outcome::Verdict {
             verdict,
-            responders,
-            min_responders,
+            counts,
             identifier_count,
             sums,
         } = &answer.outcome
         else {
-            if counted >= k.into() {
+            if responders >= k {
                 return reject(
                     ViolationKind::UndecidedAnswer,
-                    format!("a final refusal, but the set has {counted} members"),
+                    format!("a final refusal, but the set has {responders} live members"),
                 );
             }
             return Ok(());
         };
-        let Some(set) = set else {
+        let (Some(set), Value::Batch { answered, .. }) = (set, value) else {
             return reject(
                 ViolationKind::UndecidedAnswer,
                 "a verdict, but the decision is a refusal".to_owned(),
             );
         };
-        if counted.min((*responders).into()) < k.into() {
+        if responders.min(counts.responders) < k {
             return reject(
                 ViolationKind::TooFewResponders,
-                format!("the set has {counted} members, and k is {k}"),
+                format!("the set has {responders} live members, and k is {k}"),
             );
         }
-        if (usize::from(*responders), *min_responders) != (counted, k) {
+        let member_count = self.rules.scorers.len() as u16;
+        let expected = MemberCounts::new(responders, k, set.count_members(), member_count);
+        if *counts != expected {
             return reject(
                 ViolationKind::WrongResponderCount,
-                format!("the set has {counted} members, and k is {k}"),
+                format!("expected {expected:?}"),
             );
         }
         if usize::from(*identifier_count) != identifiers.len() {
@@ -193,22 +202,27 @@ impl AnswerChecker<'_> {
             start_us: answer.arrival.time_us.saturating_sub(self.clock_error_us),
             end_us: answer.get_response_time_us() + self.clock_error_us,
         };
+        let fresh_lane: &[u16] = if self.rules.has_fresh_lane {
+            answered
+        } else {
+            &[]
+        };
         for (index, &key) in identifiers.iter().enumerate() {
-            self.match_sums(key, sums.get(index).unwrap_or(&Sums::CLEAR), &set, window)?;
+            let sums = sums.get(index).unwrap_or(&Sums::CLEAR);
+            self.match_sums(key, sums, &set, fresh_lane, window)?;
         }
         Ok(())
     }
 
+    /// The members in `fresh_lane` may add the level of a new report even if they are not in `set`.
     fn match_sums(
         &self,
         key: IdentifierKey,
         sums: &Sums,
-        set: &ResponderSet,
+        set: &CountedSet,
+        fresh_lane: &[u16],
         window: Interval,
     ) -> Result<(), Mismatch> {
-        let apply_set = |level: MemberLevel| {
-            Some((level.member, self.derive_contribution(&level, set, window)?))
-        };
         let (kind, ranges): (_, Vec<(u16, LevelRange)>) = match key.get_namespace() {
             Namespace::Population => (ViolationKind::WrongVerdict, Vec::new()),
             Namespace::History => {
@@ -218,19 +232,18 @@ impl AnswerChecker<'_> {
                     .list_holdings(key.get_index(), &mut holdings);
                 let levels = holdings
                     .into_iter()
-                    .map(|holding| self.levels.score_holding(holding));
-                (
-                    ViolationKind::WrongVerdict,
-                    levels.filter_map(apply_set).collect(),
-                )
+                    .filter(|holding| set.contains(holding.member))
+                    .map(|holding| (holding.member, self.levels.score_holding(holding)));
+                (ViolationKind::WrongVerdict, levels.collect())
             }
-            Namespace::Reported | Namespace::Hot => (
-                ViolationKind::ReportMiscounted,
-                self.levels
-                    .score_reports(key, window)
-                    .filter_map(apply_set)
-                    .collect(),
-            ),
+            Namespace::Reported | Namespace::Hot => {
+                let mut ranges: Vec<_> = self.levels.score_reports(key, window).collect();
+                ranges.retain_mut(|(member, range)| {
+                    range.is_optional |= !set.contains(*member);
+                    set.contains(*member) || fresh_lane.contains(member)
+                });
+                (ViolationKind::ReportMiscounted, ranges)
+            }
         };
         let format_key = || format!("{:?} identifier {}", key.get_namespace(), key.get_index());
         if !is_sum_possible(&ranges, sums.score_sum, sums.flagged_by) {
@@ -249,46 +262,6 @@ impl AnswerChecker<'_> {
         Ok(())
     }
 
-    /// Returns what a member with `level` adds to the sums, or `None` if it must add nothing.
-    fn derive_contribution(
-        &self,
-        level: &MemberLevel,
-        set: &ResponderSet,
-        window: Interval,
-    ) -> Option<LevelRange> {
-        match set.get_participation(level.member) {
-            Participation::Absent => None,
-            Participation::Counted => Some(level.range),
-            Participation::LeftOut => {
-                let earlier_us = window.start_us.saturating_sub(OUTAGE_END_DELAY_US);
-                let neighbours = self.cohorts.iter_neighbours(level.member);
-                let outage_start_us = neighbours
-                    .map(|other| {
-                        self.presence
-                            .get_earliest_absence_start_us(other, earlier_us)
-                    })
-                    .min()?;
-                if level.last_write_us? + FRESH_LANE_LOOKBACK_US < outage_start_us {
-                    return None;
-                }
-                let is_filed_during_outage = |sent_us| {
-                    let mut mates = self.cohorts.iter_mates(level.member);
-                    mates.any(|mate| {
-                        self.presence
-                            .get_proven_absence_start_us(mate, window.end_us)
-                            <= sent_us
-                    })
-                };
-                Some(LevelRange {
-                    is_optional: !level
-                        .last_certain_report_us
-                        .is_some_and(is_filed_during_outage),
-                    ..level.range
-                })
-            }
-        }
-    }
-
     /// Adds a verdict to the recall and visibility figures.
     fn measure_answer(
         &self,
@@ -303,14 +276,14 @@ impl AnswerChecker<'_> {
         let sent_us = answer.arrival.time_us;
         if let Some(report_index) = get_probed_report(answer.arrival) {
             let member = self.traffic.reports[report_index].member;
-            let has_answered =
-                matches!(value, Some(Value::Batch { answered, .. }) if answered.contains(&member));
+            let set = value.and_then(|value| self.derive_set(value, answer.arrival.member).ok()?);
+            let is_counted = set.is_some_and(|set| set.contains(member));
             let scored_us = sent_us + u64::from(answer.latency_us.min(DEADLINE_US));
             findings.probes.push(ProbeResult {
                 report_index,
                 sent_us,
                 scored_us,
-                is_miss: has_answered && sums.is_empty(),
+                is_miss: is_counted && sums.is_empty(),
             });
         } else if answer.is_first
             && self
@@ -359,7 +332,7 @@ impl AnswerChecker<'_> {
                 response.outcome
             );
         }
-        for (_, proposal) in self.registers.iter_proposals(arrival.into()) {
+        for proposal in self.registers.iter_proposals(arrival.into()) {
             let (committee, ballot, acceptors) =
                 (proposal.committee, proposal.ballot, proposal.acceptors);
             let _ = write!(

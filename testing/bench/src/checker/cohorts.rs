@@ -1,4 +1,7 @@
-//! The cohort rule, which derives a query's counted set from the members that answered its batch.
+//! The cohort rule, which derives a query's counted set from the live and the covered members of its batch.
+
+use nilhaven_api::Cover;
+use smallvec::{SmallVec, smallvec};
 
 pub(super) struct Cohorts<'a> {
     cohorts: &'a [Vec<u16>],
@@ -7,24 +10,14 @@ pub(super) struct Cohorts<'a> {
 
 /// How a member takes part in a query's sums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Participation {
-    /// Its whole history counts.
-    Counted,
-    /// It answered but is not in the set, so only its fresh lane is added.
-    LeftOut,
-    Absent,
+enum Participation {
+    Live,
+    Covered,
+    Uncounted,
 }
 
-/// The responder set of one query.
-pub(super) struct ResponderSet<'a> {
-    cohorts: &'a Cohorts<'a>,
-    /// In ascending order.
-    pub(super) answered: &'a [u16],
-    querier: u16,
-    /// The cohorts whose members other than the querier count together: its own, and the next if it has only one mate.
-    tied_cohorts: [usize; 2],
-    are_tied_cohorts_counted: bool,
-}
+/// The members whose levels are in the sums of one query.
+pub(super) struct CountedSet(SmallVec<[Participation; 256]>);
 
 impl<'a> Cohorts<'a> {
     pub(super) fn new(cohorts: &'a [Vec<u16>]) -> Self {
@@ -40,79 +33,61 @@ impl<'a> Cohorts<'a> {
         }
     }
 
-    pub(super) fn derive_set(&'a self, answered: &'a [u16], querier: u16) -> ResponderSet<'a> {
-        let own = self.cohort_of_member[usize::from(querier)];
-        let has_one_mate = self.cohorts[own].len() == 2;
-        let tied_cohorts = [own, (own + usize::from(has_one_mate)) % self.cohorts.len()];
-        let mut tied_members = tied_cohorts.iter().flat_map(|&index| &self.cohorts[index]);
-        ResponderSet {
-            cohorts: self,
-            answered,
-            querier,
-            tied_cohorts,
-            are_tied_cohorts_counted: tied_members
-                .all(|member| *member == querier || answered.binary_search(member).is_ok()),
+    /// Fails with a member that is unknown, or that `answered` and `covered` list more than once.
+    pub(super) fn derive_set(
+        &self,
+        answered: &[u16],
+        covered: &[Cover],
+        querier: u16,
+    ) -> Result<CountedSet, u16> {
+        let mut set = CountedSet(smallvec![Participation::Uncounted; self.cohort_of_member.len()]);
+        for &member in answered {
+            set.add_member(member, Participation::Live)?;
         }
-    }
-
-    pub(super) fn iter_mates(&self, member: u16) -> impl Iterator<Item = u16> {
-        let cohort = &self.cohorts[self.cohort_of_member[usize::from(member)]];
-        cohort.iter().copied().filter(move |&mate| mate != member)
-    }
-
-    /// Returns the members whose absence can leave `member` out: those of its own and both adjacent cohorts.
-    pub(super) fn iter_neighbours(&self, member: u16) -> impl Iterator<Item = u16> {
-        let (own, count) = (
-            self.cohort_of_member[usize::from(member)],
-            self.cohorts.len(),
-        );
-        [own + count - 1, own, own + 1]
-            .into_iter()
-            .flat_map(move |index| self.cohorts[index % count].iter().copied())
+        for cover in covered {
+            set.add_member(cover.owner, Participation::Covered)?;
+        }
+        // The querier knows its own level, so a single mate counts only together with the next cohort.
+        let own = self.cohort_of_member[usize::from(querier)];
+        let tied = (own + usize::from(self.cohorts[own].len() == 2)) % self.cohorts.len();
+        let tied_members = self.cohorts[own].iter().chain(&self.cohorts[tied]);
+        set.remove_unless_whole(tied_members.filter(|&&member| member != querier));
+        for (index, cohort) in self.cohorts.iter().enumerate() {
+            if index != own && index != tied {
+                set.remove_unless_whole(cohort.iter());
+            }
+        }
+        Ok(set)
     }
 }
 
-impl ResponderSet<'_> {
-    fn has_answered(&self, member: u16) -> bool {
-        self.answered.binary_search(&member).is_ok()
+impl CountedSet {
+    fn add_member(&mut self, member: u16, participation: Participation) -> Result<(), u16> {
+        let entry = self.0.get_mut(usize::from(member));
+        let entry = entry.filter(|entry| **entry == Participation::Uncounted);
+        *entry.ok_or(member)? = participation;
+        Ok(())
     }
 
-    fn is_whole(&self, cohort: usize) -> bool {
-        self.cohorts.cohorts[cohort]
-            .iter()
-            .all(|&member| self.has_answered(member))
-    }
-
-    fn is_counted(&self, cohort: usize) -> bool {
-        if self.tied_cohorts.contains(&cohort) {
-            self.are_tied_cohorts_counted
-        } else {
-            self.is_whole(cohort)
+    fn remove_unless_whole<'a>(&mut self, group: impl Iterator<Item = &'a u16> + Clone) {
+        if !group.clone().all(|&member| self.contains(member)) {
+            group.for_each(|&member| self.0[usize::from(member)] = Participation::Uncounted);
         }
     }
 
-    pub(super) fn count_responders(&self) -> usize {
-        let cohorts = self.cohorts.cohorts.iter().enumerate();
-        let member_count: usize = cohorts
-            .filter(|(index, _)| self.is_counted(*index))
-            .map(|(_, members)| members.len())
-            .sum();
-        member_count + usize::from(self.has_answered(self.querier))
-            - usize::from(self.are_tied_cohorts_counted)
+    fn count_entries(&self, expected: Participation) -> u16 {
+        self.0.iter().filter(|&&entry| entry == expected).count() as u16
     }
 
-    pub(super) fn get_participation(&self, member: u16) -> Participation {
-        let is_counted = if member == self.querier {
-            self.has_answered(member)
-        } else {
-            self.is_counted(self.cohorts.cohort_of_member[usize::from(member)])
-        };
-        if is_counted {
-            Participation::Counted
-        } else if self.has_answered(member) {
-            Participation::LeftOut
-        } else {
-            Participation::Absent
-        }
+    pub(super) fn contains(&self, member: u16) -> bool {
+        self.0[usize::from(member)] != Participation::Uncounted
+    }
+
+    pub(super) fn count_responders(&self) -> u16 {
+        self.count_entries(Participation::Live)
+    }
+
+    pub(super) fn count_members(&self) -> u16 {
+        self.0.len() as u16 - self.count_entries(Participation::Uncounted)
     }
 }

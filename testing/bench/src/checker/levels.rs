@@ -13,8 +13,10 @@ use crate::record::{ReportRecord, VISIBILITY_LIMIT_US};
 use crate::workload::{Holding, IdentifierKey, Interval, ReportProfile, Traffic};
 use crate::{BenchError, QueryIds};
 
-/// How far the date of a batch may lie outside the run: retries, probes and the tolerated clock skew.
+/// How long after the run a level may be dated: retries, probes and the tolerated clock skew.
 const DATE_MARGIN_MS: u64 = 60_000;
+/// How long before the run a level may be dated. It has the date of its shard, which is rebuilt about once an hour.
+const MAX_SHARD_AGE_MS: u64 = 2 * 3_600_000;
 /// The time of an event that did not happen. Adding a delay to it does not overflow.
 const NEVER_US: u64 = u64::MAX / 2;
 
@@ -26,31 +28,17 @@ pub(super) struct LevelRange {
     pub(super) is_optional: bool,
 }
 
-/// A member's level, and the times that decide whether it is in the fresh lane.
-pub(super) struct MemberLevel {
-    pub(super) member: u16,
-    pub(super) range: LevelRange,
-    /// Upper bound on the time of the last write that may be visible. `None` for the history.
-    pub(super) last_write_us: Option<u64>,
-    /// Send time of the last report that must be visible.
-    pub(super) last_certain_report_us: Option<u64>,
-}
-
 /// A non-empty set of one member's reports on one identifier.
 #[derive(Clone, Copy)]
 struct ReportSet {
     features: Features,
     min_single_level: u8,
-    last_sent_us: u64,
-    last_write_us: u64,
 }
 
 fn merge_sets(left: Option<ReportSet>, right: ReportSet) -> ReportSet {
     left.map_or(right, |left| ReportSet {
         features: left.features.merge(right.features),
         min_single_level: left.min_single_level.min(right.min_single_level),
-        last_sent_us: left.last_sent_us.max(right.last_sent_us),
-        last_write_us: left.last_write_us.max(right.last_write_us),
     })
 }
 
@@ -93,7 +81,7 @@ struct ReportTimeline {
 pub(super) struct LevelModel {
     scorers: Vec<BuiltInScorer>,
     reference_unix_day: u32,
-    /// The dates of the start and the end of the run. A level never rises with the date.
+    /// The first and the last possible date of a level. A level never rises with the date.
     days: [u32; 2],
     timelines: HashMap<IdentifierKey, BTreeMap<u16, ReportTimeline>>,
 }
@@ -115,7 +103,7 @@ impl LevelModel {
                 .collect::<Result<_, _>>()?,
             reference_unix_day: rules.reference_unix_day,
             days: [
-                query_ids.start_unix_ms.saturating_sub(DATE_MARGIN_MS),
+                query_ids.start_unix_ms.saturating_sub(MAX_SHARD_AGE_MS),
                 end_unix_ms + DATE_MARGIN_MS,
             ]
             .map(convert_to_unix_day),
@@ -135,11 +123,9 @@ impl LevelModel {
         let planned = &traffic.reports[record.index as usize];
         let features = self.derive_features(planned.profile);
         let acknowledged_us = record.acknowledged_us.unwrap_or(NEVER_US);
-        let mut report = ReportSet {
+        let report = ReportSet {
             features,
             min_single_level: self.score_features(planned.member, features)[0],
-            last_sent_us: planned.time_us,
-            last_write_us: acknowledged_us,
         };
         let timeline = self
             .timelines
@@ -149,12 +135,12 @@ impl LevelModel {
             .or_default();
         let deadline_us = acknowledged_us + VISIBILITY_LIMIT_US;
         if let Some(retraction_sent_us) = record.retraction_sent_us {
-            report.last_write_us = record.retraction_acknowledged_us.unwrap_or(NEVER_US);
+            let retracted_us = record.retraction_acknowledged_us.unwrap_or(NEVER_US);
             timeline.retracted.push(RetractedReport {
                 report,
                 may_count: Interval {
                     start_us: planned.time_us,
-                    end_us: report.last_write_us + VISIBILITY_LIMIT_US,
+                    end_us: retracted_us + VISIBILITY_LIMIT_US,
                 },
                 must_count: Interval {
                     start_us: deadline_us,
@@ -194,23 +180,17 @@ impl LevelModel {
         })
     }
 
-    pub(super) fn score_holding(&self, holding: Holding) -> MemberLevel {
+    pub(super) fn score_holding(&self, holding: Holding) -> LevelRange {
         let features = holding
             .iter_profiles()
             .map(|profile| self.derive_features(profile))
             .reduce(Features::merge);
         let [min, max] =
             self.score_features(holding.member, features.expect("a holding has a report"));
-        let range = LevelRange {
+        LevelRange {
             min,
             max,
             is_optional: false,
-        };
-        MemberLevel {
-            member: holding.member,
-            range,
-            last_write_us: None,
-            last_certain_report_us: None,
         }
     }
 
@@ -233,10 +213,11 @@ impl LevelModel {
         &self,
         key: IdentifierKey,
         window: Interval,
-    ) -> impl Iterator<Item = MemberLevel> {
+    ) -> impl Iterator<Item = (u16, LevelRange)> {
         let timelines = self.timelines.get(&key).into_iter().flatten();
-        timelines
-            .filter_map(move |(&member, timeline)| self.score_timeline(member, timeline, window))
+        timelines.filter_map(move |(&member, timeline)| {
+            Some((member, self.score_timeline(member, timeline, window)?))
+        })
     }
 
     fn score_timeline(
@@ -244,12 +225,11 @@ impl LevelModel {
         member: u16,
         timeline: &ReportTimeline,
         window: Interval,
-    ) -> Option<MemberLevel> {
+    ) -> Option<LevelRange> {
         let mut certain = timeline
             .by_visibility_deadline
             .get_union_until(window.start_us);
         let mut possible = timeline.by_send_time.get_union_until(window.end_us);
-        let mut last_write_us = 0;
         for retracted in &timeline.retracted {
             if retracted.must_count.contains(window.start_us)
                 && retracted.must_count.contains(window.end_us)
@@ -259,22 +239,14 @@ impl LevelModel {
             if retracted.may_count.overlaps(window) {
                 possible = Some(merge_sets(possible, retracted.report));
             }
-            if retracted.may_count.start_us <= window.end_us {
-                last_write_us = last_write_us.max(retracted.report.last_write_us);
-            }
         }
         let possible = possible?;
-        Some(MemberLevel {
-            member,
-            range: LevelRange {
-                min: certain.map_or(possible.min_single_level, |set| {
-                    self.score_features(member, set.features)[0]
-                }),
-                max: self.score_features(member, possible.features)[1],
-                is_optional: certain.is_none(),
-            },
-            last_write_us: Some(last_write_us.max(possible.last_write_us)),
-            last_certain_report_us: certain.map(|set| set.last_sent_us),
+        Some(LevelRange {
+            min: certain.map_or(possible.min_single_level, |set| {
+                self.score_features(member, set.features)[0]
+            }),
+            max: self.score_features(member, possible.features)[1],
+            is_optional: certain.is_none(),
         })
     }
 }

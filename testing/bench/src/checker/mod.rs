@@ -4,7 +4,6 @@
 mod answers;
 mod cohorts;
 mod levels;
-mod presence;
 mod registers;
 mod reports;
 #[cfg(test)]
@@ -20,9 +19,8 @@ use serde::{Deserialize, Serialize};
 use self::answers::{AnswerChecker, ProbeResult};
 use self::cohorts::Cohorts;
 use self::levels::LevelModel;
-use self::presence::Presence;
 use self::registers::Registers;
-use crate::record::{LoadRecord, QueryKey, QueryRecord};
+use crate::record::{LoadRecord, QueryKey};
 use crate::workload::Traffic;
 use crate::{BenchError, Proposal, QueryIds};
 
@@ -44,15 +42,18 @@ pub struct Rules {
     pub scorers: Vec<ScorerConfig>,
     /// The date from which the ages of synthetic reports count.
     pub reference_unix_day: u32,
+    /// Whether the cluster ran release 0.2.0, in which a live member outside the set could add a recent report.
+    #[serde(default)]
+    pub has_fresh_lane: bool,
 }
 
 /// The ways in which a history can break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
-    /// P1: a verdict over fewer than k members.
+    /// P1: a verdict over fewer than k live members.
     TooFewResponders,
-    /// P1: the stated responder count or threshold is not the recorded one.
+    /// P1: a stated count, the threshold or `complete` does not follow from the decision.
     WrongResponderCount,
     /// P1: status 200 with a body that is not a well-formed answer to the query.
     MalformedAnswer,
@@ -62,6 +63,8 @@ pub enum ViolationKind {
     AnswersDiffer,
     /// P2: a final answer that no recorded decision supports.
     UndecidedAnswer,
+    /// A decision lists a member twice, an unknown member, or a key holder that is not the owner's.
+    InvalidDecision,
     /// The sums or the verdict for an identifier do not follow from the history.
     WrongVerdict,
     /// P4: the sums for a newly reported identifier omit a report, repeat one or keep a retracted one.
@@ -87,7 +90,7 @@ pub struct Findings {
     pub flagged_identifiers: u64,
     /// Those of them with `flagged_by` above 0.
     pub recalled_identifiers: u64,
-    /// The longest time from a report's acknowledgement until it counted, while its member answered.
+    /// The longest time from a report's acknowledgement until it counted, while its member was counted.
     pub max_visibility_us: u64,
     probes: Vec<ProbeResult>,
 }
@@ -135,27 +138,22 @@ pub fn check_history(
     load.queries
         .par_sort_unstable_by_key(|record| (QueryKey::from(record.arrival), record.latency_us));
     let load = &*load;
-    let iter_queries = || {
-        load.queries
-            .par_chunk_by(|a: &QueryRecord, b| a.arrival == b.arrival)
-    };
-    let cohorts = Cohorts::new(&rules.cohorts);
-    let registers = Registers::new(proposals, rules.aggregator_count);
     let checker = AnswerChecker {
         traffic,
         rules,
         query_ids,
         clock_error_us: load.clock_error_us,
-        presence: Presence::new(iter_queries(), &registers, rules.scorers.len()),
         levels: LevelModel::new(traffic, rules, query_ids, &load.reports)?,
-        cohorts,
-        registers,
+        cohorts: Cohorts::new(&rules.cohorts),
+        registers: Registers::new(proposals, rules.aggregator_count),
     };
     let check_query = |mut findings, responses| {
         checker.check_query(responses, &mut findings);
         findings
     };
-    let mut findings = iter_queries()
+    let mut findings = load
+        .queries
+        .par_chunk_by(|a, b| a.arrival == b.arrival)
         .fold(Findings::default, check_query)
         .reduce(Findings::default, Findings::merge);
     reports::check_reports(traffic, &load.reports, &mut findings);

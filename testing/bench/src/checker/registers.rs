@@ -7,7 +7,7 @@ use crate::record::QueryKey;
 use crate::{Proposal, Value};
 
 pub(super) struct Registers<'a> {
-    pub(super) proposals: &'a [Proposal],
+    proposals: &'a [Proposal],
     /// A query and the index of a proposal that names it, sorted.
     entries: Vec<(QueryKey, u32)>,
     majority: u32,
@@ -16,8 +16,6 @@ pub(super) struct Registers<'a> {
 /// A distinct value of one register.
 pub(super) struct Candidate<'a> {
     pub(super) value: &'a Value,
-    /// A proposal with this value.
-    pub(super) proposal_index: usize,
     /// Whether a majority listed the value under one ballot.
     pub(super) is_chosen: bool,
 }
@@ -39,16 +37,16 @@ impl<'a> Registers<'a> {
         }
     }
 
-    /// Returns the proposals that name `key`, with their indexes.
+    /// Returns the proposals that name `key`.
     pub(super) fn iter_proposals(
         &self,
         key: QueryKey,
-    ) -> impl Iterator<Item = (usize, &'a Proposal)> + Clone {
+    ) -> impl Iterator<Item = &'a Proposal> + Clone {
         let start = self.entries.partition_point(|entry| entry.0 < key);
         let entries = self.entries[start..]
             .iter()
             .take_while(move |entry| entry.0 == key);
-        entries.map(|entry| (entry.1 as usize, &self.proposals[entry.1 as usize]))
+        entries.map(|entry| &self.proposals[entry.1 as usize])
     }
 
     /// Returns the chosen values of `key`. If the records show none, returns every accepted value instead: an acceptor
@@ -56,15 +54,12 @@ impl<'a> Registers<'a> {
     pub(super) fn find_candidates(&self, key: QueryKey) -> SmallVec<[Candidate<'a>; 2]> {
         let proposals = self.iter_proposals(key);
         let mut candidates: SmallVec<[Candidate; 2]> = SmallVec::new();
-        for (proposal_index, proposal) in proposals.clone() {
+        for proposal in proposals.clone() {
             let is_same_vote = |other: &&Proposal| {
                 (other.committee, other.ballot, &other.value)
                     == (proposal.committee, proposal.ballot, &proposal.value)
             };
-            let votes = proposals
-                .clone()
-                .map(|(_, other)| other)
-                .filter(is_same_vote);
+            let votes = proposals.clone().filter(is_same_vote);
             let is_chosen = votes
                 .fold(0, |mask, other| mask | other.acceptors)
                 .count_ones()
@@ -76,7 +71,6 @@ impl<'a> Registers<'a> {
                 Some(candidate) => candidate.is_chosen |= is_chosen,
                 None => candidates.push(Candidate {
                     value: &proposal.value,
-                    proposal_index,
                     is_chosen,
                 }),
             }

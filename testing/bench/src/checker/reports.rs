@@ -42,7 +42,7 @@ pub(super) fn check_reports(traffic: &Traffic, records: &[ReportRecord], finding
 }
 
 /// Returns when the report stopped being missed: at the probe after its last miss, or else at its first probe. Time in
-/// which its member did not answer, or in which probes were refused, does not extend the result.
+/// which its member was not counted, or in which probes were refused, does not extend the result.
 fn find_counted_us(record: &ReportRecord, probes: &[ProbeResult]) -> Option<u64> {
     let retraction_us = record.retraction_sent_us.unwrap_or(u64::MAX);
     let probes = &probes[..probes.partition_point(|probe| probe.scored_us < retraction_us)];

@@ -10,7 +10,7 @@ use uuid::Uuid;
 
 use super::Worker;
 use crate::client::{REQUEST_TIMEOUT, Request, Response};
-use crate::record::{Outcome, QueryRecord, Sums};
+use crate::record::{MemberCounts, Outcome, QueryRecord, Sums};
 use crate::workload::{Arrival, IdentifierKey};
 
 /// Both answers of `POST /v1/verdicts` in one struct. The API's tagged enum buffers its input and is slower to parse.
@@ -23,6 +23,9 @@ struct AnswerBody<'a> {
     min_responders: u16,
     verdict: Option<Verdict>,
     responders: Option<u16>,
+    members_counted: Option<u16>,
+    member_count: Option<u16>,
+    complete: Option<bool>,
     cause: Option<RefusalCause>,
     #[serde(default)]
     identifiers: SmallVec<[Sums; 8]>,
@@ -99,6 +102,7 @@ impl Worker {
             self.record.lock().queries.push(QueryRecord {
                 arrival,
                 is_first,
+                first_node: node,
                 latency_us,
                 lag_us,
                 body_checksum,
@@ -113,6 +117,7 @@ impl Worker {
             self.record.lock().queries.push(QueryRecord {
                 arrival,
                 is_first,
+                first_node: node,
                 latency_us,
                 lag_us,
                 body_checksum: 0,
@@ -164,13 +169,21 @@ fn parse_outcome(response: &Response, query_id: Uuid) -> Outcome {
             is_final: true,
             verdict: Some(verdict),
             responders: Some(responders),
+            members_counted: Some(members_counted),
+            member_count: Some(member_count),
+            complete: Some(is_complete),
             min_responders,
             identifiers,
             ..
         }) => Outcome::Verdict {
             verdict,
-            responders,
-            min_responders,
+            counts: MemberCounts {
+                responders,
+                min_responders,
+                members_counted,
+                member_count,
+                is_complete,
+            },
             identifier_count: identifiers.len().try_into().unwrap_or(u8::MAX),
             sums: if identifiers.iter().all(|sums| *sums == Sums::CLEAR) {
                 Box::default()

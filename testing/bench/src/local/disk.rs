@@ -48,11 +48,7 @@ pub(super) async fn record_disk_usage(
     measured: Interval,
 ) -> Vec<ResourceSample> {
     let take_sample = move |time_us| {
-        std::thread::sleep(
-            clock
-                .convert_to_instant(time_us)
-                .saturating_duration_since(std::time::Instant::now()),
-        );
+        clock.block_until(time_us);
         let mut sample = ResourceSample::default();
         for node in cluster.iter_nodes() {
             // A file that a node deletes during the walk is skipped.

@@ -193,11 +193,7 @@ impl NodeDriver<'_> {
         for time_us in self.list_change_times_us() {
             // An event at time 0 is applied at once, so that it is in force for the first request.
             if time_us > 0 {
-                thread::sleep(
-                    clock
-                        .convert_to_instant(time_us)
-                        .saturating_duration_since(Instant::now()),
-                );
+                clock.block_until(time_us);
             }
             let next = NodeState::from_events(&self.events, time_us);
             let is_running = !next.is_down && !next.is_paused;

@@ -17,7 +17,7 @@ use crate::decisions::{DecisionCollector, get_collection_lag_us};
 use crate::workload::{Disk, EventKind, Target, Traffic, Workload};
 use crate::{
     BenchError, Deployment, LoadOptions, LoadRecord, Monitor, NodeRecord, QueryIds, Rules,
-    RunClock, RunContext, RunHistory, create_runtime, read_back_reports, run_load,
+    RunClock, RunContext, RunHistory, create_runtime, read_back_reports, record_machine, run_load,
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -172,13 +172,15 @@ impl LocalBench {
                 generator,
                 monitor.record_run(clock, measured),
                 disk::record_disk_usage(self.cluster.get_file(), clock, measured),
+                tokio::task::spawn_blocking(move || record_machine(clock, measured)),
                 collect_before_wipes(traffic, clock, collector),
             )
         };
-        let (load, mut nodes, disk_samples, ()) = tokio::select! {
+        let (load, mut nodes, disk_samples, machine_samples, ()) = tokio::select! {
             results = observe => results,
             never = collect_in_long_run => match never {},
         };
+        nodes.machine_samples = machine_samples.expect("reading counters does not panic")?;
         for (sample, disk_sample) in nodes.samples.iter_mut().zip(disk_samples) {
             sample.members.disk_bytes = disk_sample.members.disk_bytes;
             sample.aggregators.disk_bytes = disk_sample.aggregators.disk_bytes;

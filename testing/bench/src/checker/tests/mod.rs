@@ -8,12 +8,15 @@ mod reports;
 
 use std::path::Path;
 
-use nilhaven_api::{RefusalCause, Verdict};
+use nilhaven_api::{Cover, RefusalCause, Verdict};
 
 use super::ViolationKind::*;
 use super::*;
 use crate::Value;
-use crate::record::{MAX_PROBES_PER_REPORT, Outcome, PROBE_STREAM, ReadBack, ReportRecord, Sums};
+use crate::record::{
+    MAX_PROBES_PER_REPORT, MemberCounts, Outcome, PROBE_STREAM, QueryRecord, ReadBack,
+    ReportRecord, Sums,
+};
 use crate::workload::{
     Arrival, IdentifierKey, Namespace, PlannedReport, ReportProfile, load_workload,
 };
@@ -38,10 +41,20 @@ fn create_batch(digest: u64, absent: &[u16]) -> Value {
     Value::Batch {
         digest,
         answered: (0..8).filter(|member| !absent.contains(member)).collect(),
+        covered: Box::default(),
     }
 }
 
+/// Returns a verdict without covered members.
 fn create_verdict(responders: u16, score_sum: u32, flagged_by: u32) -> Outcome {
+    create_verdict_with_counts(create_counts(responders, responders), score_sum, flagged_by)
+}
+
+fn create_counts(responders: u16, members_counted: u16) -> MemberCounts {
+    MemberCounts::new(responders, 4, members_counted, 8)
+}
+
+fn create_verdict_with_counts(counts: MemberCounts, score_sum: u32, flagged_by: u32) -> Outcome {
     let verdict = Policy::default().classify(score_sum, flagged_by);
     let sums = Some(Sums {
         verdict,
@@ -51,8 +64,7 @@ fn create_verdict(responders: u16, score_sum: u32, flagged_by: u32) -> Outcome {
     .filter(|sums| *sums != Sums::CLEAR);
     Outcome::Verdict {
         verdict,
-        responders,
-        min_responders: 4,
+        counts,
         identifier_count: 1,
         sums: sums.into_iter().collect(),
     }
@@ -84,6 +96,7 @@ impl Scenario {
                 8
             ],
             reference_unix_day: 20_000,
+            has_fresh_lane: false,
         };
         let traffic = Traffic::new(
             load_workload(&path, &overrides.map(String::from)).unwrap(),
@@ -102,6 +115,7 @@ impl Scenario {
         self.load.queries.push(QueryRecord {
             arrival,
             is_first,
+            first_node: 0,
             latency_us,
             lag_us: 0,
             body_checksum: 0,
@@ -178,16 +192,17 @@ impl Scenario {
         })
     }
 
-    /// Adds ten queries a second for a minute. Member 5 is absent from `outage_start_s` on.
-    fn add_outage(&mut self, outage_start_s: f64) {
-        for time_s in (0..600).map(|index| f64::from(index) / 10.0) {
-            let (absent, responders): (&[u16], _) = if time_s < outage_start_s {
-                (&[], 8)
-            } else {
-                (&[5], 6)
-            };
-            self.add_query(time_s, 0, absent, create_verdict(responders, 0, 0));
-        }
+    /// Makes the last decision cover `owners`, each with the next member as its key holder.
+    fn cover_members(&mut self, owners: &[u16]) -> &mut [Cover] {
+        let Value::Batch { covered, .. } = &mut self.proposals.last_mut().unwrap().value else {
+            panic!("the last decision is a refusal");
+        };
+        let create_cover = |&owner: &u16| Cover {
+            owner,
+            key_holder: (owner + 1) % 8,
+        };
+        *covered = owners.iter().map(create_cover).collect();
+        covered
     }
 
     fn check_history(mut self) -> Findings {

@@ -26,6 +26,59 @@ fn responder_count_follows_the_cohort_rule() {
 }
 
 #[test]
+fn cohort_rule_applies_to_live_and_covered_members_together() {
+    // The members that are not live, those of them that are covered, and the counts for querier 0.
+    for (absent, covered, responders, members_counted) in [
+        (&[5][..], &[5][..], 7, 8),
+        (&[0, 1], &[0, 1], 6, 8),
+        (&[4, 5], &[5], 6, 6),
+        (&[5, 7], &[5], 5, 6),
+        (&[1, 3], &[1], 5, 5),
+    ] {
+        let correct = create_counts(responders, members_counted);
+        let mut stated = [correct; 6];
+        stated[1].responders += 1;
+        stated[2].members_counted -= 1;
+        stated[3].member_count += 1;
+        stated[4].is_complete ^= true;
+        stated[5].min_responders += 1;
+        for counts in stated {
+            let expected: &[_] = if counts == correct {
+                &[]
+            } else {
+                &[WrongResponderCount]
+            };
+            assert_violations(expected, |scenario| {
+                scenario.add_query(1.0, 0, absent, create_verdict_with_counts(counts, 0, 0));
+                scenario.cover_members(covered);
+            });
+        }
+    }
+}
+
+#[test]
+fn covered_members_do_not_count_toward_k() {
+    let verdict = create_verdict_with_counts(create_counts(3, 8), 0, 0);
+    for (outcome, expected) in [(REFUSAL, &[][..]), (verdict, &[TooFewResponders])] {
+        assert_violations(expected, |scenario| {
+            scenario.add_query(1.0, 0, &[3, 4, 5, 6, 7], outcome);
+            scenario.cover_members(&[3, 4, 5, 6, 7]);
+        });
+    }
+}
+
+#[test]
+fn repeated_or_unknown_member_or_wrong_key_holder_is_an_invalid_decision() {
+    for (owners, key_holder) in [(&[5, 4][..], 6), (&[5, 5], 6), (&[5, 8], 6), (&[5], 5)] {
+        assert_violations(&[InvalidDecision], |scenario| {
+            let verdict = create_verdict_with_counts(create_counts(7, 8), 0, 0);
+            scenario.add_query(1.0, 0, &[5], verdict);
+            scenario.cover_members(owners)[0].key_holder = key_holder;
+        });
+    }
+}
+
+#[test]
 fn cohort_of_three_is_not_tied_to_the_next() {
     assert_violations(&[], |scenario| {
         scenario.rules.cohorts = vec![vec![0, 1, 2], vec![3, 4], vec![5, 6, 7]];
@@ -140,16 +193,30 @@ fn history_counts_exactly_when_its_holder_is_in_the_set() {
         holdings[0].iter_profiles().count().min(4) as u32,
     );
     let remaining = if mate < 4 { 5 } else { 6 };
-    for (absent, outcome, expected_count, expected_recalled) in [
-        (&[][..], create_verdict(8, level, 1), 0, 1),
-        (&[], create_verdict(8, level + 1, 1), 1, 1),
-        (&[], create_verdict(8, 0, 0), 1, 0),
-        (&[mate], create_verdict(remaining, 0, 0), 0, 0),
-        (&[mate], create_verdict(remaining, level, 1), 1, 1),
+    let holder = [mate ^ 1];
+    let create_covered = |score_sum: u32| {
+        create_verdict_with_counts(create_counts(7, 8), score_sum, score_sum.min(1))
+    };
+    for (absent, is_covered, outcome, expected_count, expected_recalled) in [
+        (&[][..], false, create_verdict(8, level, 1), 0, 1),
+        (&[], false, create_verdict(8, level + 1, 1), 1, 1),
+        (&[], false, create_verdict(8, 0, 0), 1, 0),
+        (&[mate], false, create_verdict(remaining, 0, 0), 0, 0),
+        (&[mate], false, create_verdict(remaining, level, 1), 1, 1),
+        (&holder, false, create_verdict(remaining, 0, 0), 0, 0),
+        (&[mate], true, create_covered(level), 0, 1),
+        (&[mate], true, create_covered(0), 1, 0),
+        (&holder, true, create_covered(level), 0, 1),
+        (&holder, true, create_covered(level + 1), 1, 1),
+        (&holder, true, create_covered(0), 1, 0),
     ] {
         let mut scenario = Scenario::new(1.0);
         scenario.add_decided_query(arrival, absent, outcome);
+        if is_covered {
+            scenario.cover_members(absent);
+        }
         let findings = scenario.check_history();
+        assert_eq!(findings.flagged_identifiers, 1);
         assert_eq!(
             findings
                 .violation_counts
@@ -180,8 +247,7 @@ fn classification_against_the_policy_is_a_wrong_verdict() {
             &[],
             Outcome::Verdict {
                 verdict: Verdict::Clear,
-                responders: 8,
-                min_responders: 4,
+                counts: create_counts(8, 8),
                 identifier_count: 1,
                 sums,
             },

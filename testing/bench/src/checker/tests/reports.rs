@@ -1,6 +1,25 @@
-//! P4: visibility, counting once, retraction, the fresh lane and durability.
+//! P4: visibility, counting once, retraction and durability.
 
 use super::*;
+
+/// Checks one probe of member 4's level, once with that member live and once with it covered.
+#[track_caller]
+fn assert_probe_violations(
+    expected: &[ViolationKind],
+    time_s: f64,
+    score_sum: u32,
+    add_reports: impl Fn(&mut Scenario),
+) {
+    for (covered, responders) in [(&[][..], 8), (&[4], 7)] {
+        assert_violations(expected, |scenario| {
+            add_reports(scenario);
+            let counts = create_counts(responders, 8);
+            let verdict = create_verdict_with_counts(counts, score_sum, score_sum.min(1));
+            scenario.add_probe(time_s, covered, verdict);
+            scenario.cover_members(covered);
+        });
+    }
+}
 
 #[test]
 fn report_counts_once_not_before_it_is_sent_and_within_5_s() {
@@ -12,9 +31,8 @@ fn report_counts_once_not_before_it_is_sent_and_within_5_s() {
         (15.2, 1, &[]),
         (15.2, 2, &[ReportMiscounted]),
     ] {
-        assert_violations(expected, |scenario| {
+        assert_probe_violations(expected, time_s, score_sum, |scenario| {
             scenario.add_report(10.0, 4);
-            scenario.add_probe(time_s, &[], create_verdict(8, score_sum, score_sum.min(1)));
         });
     }
 }
@@ -62,39 +80,33 @@ fn retraction_takes_effect_not_before_it_is_sent_and_within_5_s() {
         (25.2, 1, false),
         (25.2, 0, true),
     ] {
-        assert_violations(
+        assert_probe_violations(
             if is_valid { &[] } else { &[ReportMiscounted] },
+            time_s,
+            flagged_by,
             |scenario| {
                 let record = scenario.add_report(1.0, 4);
                 (record.retraction_sent_us, record.retraction_acknowledged_us) =
                     (Some(20_000_000), Some(20_100_000));
                 record.read_back = Some(ReadBack::Retracted);
-                scenario.add_probe(time_s, &[], create_verdict(8, flagged_by, flagged_by));
             },
         );
     }
 }
 
 #[test]
-fn fresh_lane_must_show_reports_filed_during_an_outage_and_must_hide_old_ones() {
-    // Member 4 reports; its mate is absent from 30 s on.
-    for (report_s, probe_s, flagged_by, is_valid) in [
-        (35.0, 50.0, 1, true),
-        (35.0, 50.0, 0, false),
-        (35.0, 38.0, 0, true),
-        (27.0, 50.0, 1, true),
-        (27.0, 50.0, 0, true),
-        (10.0, 50.0, 0, true),
-        (10.0, 50.0, 1, false),
+fn live_member_outside_the_set_adds_a_report_only_in_a_history_with_a_fresh_lane() {
+    for (has_fresh_lane, flagged_by, expected) in [
+        (false, 0, &[][..]),
+        (false, 1, &[ReportMiscounted]),
+        (true, 0, &[]),
+        (true, 1, &[]),
     ] {
-        assert_violations(
-            if is_valid { &[] } else { &[ReportMiscounted] },
-            |scenario| {
-                scenario.add_outage(30.0);
-                scenario.add_report(report_s, 4);
-                scenario.add_probe(probe_s, &[5], create_verdict(6, flagged_by, flagged_by));
-            },
-        );
+        assert_violations(expected, |scenario| {
+            scenario.rules.has_fresh_lane = has_fresh_lane;
+            scenario.add_report(35.0, 4);
+            scenario.add_probe(50.0, &[5], create_verdict(6, flagged_by, flagged_by));
+        });
     }
 }
 

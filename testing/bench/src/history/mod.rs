@@ -1,5 +1,7 @@
 //! The complete record of a run, and its file format.
 
+mod version_1;
+
 use std::fs;
 use std::path::Path;
 
@@ -12,7 +14,7 @@ use crate::{
 
 /// Starts a history file. A postcard-encoded [`RunHistory`] follows. The version also covers the generators in
 /// [`crate::workload`], because the checker regenerates the requests from the seed.
-const FILE_HEADER: &[u8] = b"nilhaven history 1\n";
+const FILE_HEADER: &[u8] = b"nilhaven history 2\n";
 
 /// What determines the requests of a run and their correct answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,17 +73,22 @@ impl RunHistory {
             cause: cause.to_owned(),
         };
         let bytes = fs::read(path).map_err(BenchError::for_file("read", path))?;
-        if !bytes.starts_with(FILE_HEADER) {
-            return Err(reject("it is not a history file of version 1"));
+        let is_version_1 = bytes.starts_with(version_1::FILE_HEADER);
+        if !is_version_1 && !bytes.starts_with(FILE_HEADER) {
+            return Err(reject("it is not a history file of version 1 or 2"));
         }
         let payload = bytes
             .split_last_chunk()
-            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum);
-        let payload = payload.and_then(|(content, _)| content.strip_prefix(FILE_HEADER));
-        let history: Self = postcard::from_bytes_exact(
-            payload.ok_or_else(|| reject("it is truncated or corrupt"))?,
-        )
-        .map_err(|error| reject(&error.to_string()))?;
+            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
+            .and_then(|(content, _)| content.get(FILE_HEADER.len()..))
+            .ok_or_else(|| reject("it is truncated or corrupt"))?;
+        if is_version_1 {
+            let history: version_1::RunHistory =
+                postcard::from_bytes_exact(payload).map_err(|error| reject(&error.to_string()))?;
+            return history.migrate_history();
+        }
+        let history: Self =
+            postcard::from_bytes_exact(payload).map_err(|error| reject(&error.to_string()))?;
         history.context.workload.validate()?;
         Ok(history)
     }
