@@ -11,13 +11,15 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ClientConfig, ClientError, ConfigError, NodeClient, RetryPolicy, create_query_id,
-    failover::NodePool, request::Request,
+    failover::{CallOptions, Disposition, NodePool},
+    request::Request,
 };
 
 /// A client for one member's nodes. Clones share connections and the nodes' health.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<NodePool>,
+    nodes: Arc<[NodeClient]>,
+    pool: Arc<NodePool<NodeClient>>,
     query_policy: RetryPolicy,
     report_policy: RetryPolicy,
     provisional_refusal_retries: u32,
@@ -26,8 +28,10 @@ pub struct Client {
 impl Client {
     /// Validates `config`. Connections are opened on first use.
     pub fn new(config: ClientConfig) -> Result<Self, ConfigError> {
+        let nodes = NodeClient::create_all(&config)?;
         Ok(Self {
-            pool: Arc::new(NodePool::new(NodeClient::create_all(&config)?)),
+            nodes: nodes.as_slice().into(),
+            pool: Arc::new(NodePool::new(nodes, config.probe_delay)),
             query_policy: config.query_policy,
             report_policy: config.report_policy,
             provisional_refusal_retries: config.provisional_refusal_retries,
@@ -44,7 +48,7 @@ impl Client {
 
     /// Returns a client for each node, in the order of [`ClientConfig::urls`].
     pub fn nodes(&self) -> &[NodeClient] {
-        &self.pool.nodes
+        &self.nodes
     }
 
     /// Queries `identifiers` under a new query ID.
@@ -71,15 +75,13 @@ impl Client {
         } else {
             Request::for_query(query)
         };
-        let retries = self.provisional_refusal_retries;
-        self.pool
-            .execute(
-                &request,
-                self.query_policy,
-                QueryResponse::is_final,
-                retries,
-            )
-            .await
+        let options = CallOptions {
+            policy: self.query_policy,
+            is_query: true,
+            provisional_retries: self.provisional_refusal_retries,
+            preferred_node: None,
+        };
+        self.execute_call(&request, options, classify_answer).await
     }
 
     /// Saves a report durably. The outcome is `Duplicate` also if an earlier attempt of this call
@@ -132,8 +134,52 @@ impl Client {
         &self,
         request: Request<'_>,
     ) -> Result<T, ClientError> {
-        self.pool
-            .execute(&request, self.report_policy, |_| true, 0)
+        let options = CallOptions {
+            policy: self.report_policy,
+            is_query: false,
+            provisional_retries: 0,
+            preferred_node: None,
+        };
+        self.execute_call(&request, options, |_| Disposition::Final)
             .await
+    }
+
+    async fn execute_call<T: DeserializeOwned>(
+        &self,
+        request: &Request<'_>,
+        options: CallOptions,
+        classify_response: fn(&T) -> Disposition,
+    ) -> Result<T, ClientError> {
+        let call = self.pool.execute_call(options, |_, node| async move {
+            let body = node.send_request(request).await;
+            let result = body.and_then(|body| node.parse_json(&body));
+            let disposition = result
+                .as_ref()
+                .map_or_else(classify_error, classify_response);
+            (result, disposition)
+        });
+        let timeout = options.policy.timeout;
+        call.await
+            .result
+            .unwrap_or(Err(ClientError::Timeout { timeout }))
+    }
+}
+
+fn classify_answer(answer: &QueryResponse) -> Disposition {
+    match answer {
+        QueryResponse::Verdict(_) => Disposition::Final,
+        QueryResponse::NotEnoughMembers(refusal) => {
+            Disposition::for_refusal(refusal.is_final, refusal.cause)
+        }
+    }
+}
+
+fn classify_error(error: &ClientError) -> Disposition {
+    match error {
+        _ if !error.is_transient() => Disposition::Final,
+        ClientError::Problem { retry_after, .. } => Disposition::Transient {
+            retry_after: retry_after.unwrap_or_default(),
+        },
+        _ => Disposition::NoResponse,
     }
 }

@@ -16,6 +16,22 @@ pub struct RetryPolicy {
     pub hedge_delay: Duration,
 }
 
+impl RetryPolicy {
+    /// The default for queries. A running node answers within 200 ms, so healthy queries are never hedged.
+    pub const FOR_QUERIES: Self = Self {
+        timeout: Duration::from_secs(1),
+        hedge_delay: Duration::from_millis(220),
+    };
+    /// The default for other calls. An acknowledgement takes up to 1.5 s, and the timeout allows for a leader election.
+    pub const FOR_REPORTS: Self = Self {
+        timeout: Duration::from_secs(15),
+        hedge_delay: Duration::from_secs(2),
+    };
+}
+
+/// A paused node is detected after twice this, which leaves 160 ms for the attempt at another node.
+pub const DEFAULT_PROBE_DELAY: Duration = Duration::from_millis(20);
+
 /// Settings of a [`crate::Client`].
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -29,6 +45,9 @@ pub struct ClientConfig {
     pub query_policy: RetryPolicy,
     /// Timing of all other calls.
     pub report_policy: RetryPolicy,
+    /// Time without any response after which a node with a query in flight gets `GET /readyz`. If it stays silent
+    /// for as long again, plus two round trips, its queries also go to another node.
+    pub probe_delay: Duration,
     /// Number of times that a query is repeated after a refusal with `final: false`. Each may add
     /// 200 ms, so use 0 if a payment cannot wait.
     pub provisional_refusal_retries: u32,
@@ -44,16 +63,9 @@ impl ClientConfig {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             ca_certificates_pem: None,
-            // A running node answers within 200 ms, so healthy queries are never hedged.
-            query_policy: RetryPolicy {
-                timeout: Duration::from_secs(1),
-                hedge_delay: Duration::from_millis(220),
-            },
-            // Long enough for the member's store to elect a new leader.
-            report_policy: RetryPolicy {
-                timeout: Duration::from_secs(15),
-                hedge_delay: Duration::from_secs(2),
-            },
+            query_policy: RetryPolicy::FOR_QUERIES,
+            report_policy: RetryPolicy::FOR_REPORTS,
+            probe_delay: DEFAULT_PROBE_DELAY,
             provisional_refusal_retries: 1,
         }
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use nilhaven_api::{Problem, ProblemCode};
 
+use crate::failover::is_transient_status;
+
 /// A failed call. If [`Self::is_transient`], the request may or may not have taken effect, and
 /// repeating it with the same ID is safe.
 #[derive(Debug, thiserror::Error)]
@@ -54,7 +56,6 @@ impl ClientError {
 
     /// Returns whether the same request may succeed later or at another node.
     pub fn is_transient(&self) -> bool {
-        let is_transient_status = |status: u16| matches!(status, 408 | 429 | 500..);
         match self {
             Self::Problem { problem, .. } => is_transient_status(problem.status),
             Self::UnexpectedResponse { status, .. } => is_transient_status(*status),

@@ -24,12 +24,12 @@ mod client;
 mod config;
 mod data_management;
 mod error;
-mod failover;
+pub mod failover;
 mod node;
 mod request;
 
 pub use client::Client;
-pub use config::{ClientConfig, ConfigError, RetryPolicy};
+pub use config::{ClientConfig, ConfigError, DEFAULT_PROBE_DELAY, RetryPolicy};
 pub use error::ClientError;
 pub use nilhaven_api as api;
 pub use node::NodeClient;

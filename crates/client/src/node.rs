@@ -14,7 +14,7 @@ use reqwest::{
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use crate::{ClientConfig, ClientError, ConfigError, request::Request};
+use crate::{ClientConfig, ClientError, ConfigError, failover::Probe, request::Request};
 
 /// A client for one member node or aggregator. It never retries. Clones share connections.
 #[derive(Clone)]
@@ -198,6 +198,17 @@ impl NodeClient {
         ClientError::UnexpectedResponse {
             url: self.url().to_owned(),
             status,
+        }
+    }
+}
+
+impl Probe for NodeClient {
+    async fn probe_readiness(&self, timeout: Duration) -> Option<u16> {
+        match self.clone().with_timeout(timeout).check_ready().await {
+            Ok(()) => Some(200),
+            Err(ClientError::Problem { problem, .. }) => Some(problem.status),
+            Err(ClientError::UnexpectedResponse { status, .. }) => Some(status),
+            Err(_) => None,
         }
     }
 }

@@ -80,6 +80,7 @@ async fn start_nodes(steps: impl Into<VecDeque<Step>>) -> (ClientConfig, Request
                     .expect("no request after the last step"),
             )
         });
+        let router = router.route("/readyz", axum::routing::get(std::future::pending::<()>));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(format!("http://{}", listener.local_addr().unwrap()));
         tokio::spawn(axum::serve(listener, router).into_future());
@@ -89,6 +90,7 @@ async fn start_nodes(steps: impl Into<VecDeque<Step>>) -> (ClientConfig, Request
         timeout: NEVER,
         hedge_delay: NEVER,
     };
+    config.probe_delay = NEVER;
     (config, log)
 }
 

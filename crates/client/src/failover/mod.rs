@@ -1,0 +1,93 @@
+//! Retries, hedging and node selection, over any HTTP implementation. [`crate::Client`] is built on it.
+
+mod budget;
+mod call;
+mod health;
+
+use std::{
+    sync::Arc,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use nilhaven_api::RefusalCause;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use self::budget::AttemptBudget;
+pub use self::call::{CallOptions, Completion};
+use self::health::MonitoredNode;
+
+/// A client for one node, as far as the pool itself uses it.
+pub trait Probe: Send + Sync + 'static {
+    /// Returns the HTTP status of `GET /readyz`, or `None` without a response within `timeout`.
+    fn probe_readiness(&self, timeout: Duration) -> impl Future<Output = Option<u16>> + Send;
+}
+
+/// What the result of an attempt means for its call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disposition {
+    /// A success or a permanent error, which ends the call.
+    Final,
+    /// A provisional refusal with the cause `overloaded`.
+    Overloaded,
+    /// Any other provisional refusal.
+    Provisional,
+    /// An error response that may not recur.
+    Transient {
+        /// The `Retry-After` header, or zero.
+        retry_after: Duration,
+    },
+    /// The node was not reached.
+    NoResponse,
+}
+
+impl Disposition {
+    /// Classifies a refusal by its `final` and `cause` fields.
+    pub fn for_refusal(is_final: bool, cause: RefusalCause) -> Self {
+        match cause {
+            _ if is_final => Self::Final,
+            RefusalCause::Overloaded => Self::Overloaded,
+            _ => Self::Provisional,
+        }
+    }
+}
+
+/// Returns whether a request that got HTTP `status` may succeed later or at another node.
+pub fn is_transient_status(status: u16) -> bool {
+    matches!(status, 408 | 429 | 500..)
+}
+
+/// One member's nodes and their health.
+pub struct NodePool<N> {
+    nodes: Vec<Arc<MonitoredNode<N>>>,
+    budget: Mutex<AttemptBudget>,
+    next_offset: AtomicUsize,
+}
+
+impl<N: Probe> NodePool<N> {
+    /// See [`crate::ClientConfig::probe_delay`]. Panics if `clients` is empty.
+    pub fn new(clients: Vec<N>, probe_delay: Duration) -> Self {
+        let create_node = |client| Arc::new(MonitoredNode::new(client, probe_delay));
+        Self {
+            // Short-lived processes would otherwise all use the first node.
+            next_offset: AtomicUsize::new(rand::random_range(0..clients.len())),
+            nodes: clients.into_iter().map(create_node).collect(),
+            budget: Mutex::new(AttemptBudget::new(Instant::now())),
+        }
+    }
+
+    /// Returns the node indexes by health. The healthiest start with `preferred_node`, or else rotate between calls.
+    fn order_nodes(&self, preferred_node: Option<usize>) -> impl Iterator<Item = usize> {
+        let healths = self.nodes.iter().map(MonitoredNode::check_health);
+        let mut nodes: SmallVec<[_; 8]> = healths.zip(0..).collect();
+        nodes.sort_unstable();
+        let best_count = nodes.partition_point(|node| node.0 == nodes[0].0);
+        let best = &mut nodes[..best_count];
+        let offset = (best.iter().position(|node| Some(node.1) == preferred_node))
+            .unwrap_or_else(|| self.next_offset.fetch_add(1, Ordering::Relaxed) % best_count);
+        best.rotate_left(offset);
+        nodes.into_iter().map(|(_, index)| index)
+    }
+}
