@@ -13,13 +13,16 @@ pub struct ManifestReceipt {
 }
 
 /// Body of `PUT /v1/injection`, which replaces all injected faults of a local cluster's node.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Injection {
     /// Cuts traffic from other nodes.
     pub partition_inbound: bool,
     /// Cuts traffic to other nodes.
     pub partition_outbound: bool,
+    /// Limits both partitions to the nodes of the members with these IDs. `None` means all peers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition_members: Option<Vec<u16>>,
     /// Extra one-way delay on all links.
     pub link_delay_ms: u32,
     /// Extra delay of the scorer; no effect on an aggregator.

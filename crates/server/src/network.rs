@@ -8,7 +8,7 @@ use anyhow::Context as _;
 use nilhaven_api::Injection;
 use nilhaven_config::{InjectionSection, TlsIdentity};
 use nilhaven_http::InjectionDisabled;
-use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, NodeId};
+use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, MemberId, NodeId};
 use nilhaven_protocol::message::{Message, Outbox, WIRE_PROTOCOL};
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
 use parking_lot::Mutex;
@@ -162,6 +162,9 @@ impl Network {
     /// Applies the link faults of `injection`.
     pub fn set_injection(&self, injection: &Injection) -> Result<(), InjectionDisabled> {
         let faults = self.faults.as_ref().ok_or(InjectionDisabled)?;
+        let members = injection.partition_members.as_ref();
+        faults
+            .set_partition_members(members.map(|ids| ids.iter().copied().map(MemberId).collect()));
         faults.set_partition(injection.partition_inbound, injection.partition_outbound);
         faults.set_extra_delay(Duration::from_millis(injection.link_delay_ms.into()));
         Ok(())
@@ -170,8 +173,6 @@ impl Network {
 
 #[cfg(test)]
 mod tests {
-    use nilhaven_manifest::MemberId;
-
     use super::*;
 
     #[test]

@@ -89,6 +89,7 @@ fn main() -> anyhow::Result<()> {
         policy: Default::default(),
         scorers: (0..40).map(ScorerConfig::create_for_member).collect(),
         reference_unix_day: 20_000,
+        key_holders: Vec::new(),
         has_fresh_lane: false,
     };
     let query_ids = QueryIds {

@@ -95,6 +95,9 @@ impl Rules {
             policy: manifest.policy,
             scorers: cluster.scorers.clone(),
             reference_unix_day,
+            key_holders: (manifest.assign_holders().iter())
+                .map(|holders| holders.key.iter().map(|&index| index as u16).collect())
+                .collect(),
             has_fresh_lane: true,
         }
     }

@@ -13,11 +13,33 @@ pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The fields of a node's status that the monitor reads.
+/// The fields of a node's status that decide whether a run can start.
+#[derive(Deserialize)]
+struct Readiness {
+    ready: bool,
+    /// Absent on an aggregator.
+    coverage: Option<Coverage>,
+}
+
+#[derive(Deserialize)]
+struct Coverage {
+    covered: bool,
+    reason: Option<String>,
+}
+
+impl Readiness {
+    fn is_ready_and_covered(&self) -> bool {
+        let is_settled = |coverage: &Coverage| {
+            coverage.covered || coverage.reason.as_deref() == Some("no_holders")
+        };
+        self.ready && self.coverage.as_ref().is_none_or(is_settled)
+    }
+}
+
+/// The fields of a node's status that are sampled.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
 struct NodeCounters {
-    ready: bool,
     uptime_s: u64,
     cpu_us: u64,
     kernel_cpu_us: u64,
@@ -104,27 +126,27 @@ impl Monitor {
         })
     }
 
-    /// Waits until every node has been ready once. Returns those that were not within `timeout`.
-    pub async fn wait_until_ready(&self, timeout: Duration) -> Vec<Target> {
+    /// Waits until every node has once been ready, with its member covered. After `timeout`, it logs the others.
+    pub async fn wait_until_covered(&self, timeout: Duration) {
         let poll_node = async |(target, client): &(Target, NodeClient)| {
             let poll = async {
-                while !fetch_counters(client)
-                    .await
-                    .is_some_and(|counters| counters.ready)
+                while !(client.fetch_json("/v1/status", STATUS_TIMEOUT).await)
+                    .is_ok_and(|status: Readiness| status.is_ready_and_covered())
                 {
                     tokio::time::sleep(READINESS_POLL_INTERVAL).await;
                 }
             };
-            tokio::time::timeout(timeout, poll)
-                .await
-                .err()
-                .map(|_| *target)
+            let result = tokio::time::timeout(timeout, poll).await;
+            result.is_err().then_some(*target)
         };
-        futures::future::join_all(self.nodes.iter().map(poll_node))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+        let results = futures::future::join_all(self.nodes.iter().map(poll_node)).await;
+        let nodes: Vec<Target> = results.into_iter().flatten().collect();
+        if !nodes.is_empty() {
+            tracing::warn!(
+                ?nodes,
+                "starting although some nodes are not ready or not covered after {timeout:?}"
+            );
+        }
     }
 
     /// Samples all nodes until the end of `measured`.

@@ -36,7 +36,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 const START_DELAY: Duration = Duration::from_secs(3);
 /// How long after the measured interval a shard may take to read its reports back and to send its record.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long the collector waits for all nodes. It then starts anyway, since some may be down on purpose.
+/// How long the collector waits for all nodes to be ready and covered. It then starts anyway, since some may be down on purpose.
 const READY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The first message of a shard. The collector replies with `Result<(), String>`.
@@ -114,10 +114,7 @@ impl RemoteRun {
         let origin = Instant::now();
         let mut shards = self.accept_shards(listener, shard_count, origin)?;
         let (runtime, monitor) = (create_runtime()?, Monitor::new(&self.deployment)?);
-        let unready = runtime.block_on(monitor.wait_until_ready(READY_TIMEOUT));
-        if !unready.is_empty() {
-            tracing::warn!(?unready, "starting although some nodes are not ready");
-        }
+        runtime.block_on(monitor.wait_until_covered(READY_TIMEOUT));
 
         let (clock, query_ids) = RunClock::start_after(START_DELAY);
         let start = Start {

@@ -160,7 +160,12 @@ fn slow_node_is_hedged_and_every_response_is_recorded() {
     let slow = Behavior::AnswerAfter(Duration::from_secs(2));
     let (traffic, load) = run_against(
         [slow; 3],
-        &["queries.client_hedge_ms=10"],
+        // Few enough queries for the budget of 10 hedges a second.
+        &[
+            "queries.client_hedge_ms=10",
+            "queries.rate=2",
+            "duration_s=3",
+        ],
         LoadOptions::default(),
     );
     let query_count = traffic.iter_arrivals(0).count();
@@ -171,7 +176,7 @@ fn slow_node_is_hedged_and_every_response_is_recorded() {
 
     let whole_run = Interval {
         start_us: 0,
-        end_us: 1_000_000,
+        end_us: 4_000_000,
     };
     let stopped_nodes = [(0, 0), (0, 1), (0, 2), (1, 0)]
         .map(|(member, node)| (Target::MemberNode { member, node }, whole_run));

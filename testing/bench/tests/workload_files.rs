@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use nilhaven_bench::workload::{Disk, EventKind, Workload, WorkloadError, load_workload};
+use nilhaven_bench::workload::{
+    Disk, EventKind, EventPlan, Workload, WorkloadError, load_workload,
+};
 
 fn get_workloads_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")
@@ -110,4 +112,22 @@ fn serialized_workload_loads_unchanged() {
     let path = directory.path().join("resolved.toml");
     fs::write(&path, toml::to_string(&workload).unwrap()).unwrap();
     assert_eq!(load_workload(&path, &[]).unwrap(), workload);
+}
+
+#[test]
+fn from_members_selects_members_for_a_partition_of_aggregators() {
+    let plan = EventPlan::new(&load_named("partial-partition.toml", &[]).unwrap());
+    let sizes = (plan.events.iter()).map(|event| (event.nodes.len(), event.members.len()));
+    assert_eq!(sizes.collect::<Vec<_>>(), [(1, 27), (2, 27)]);
+    for assignment in [
+        "events.0.from_members=0",
+        "events.0.from_members=41",
+        "events.0.role=member_node",
+    ] {
+        let error = load_named("partial-partition.toml", &[assignment]).unwrap_err();
+        assert!(
+            error.to_string().contains("events[0].from_members"),
+            "{error}"
+        );
+    }
 }

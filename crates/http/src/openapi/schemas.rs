@@ -367,6 +367,11 @@ fn build_admin_schemas() -> Value {
             "properties": {
                 "partition_inbound": flag,
                 "partition_outbound": flag,
+                "partition_members": {
+                    "type": ["array", "null"],
+                    "items": {"type": "integer", "minimum": 0, "maximum": u16::MAX},
+                    "description": "Limits both partitions to the members with these IDs.",
+                },
                 "link_delay_ms": delay,
                 "scoring_delay_ms": delay,
             },

@@ -128,7 +128,7 @@ impl<B: NodeBackend> NodeRoutes<B> {
         let injection: Injection =
             parse_json(&request.into_body().read_all(MAX_BODY_BYTES).await?)?;
         self.backend
-            .set_injection(injection)
+            .set_injection(injection.clone())
             .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;
         Ok(create_json_response(&injection))
     }

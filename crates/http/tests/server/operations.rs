@@ -155,7 +155,15 @@ async fn injection_is_not_found_unless_the_backend_allows_it() {
         .assert_problem(404, "not_found", None);
     *node.backend.injection.lock() = Some(Injection::default());
     assert_eq!(node.send_request(line, &body).await.status, 200);
-    assert_eq!(node.backend.injection.lock().unwrap().link_delay_ms, 5);
+    assert_eq!(
+        node.backend
+            .injection
+            .lock()
+            .as_ref()
+            .unwrap()
+            .link_delay_ms,
+        5
+    );
 }
 
 #[tokio::test]

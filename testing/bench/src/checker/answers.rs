@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use nilhaven_api::Verdict;
+use nilhaven_api::{Cover, Verdict};
 
 use super::cohorts::{Cohorts, CountedSet};
 use super::levels::{LevelModel, LevelRange, is_sum_possible};
@@ -125,7 +125,11 @@ impl AnswerChecker<'_> {
             return Ok(None);
         };
         let reject = |cause| Mismatch(ViolationKind::InvalidDecision, cause);
-        if let Some(cover) = covered.iter().find(|cover| cover.owner == cover.key_holder) {
+        let has_valid_key_holder = |cover: &Cover| {
+            let holders = self.rules.key_holders.get(usize::from(cover.owner));
+            holders.is_some_and(|holders| holders.contains(&cover.key_holder))
+        };
+        if let Some(cover) = covered.iter().find(|cover| !has_valid_key_holder(cover)) {
             return Err(reject(format!(
                 "{cover:?} names no key holder of the owner"
             )));

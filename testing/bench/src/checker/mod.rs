@@ -42,6 +42,9 @@ pub struct Rules {
     pub scorers: Vec<ScorerConfig>,
     /// The date from which the ages of synthetic reports count.
     pub reference_unix_day: u32,
+    /// Each member's key holders.
+    #[serde(default)]
+    pub key_holders: Vec<Vec<u16>>,
     /// Whether the cluster ran release 0.2.0, in which a live member outside the set could add a recent report.
     #[serde(default)]
     pub has_fresh_lane: bool,

@@ -1,25 +1,44 @@
-//! Failover and hedging over the nodes of one member.
+//! The shipped client's failover, on the load generator's own connections.
 
-use std::pin::pin;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use futures::future::Either;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
+use http::Method;
+use nilhaven_client::failover::{CallOptions, Disposition, NodePool, Probe, is_transient_status};
+use nilhaven_client::{DEFAULT_PROBE_DELAY, RetryPolicy};
 use tokio::time::timeout;
 
 use super::{HttpVersion, NodeClient, Request, Response};
 use crate::{BenchError, NodeEndpoint};
 
-/// How long a client waits after its last attempt. It outlasts a typical pause, so late answers are checked too.
+/// How long attempts continue after their call. It outlasts a typical pause, so late answers are checked too.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// The status of a node that cannot serve the request now.
-const SERVICE_UNAVAILABLE: u16 = 503;
+/// The `Retry-After` that nodes send with a transient error.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct MemberClient {
-    nodes: Vec<NodeClient>,
-    hedge_delay: Duration,
+    pool: NodePool<NodeClient>,
+    query_policy: RetryPolicy,
+}
+
+impl Probe for NodeClient {
+    async fn probe_readiness(&self, timeout: Duration) -> Option<u16> {
+        let request = Request::new(Method::GET, "/readyz", "");
+        Some(self.fetch_response(&request, timeout).await.ok()?.status)
+    }
+}
+
+impl Response {
+    pub(crate) fn classify_status(&self) -> Disposition {
+        if is_transient_status(self.status) {
+            Disposition::Transient {
+                retry_after: RETRY_AFTER,
+            }
+        } else {
+            Disposition::Final
+        }
+    }
 }
 
 impl MemberClient {
@@ -32,96 +51,89 @@ impl MemberClient {
             .iter()
             .map(|endpoint| NodeClient::new(endpoint, version));
         Ok(Self {
-            nodes: nodes.collect::<Result<_, _>>()?,
-            hedge_delay,
+            pool: NodePool::new(nodes.collect::<Result<_, _>>()?, DEFAULT_PROBE_DELAY),
+            query_policy: RetryPolicy {
+                timeout: (hedge_delay * endpoints.len() as u32)
+                    .clamp(RetryPolicy::FOR_QUERIES.timeout, REQUEST_TIMEOUT),
+                hedge_delay,
+            },
         })
     }
 
-    /// Sends `request` to `first_node`. After a failed connection, status 503 or the hedge delay, sends it to the next
-    /// node too, until one has responded or all have been tried. Calls `handle_response` for every response but 503,
-    /// and returns when no attempt is in flight.
+    /// Sends a query. A provisional refusal is its answer, as for a payment that cannot wait. `handle_response` gets
+    /// the node that was tried first, which is also the return value.
+    pub(crate) fn send_query<T>(
+        &self,
+        preferred_node: u8,
+        request: &Request,
+        parse_response: impl Fn(Response) -> (T, Disposition),
+        handle_response: impl FnMut(T, u8),
+    ) -> impl Future<Output = u8> {
+        let options = CallOptions {
+            policy: self.query_policy,
+            is_query: true,
+            provisional_retries: 0,
+            preferred_node: Some(preferred_node.into()),
+        };
+        self.execute_call(options, request, parse_response, handle_response)
+    }
+
+    /// Sends a request on a report.
     pub(crate) async fn send_request(
         &self,
-        first_node: u8,
+        preferred_node: u8,
         request: &Request,
         mut handle_response: impl FnMut(Response),
     ) {
-        let first_node = usize::from(first_node) % self.nodes.len();
-        let mut first_attempt = pin!(self.try_node(first_node, request));
-        let first_timeout = self.select_timeout(self.nodes.len() > 1);
-        let silent_attempt = match timeout(first_timeout, first_attempt.as_mut()).await {
-            Ok(Some(response)) => return handle_response(response),
-            Ok(None) => None,
-            Err(_) if self.nodes.len() == 1 => return self.nodes[first_node].disconnect(),
-            Err(_) => Some(first_attempt),
+        let options = CallOptions {
+            policy: RetryPolicy::FOR_REPORTS,
+            is_query: false,
+            provisional_retries: 0,
+            preferred_node: Some(preferred_node.into()),
         };
-        // Boxed, so that the usual request neither allocates nor reserves memory for further attempts.
-        Box::pin(self.try_other_nodes(first_node, silent_attempt, request, handle_response)).await;
-    }
-
-    /// Returns `None` after a failed connection or status 503.
-    fn try_node(&self, node: usize, request: &Request) -> impl Future<Output = Option<Response>> {
-        self.nodes[node].send_request(request).map(|result| {
-            result
-                .ok()
-                .filter(|response| response.status != SERVICE_UNAVAILABLE)
+        let classify_response = |response: Response| {
+            let disposition = response.classify_status();
+            (response, disposition)
+        };
+        self.execute_call(options, request, classify_response, |response, _| {
+            handle_response(response)
         })
+        .await;
     }
 
-    fn select_timeout(&self, may_hedge: bool) -> Duration {
-        if may_hedge {
-            self.hedge_delay
-        } else {
-            REQUEST_TIMEOUT
-        }
-    }
-
-    /// Continues after the attempt at `first_node` has failed, or is still in flight as `silent_attempt`.
-    async fn try_other_nodes(
+    /// Calls `handle_response` for the call's result, and then for the responses to the attempts that are still in flight.
+    async fn execute_call<T>(
         &self,
-        first_node: usize,
-        silent_attempt: Option<impl Future<Output = Option<Response>>>,
+        options: CallOptions,
         request: &Request,
-        mut handle_response: impl FnMut(Response),
-    ) {
-        let node_count = self.nodes.len();
-        let mut untried_nodes = (1..node_count).map(|offset| (first_node + offset) % node_count);
-        let add_node_index =
-            |node: usize, attempt: Either<_, _>| async move { (node, attempt.await) };
-        let mut attempts = FuturesUnordered::new();
-        let mut silent_nodes = 0_u32;
-        if let Some(attempt) = silent_attempt {
-            silent_nodes |= 1 << first_node;
-            attempts.push(add_node_index(first_node, Either::Left(attempt)));
-        }
-        let mut has_response = false;
-        loop {
-            if !has_response && let Some(node) = untried_nodes.next() {
-                silent_nodes |= 1 << node;
-                attempts.push(add_node_index(
-                    node,
-                    Either::Right(self.try_node(node, request)),
-                ));
-            }
-            if attempts.is_empty() {
-                return;
-            }
-            let may_hedge = !has_response && untried_nodes.len() > 0;
-            match timeout(self.select_timeout(may_hedge), attempts.next()).await {
-                Ok(Some((node, response))) => {
-                    silent_nodes &= !(1 << node);
-                    if let Some(response) = response {
-                        has_response = true;
-                        handle_response(response);
+        parse_response: impl Fn(Response) -> (T, Disposition),
+        mut handle_response: impl FnMut(T, u8),
+    ) -> u8 {
+        const UNSET: u8 = u8::MAX;
+        let (first_node, parse_response) = (AtomicU8::new(UNSET), &parse_response);
+        let mut completion = self
+            .pool
+            .execute_call(options, |index, node| {
+                if first_node.load(Ordering::Relaxed) == UNSET {
+                    first_node.store(index as u8, Ordering::Relaxed);
+                }
+                async move {
+                    match node.send_request(request).await.map(parse_response) {
+                        Ok((response, disposition)) => (Some(response), disposition),
+                        Err(_) => (None, Disposition::NoResponse),
                     }
                 }
-                Err(_) if may_hedge => {}
-                Ok(None) | Err(_) => break,
+            })
+            .await;
+        let first_node = first_node.load(Ordering::Relaxed);
+        if let Some(response) = completion.result.flatten() {
+            handle_response(response, first_node);
+        }
+        while let Ok(Some(result)) = timeout(REQUEST_TIMEOUT, completion.remaining.next()).await {
+            if let Some(response) = result {
+                handle_response(response, first_node);
             }
         }
-        // A host that lost power closes no connection, so a silent one must not be reused.
-        for node in (0..node_count).filter(|node| silent_nodes & 1 << node != 0) {
-            self.nodes[node].disconnect();
-        }
+        first_node
     }
 }

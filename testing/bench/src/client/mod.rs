@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
-pub(crate) use self::failover::{MemberClient, REQUEST_TIMEOUT};
+pub(crate) use self::failover::{MemberClient, REQUEST_TIMEOUT, RETRY_AFTER};
 use crate::{BenchError, NodeEndpoint};
 
 /// The HTTP version of the load generator.
@@ -168,18 +168,22 @@ impl NodeClient {
         }
     }
 
+    async fn fetch_response(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+        let Ok(result) = tokio::time::timeout(timeout, self.send_request(request)).await else {
+            // A host that lost power closes no connection, so a silent one must not be reused.
+            self.disconnect();
+            return Err(io::ErrorKind::TimedOut.into());
+        };
+        result
+    }
+
     /// Returns the body of a 2xx response. Any other status is an error, and so is a timeout.
     pub(crate) async fn fetch_body(
         &self,
         request: &Request,
         timeout: Duration,
     ) -> io::Result<Bytes> {
-        let Ok(result) = tokio::time::timeout(timeout, self.send_request(request)).await else {
-            // A host that lost power closes no connection, so a silent one must not be reused.
-            self.disconnect();
-            return Err(io::ErrorKind::TimedOut.into());
-        };
-        let Response { status, body } = result?;
+        let Response { status, body } = self.fetch_response(request, timeout).await?;
         if !(200..300).contains(&status) {
             return Err(io::Error::other(format!(
                 "HTTP status {status}: {}",

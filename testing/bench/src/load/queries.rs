@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use http::Method;
 use nilhaven_api::{RefusalCause, Verdict};
+use nilhaven_client::failover::Disposition;
 use serde::Deserialize;
 use smallvec::SmallVec;
 use uuid::Uuid;
@@ -91,33 +92,39 @@ impl Worker {
         };
         let lag_us = clamp_to_u32(self.clock.get_time_us().saturating_sub(scheduled_us));
         let mut is_flagged = None;
-        let handle_response = |response: Response| {
-            let latency_us = clamp_to_u32(self.clock.get_time_us().saturating_sub(arrival.time_us));
+        let parse_response = |response: Response| {
             let outcome = parse_outcome(&response, query_id);
+            let disposition = match outcome {
+                Outcome::Refusal { is_final, cause } => Disposition::for_refusal(is_final, cause),
+                _ => response.classify_status(),
+            };
+            ((outcome, crc32fast::hash(&response.body)), disposition)
+        };
+        let handle_response = |(outcome, body_checksum), first_node| {
+            let latency_us = clamp_to_u32(self.clock.get_time_us().saturating_sub(arrival.time_us));
             if let Outcome::Verdict { sums, .. } = &outcome {
                 is_flagged = Some(!sums.is_empty());
             }
-            let body_checksum = crc32fast::hash(&response.body);
             let is_first = std::mem::take(&mut is_first);
             self.record.lock().queries.push(QueryRecord {
                 arrival,
                 is_first,
-                first_node: node,
+                first_node,
                 latency_us,
                 lag_us,
                 body_checksum,
                 outcome,
             });
         };
-        self.clients[usize::from(arrival.member)]
-            .send_request(node, &request, handle_response)
+        let first_node = self.clients[usize::from(arrival.member)]
+            .send_query(node, &request, parse_response, handle_response)
             .await;
         if is_first {
             let (latency_us, outcome) = (REQUEST_TIMEOUT.as_micros() as u32, Outcome::NoResponse);
             self.record.lock().queries.push(QueryRecord {
                 arrival,
                 is_first,
-                first_node: node,
+                first_node,
                 latency_us,
                 lag_us,
                 body_checksum: 0,

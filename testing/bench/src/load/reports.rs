@@ -1,7 +1,6 @@
 //! Saves, retries, probes and retracts reports.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use http::Method;
 use nilhaven_api::{Category, Identifier, ReportRequest};
@@ -10,13 +9,11 @@ use tokio::sync::Notify;
 
 use super::Worker;
 use super::queries::Attempt;
-use crate::client::{Request, Response};
+use crate::client::{RETRY_AFTER, Request, Response};
 use crate::record::{MAX_PROBES_PER_REPORT, PROBE_STREAM, ReportRecord, VISIBILITY_LIMIT_US};
 use crate::workload::{Arrival, PlannedReport};
 use crate::{QueryIds, SYNTHETIC_CURRENCY};
 
-/// Time between rounds of attempts at a write; the `Retry-After` that nodes send.
-const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A write that is not acknowledged this long after the measured interval is abandoned.
 const WRITE_GRACE_US: u64 = 3_000_000;
 const PROBE_INTERVAL_US: u64 = 200_000;
@@ -148,7 +145,7 @@ impl ReportTask<'_> {
             if is_settled || worker.clock.get_time_us() > deadline_us {
                 return;
             }
-            tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 

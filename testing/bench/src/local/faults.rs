@@ -31,7 +31,7 @@ pub(super) struct FaultRecord {
 }
 
 /// The combined effect of the events that are active on one node.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct NodeState {
     is_down: bool,
     /// SIGKILL instead of SIGTERM.
@@ -59,7 +59,12 @@ impl NodeState {
                     };
                 }
                 EventKind::Pause { .. } => state.is_paused = true,
-                EventKind::Partition { direction, .. } => {
+                EventKind::Partition {
+                    direction,
+                    from_members,
+                    ..
+                } => {
+                    state.extend_partition(from_members.map(|_| event.members.as_slice()));
                     state.injection.partition_inbound |= direction != Direction::Outbound;
                     state.injection.partition_outbound |= direction != Direction::Inbound;
                 }
@@ -75,6 +80,19 @@ impl NodeState {
             }
         }
         state
+    }
+
+    /// Adds `members`, or with `None` all nodes, to the peers that the node is cut off from.
+    fn extend_partition(&mut self, members: Option<&[u16]>) {
+        let injection = &mut self.injection;
+        let is_first = !injection.partition_inbound && !injection.partition_outbound;
+        let earlier = injection
+            .partition_members
+            .take()
+            .or(is_first.then(Vec::new));
+        injection.partition_members = earlier
+            .zip(members)
+            .map(|(earlier, members)| [&earlier, members].concat());
     }
 }
 
@@ -200,7 +218,7 @@ impl NodeDriver<'_> {
             if !is_running {
                 down_since_us.get_or_insert(clock.get_time_us());
             }
-            if let Err(error) = self.change_state(state, next, time_us) {
+            if let Err(error) = self.change_state(state, &next, time_us) {
                 record.failures.push(format!(
                     "node {} at {:.1} s: {error}",
                     self.info.name,
@@ -224,7 +242,7 @@ impl NodeDriver<'_> {
     fn change_state(
         &self,
         mut current: NodeState,
-        next: NodeState,
+        next: &NodeState,
         time_us: u64,
     ) -> Result<(), BenchError> {
         let (cluster, name) = (self.cluster, self.info.name.as_str());
@@ -250,7 +268,7 @@ impl NodeDriver<'_> {
             cluster.resume_node(name)?;
         }
         if has_new_injection {
-            self.send_injection(next.injection)?;
+            self.send_injection(&next.injection)?;
         }
         if next.is_paused {
             cluster.pause_node(name)?;
@@ -279,8 +297,8 @@ impl NodeDriver<'_> {
         replace().map_err(BenchError::for_file("replace", data_path))
     }
 
-    fn send_injection(&self, injection: Injection) -> Result<(), BenchError> {
-        let body = serde_json::to_vec(&injection).expect("an injection serializes to JSON");
+    fn send_injection(&self, injection: &Injection) -> Result<(), BenchError> {
+        let body = serde_json::to_vec(injection).expect("an injection serializes to JSON");
         let request = Request::new(Method::PUT, "/v1/injection", body);
         let deadline = Instant::now() + INJECTION_TIMEOUT;
         // The connection's task ends with this runtime, so the next call must not reuse it.

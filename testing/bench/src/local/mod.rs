@@ -21,6 +21,8 @@ use crate::{
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a run waits for all members to be covered. It then starts anyway.
+const COVERAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Time for the threads to start, and for faults that last the whole run to be applied.
 const START_DELAY: Duration = Duration::from_millis(300);
 /// Collecting decisions costs the aggregators CPU time, so a run of up to this length collects them afterwards,
@@ -81,11 +83,10 @@ impl LocalBench {
             &traffic.plan,
             &self.directory,
         )?;
+        let runtime = create_runtime()?;
+        runtime.block_on(Monitor::new(&self.deployment)?.wait_until_covered(COVERAGE_TIMEOUT));
         let (clock, query_ids) = RunClock::start_after(START_DELAY);
-        let (runtime, collector) = (
-            create_runtime()?,
-            DecisionCollector::new(&self.deployment.aggregators, query_ids)?,
-        );
+        let collector = DecisionCollector::new(&self.deployment.aggregators, query_ids)?;
 
         let (observed, fault_record) = thread::scope(|scope| {
             let fault_thread = scope.spawn(|| faults.apply_plan(clock));

@@ -90,6 +90,8 @@ pub enum EventKind {
         /// The traffic that is dropped.
         #[serde(default)]
         direction: Direction,
+        /// Cuts aggregators off from only that many members.
+        from_members: Option<u16>,
     },
     /// An extra one-way delay on every link of some nodes.
     LinkDelay {

@@ -59,7 +59,7 @@ pub struct PlannedEvent {
     pub kind: EventKind,
     /// When it applies. It ends with the measured interval at the latest.
     pub interval: Interval,
-    /// The members involved, in ascending order.
+    /// The members involved, in ascending order. With `from_members`, those that the nodes are cut off from.
     pub members: Vec<u16>,
     /// The nodes involved, in ascending order.
     pub nodes: Vec<Target>,
@@ -105,7 +105,14 @@ impl EventPlan {
                     .collect(),
                 generator: create_generator(workload.seed, Purpose::EventTargets, index as u64),
             };
-            let (members, nodes) = selector.select_targets(kind.get_selection());
+            let (mut members, nodes) = selector.select_targets(kind.get_selection());
+            if let EventKind::Partition {
+                from_members: Some(count),
+                ..
+            } = kind
+            {
+                (members, _) = selector.select_targets(Selection::Members(Some(count)));
+            }
             events.push(PlannedEvent {
                 kind,
                 interval,

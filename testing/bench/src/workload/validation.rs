@@ -205,6 +205,17 @@ impl Workload {
             EventKind::MemberSlow { delay_ms, .. } | EventKind::LinkDelay { delay_ms, .. } => {
                 check_range(&format_key("delay_ms"), delay_ms, MILLISECONDS)?;
             }
+            EventKind::Partition {
+                role,
+                from_members: Some(count),
+                ..
+            } => {
+                let key = format_key("from_members");
+                if role != Role::Aggregator {
+                    return reject(&key, "allowed only when role is aggregator");
+                }
+                check_range(&key, count, 1..=self.consortium.members)?;
+            }
             _ => {}
         }
         let consortium = &self.consortium;

@@ -96,6 +96,7 @@ impl Scenario {
                 8
             ],
             reference_unix_day: 20_000,
+            key_holders: (0..8).map(|owner| vec![(owner + 1) % 8]).collect(),
             has_fresh_lane: false,
         };
         let traffic = Traffic::new(

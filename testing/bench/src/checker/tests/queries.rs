@@ -69,7 +69,7 @@ fn covered_members_do_not_count_toward_k() {
 
 #[test]
 fn repeated_or_unknown_member_or_wrong_key_holder_is_an_invalid_decision() {
-    for (owners, key_holder) in [(&[5, 4][..], 6), (&[5, 5], 6), (&[5, 8], 6), (&[5], 5)] {
+    for (owners, key_holder) in [(&[5, 4][..], 6), (&[5, 5], 6), (&[5, 8], 6), (&[5], 7)] {
         assert_violations(&[InvalidDecision], |scenario| {
             let verdict = create_verdict_with_counts(create_counts(7, 8), 0, 0);
             scenario.add_query(1.0, 0, &[5], verdict);
