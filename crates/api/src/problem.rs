@@ -60,6 +60,7 @@ define_problem_codes! {
     InternalError = "internal_error", 500, "The node failed to process the request";
     NotSaved = "not_saved", 503, "The change is not yet saved";
     NotReady = "not_ready", 503, "The node is not ready";
+    Overloaded = "overloaded", 503, "The node has too many requests in progress";
 }
 
 impl fmt::Display for ProblemCode {

@@ -8,9 +8,11 @@ use uuid::Uuid;
 use crate::{FieldError, Identifier, ProblemCode};
 
 /// A query. It has `query_id`, or `payment_id` with `created_at`, or neither.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// `I` lets the server parse the identifiers one by one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct QueryRequest {
+pub struct QueryRequest<I = Identifier> {
     /// A UUIDv7, scoped to the member. Retries must repeat it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub query_id: Option<Uuid>,
@@ -21,13 +23,26 @@ pub struct QueryRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_at: Option<Timestamp>,
     /// 1 to 8 identifiers.
-    pub identifiers: Vec<Identifier>,
+    pub identifiers: Vec<I>,
     /// Shortens the time for which the gateway waits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u32>,
     /// If true, an invalid identifier gets an error entry instead of failing the query.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skip_invalid: Option<bool>,
+}
+
+impl Default for QueryRequest {
+    fn default() -> Self {
+        Self {
+            query_id: None,
+            payment_id: None,
+            created_at: None,
+            identifiers: Vec::new(),
+            deadline_ms: None,
+            skip_invalid: None,
+        }
+    }
 }
 
 /// The answer to a query. Both variants are sent with HTTP status 200.

@@ -3,6 +3,9 @@
 //! Implementations may write these methods as `async fn`. The server drops a method's future when
 //! an HTTP/2 client resets the stream or a connection fails, so every future must be safe to drop
 //! at any await point: a write then either happens completely or not at all.
+//!
+//! Queries and readiness checks run on the runtime that started the server. All other requests run
+//! on a low-priority runtime, so their methods must hold a lock that queries need only briefly.
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +28,11 @@ const UNSUPPORTED: &str = "this backend serves queries only";
 pub trait NodeBackend: Send + Sync + 'static {
     /// Returns whether the node has caught up and has its quorums.
     fn is_ready(&self) -> bool;
+
+    /// Returns whether the node can get verdicts, which does not require its report store.
+    fn can_serve_queries(&self) -> bool {
+        self.is_ready()
+    }
 
     /// Returns the node's state, for `/v1/status` and `/metrics`.
     fn get_status(&self) -> impl Future<Output = NodeStatus> + Send;

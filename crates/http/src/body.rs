@@ -1,17 +1,23 @@
-//! Reads request bodies within a size limit and a timeout.
+//! Reads request bodies within a size limit, a memory budget and a timeout.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::poll_immediate;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use nilhaven_api::ProblemCode;
+use nilhaven_api::limits::MAX_BODY_BYTES;
 use tokio::time::timeout;
 
+use crate::connection_table::{Budget, ConnectionState, MemoryCharge};
 use crate::response::Rejection;
 
 /// Time for which the unread remainder of a body is discarded before the connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The approximate memory of a request's task and HTTP/2 stream, which counts with its body.
+const REQUEST_STATE_BYTES: usize = 4096;
 
 /// The body of a request.
 ///
@@ -21,13 +27,19 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct RequestBody {
     /// `None` once the body has ended.
     incoming: Option<Incoming>,
+    pub(crate) connection: Arc<ConnectionState>,
     read_timeout: Duration,
 }
 
 impl RequestBody {
-    pub(crate) fn new(incoming: Incoming, read_timeout: Duration) -> Self {
+    pub(crate) fn new(
+        incoming: Incoming,
+        connection: Arc<ConnectionState>,
+        read_timeout: Duration,
+    ) -> Self {
         Self {
             incoming: (!incoming.is_end_stream()).then_some(incoming),
+            connection,
             read_timeout,
         }
     }
@@ -37,12 +49,25 @@ impl RequestBody {
         let Some(incoming) = &mut self.incoming else {
             return Ok(Bytes::new());
         };
-        let bytes = timeout(self.read_timeout, collect_frames(incoming, max_bytes))
-            .await
-            .map_err(|_| {
-                let detail = format!("the body did not arrive within {:?}", self.read_timeout);
-                Rejection::new(ProblemCode::RequestTimeout, detail)
-            })??;
+        check_size(incoming.size_hint().lower(), max_bytes)?;
+        let budget = match max_bytes {
+            0..=MAX_BODY_BYTES => Budget::SmallRequests,
+            _ => Budget::LargeRequests,
+        };
+        let first_frame = poll_immediate(read_frame(incoming)).await.transpose()?;
+        let mut bytes = first_frame.flatten().unwrap_or_default();
+        check_size(bytes.len() as u64, max_bytes)?;
+        // A body that arrived with its header, which is the usual case, needs no copy and no timer.
+        if !incoming.is_end_stream() {
+            let charge = MemoryCharge::new(self.connection.clone(), budget);
+            let collection = collect_frames(incoming, bytes, max_bytes, charge);
+            bytes = Box::pin(timeout(self.read_timeout, collection))
+                .await
+                .map_err(|_| {
+                    let detail = format!("the body did not arrive within {:?}", self.read_timeout);
+                    Rejection::new(ProblemCode::RequestTimeout, detail)
+                })??;
+        }
         self.incoming = None;
         Ok(bytes)
     }
@@ -59,32 +84,38 @@ impl Drop for RequestBody {
     }
 }
 
-async fn collect_frames(incoming: &mut Incoming, max_bytes: usize) -> Result<Bytes, Rejection> {
-    let reject_size = || {
+fn check_size(byte_count: u64, max_bytes: usize) -> Result<(), Rejection> {
+    if byte_count > max_bytes as u64 {
         let detail = format!("the body exceeds this route's limit of {max_bytes} bytes");
-        Rejection::new(ProblemCode::BodyTooLarge, detail)
-    };
-    if incoming.size_hint().lower() > max_bytes as u64 {
-        return Err(reject_size());
+        return Err(Rejection::new(ProblemCode::BodyTooLarge, detail));
     }
-    let mut buffer = BytesMut::new();
-    while let Some(frame) = incoming.frame().await {
-        let frame = frame.map_err(|error| {
-            Rejection::new(
-                ProblemCode::MalformedJson,
-                format!("the body is incomplete: {error}"),
-            )
-        })?;
-        let Ok(data) = frame.into_data() else {
-            continue;
-        };
-        if buffer.len() + data.len() > max_bytes {
-            return Err(reject_size());
-        }
-        // A body of one frame, which is the usual case, is not copied.
-        if buffer.is_empty() && incoming.is_end_stream() {
-            return Ok(data);
-        }
+    Ok(())
+}
+
+/// Returns the data of the next frame, or `None` at the end of the body.
+async fn read_frame(incoming: &mut Incoming) -> Result<Option<Bytes>, Rejection> {
+    let frame = incoming.frame().await.transpose().map_err(|error| {
+        Rejection::new(
+            ProblemCode::MalformedJson,
+            format!("the body is incomplete: {error}"),
+        )
+    })?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+async fn collect_frames(
+    incoming: &mut Incoming,
+    first_frame: Bytes,
+    max_bytes: usize,
+    mut charge: MemoryCharge,
+) -> Result<Bytes, Rejection> {
+    charge.add_bytes(REQUEST_STATE_BYTES + first_frame.len())?;
+    let mut buffer = BytesMut::from(&first_frame[..]);
+    // It would keep the connection's read buffer allocated.
+    drop(first_frame);
+    while let Some(data) = read_frame(incoming).await? {
+        check_size((buffer.len() + data.len()) as u64, max_bytes)?;
+        charge.add_bytes(data.len())?;
         buffer.extend_from_slice(&data);
     }
     Ok(buffer.freeze())

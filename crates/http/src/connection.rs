@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::ServerOptions;
 use crate::body::RequestBody;
+use crate::connection_table::ConnectionState;
 use crate::routes::{Router, answer_request};
 
 /// Limit on the size of a request header. For HTTP/1.1 it is also the read buffer's size.
@@ -67,6 +68,7 @@ impl<R: Router> ConnectionServer<R> {
     pub(crate) async fn serve_connection(
         &self,
         stream: TcpStream,
+        state: Arc<ConnectionState>,
         shutdown: watch::Receiver<()>,
     ) -> Result<(), ConnectionError> {
         stream.set_nodelay(true)?;
@@ -75,24 +77,26 @@ impl<R: Router> ConnectionServer<R> {
         match &self.acceptor {
             Some(acceptor) => {
                 let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
-                Box::pin(self.serve_requests(stream, header_deadline, shutdown)).await
+                Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await
             }
-            None => Box::pin(self.serve_requests(stream, header_deadline, shutdown)).await,
+            None => Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await,
         }
     }
 
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        state: Arc<ConnectionState>,
         header_deadline: Instant,
         mut shutdown: watch::Receiver<()>,
     ) -> Result<(), ConnectionError> {
         let has_new_request = AtomicBool::new(false);
         let service = service_fn(|request: hyper::Request<_>| {
             has_new_request.store(true, Ordering::Relaxed);
-            let request = request.map(|body| RequestBody::new(body, self.body_timeout));
+            let request =
+                request.map(|body| RequestBody::new(body, state.clone(), self.body_timeout));
             let router = self.router.clone();
-            async move { Ok::<_, Infallible>(answer_request(&*router, request).await) }
+            async move { Ok::<_, Infallible>(answer_request(router, request).await) }
         });
         let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {

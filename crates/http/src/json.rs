@@ -1,7 +1,8 @@
 //! Parses JSON bodies, and explains failures without repeating the values in them.
 
 use nilhaven_api::{FieldError, ProblemCode};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::{Deserialize, DeserializeOwned, IgnoredAny};
+use serde_json::value::RawValue;
 
 use crate::response::Rejection;
 
@@ -13,7 +14,7 @@ const MAX_QUOTED_CHARACTERS: usize = 240;
 ///
 /// The request types are not recursive and reject unknown fields, so parsing stops at the first
 /// value that is nested deeper than the schema.
-pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
+pub(crate) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
     let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
     // serde would also accept an array of the fields in declaration order.
     let is_object = body.trim_ascii_start().starts_with(b"{");
@@ -29,6 +30,21 @@ pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejectio
     let mut deserializer = serde_json::Deserializer::from_slice(body);
     serde_path_to_error::deserialize(&mut deserializer)
         .map_err(|error| describe_field_error(&error.path().to_string(), error.inner()).into())
+}
+
+/// Parses the entry at `index` of the top-level array `field`.
+pub(crate) fn parse_array_entry<T: DeserializeOwned>(
+    entry: &RawValue,
+    field: &str,
+    index: usize,
+) -> Result<T, FieldError> {
+    serde_json::from_str(entry.get()).or_else(|_| {
+        let mut deserializer = serde_json::Deserializer::from_str(entry.get());
+        serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+            let path = format!("{field}[{index}].{}", error.path());
+            describe_field_error(path.trim_end_matches('.'), error.inner())
+        })
+    })
 }
 
 fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {

@@ -6,8 +6,10 @@
 //! only tokens and retracted report IDs.
 
 mod backend;
+mod background;
 mod body;
 mod connection;
+mod connection_table;
 mod exposition;
 mod json;
 mod openapi;

@@ -21,9 +21,9 @@ impl QueryIdResolver {
     }
 
     /// Returns the ID that `request` names or implies, or else a new one.
-    pub(crate) fn resolve_query_id(
+    pub(crate) fn resolve_query_id<I>(
         &self,
-        request: &QueryRequest,
+        request: &QueryRequest<I>,
         get_unix_ms: impl FnOnce() -> u64,
     ) -> Result<Uuid, FieldError> {
         match (request.query_id, &request.payment_id, request.created_at) {

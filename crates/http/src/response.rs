@@ -9,6 +9,7 @@ use nilhaven_api::{FieldError, Problem, ProblemCode};
 use serde::Serialize;
 
 use crate::Unavailable;
+use crate::connection_table::MemoryCharge;
 
 /// A complete body, or a streamed one.
 pub(crate) type ResponseBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Unavailable>>;
@@ -34,6 +35,32 @@ pub(crate) fn create_json_response(value: &impl Serialize) -> Response {
 
 pub(crate) fn append_json(output: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(output, value).expect("API types have only string keys");
+}
+
+/// Adds the body of `response` to `charge` until it has been sent or discarded.
+pub(crate) fn charge_response(
+    mut response: Response,
+    mut charge: MemoryCharge,
+) -> Result<Response, Rejection> {
+    struct ChargedBytes {
+        bytes: Bytes,
+        _charge: MemoryCharge,
+    }
+    impl AsRef<[u8]> for ChargedBytes {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    if let Either::Left(body) = response.body_mut()
+        && let Some(bytes) = std::mem::take(body).into_inner()
+    {
+        charge.add_bytes(bytes.len())?;
+        *body = Full::new(Bytes::from_owner(ChargedBytes {
+            bytes,
+            _charge: charge,
+        }));
+    }
+    Ok(response)
 }
 
 /// A request that is answered with a problem document.

@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use nilhaven_transport::certificates::TlsIdentity;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::ConnectionServer;
+use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
 use crate::routes::{AggregatorRouter, MemberRouter, Router};
 use crate::{AggregatorBackend, MemberBackend};
 
+/// Replaces the default of 128, beyond which a connection attempt is retransmitted after 1 s.
+/// The kernel limits it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 8192;
 /// Pause after a failed `accept`, which would otherwise spin while file descriptors are exhausted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Time that [`HttpServer::shutdown`] allows for requests in progress.
@@ -27,8 +31,9 @@ pub struct ServerOptions {
     pub api_token: String,
     /// A bearer token for every route that the backend cannot revoke.
     pub recovery_token: Option<String>,
-    /// Further connections are closed as soon as they are accepted. HTTP/1.1 needs one connection
-    /// per query in progress, so the default of 8,192 allows 40,000 queries/s of 200 ms each.
+    /// A further connection evicts the oldest one that has not sent a valid token, or else is
+    /// closed. HTTP/1.1 needs one connection per query in progress, so the
+    /// default of 8,192 allows 40,000 queries/s of 200 ms each.
     pub max_connections: usize,
     /// Time from `accept` to the end of the first request header, TLS handshake included.
     pub header_timeout: Duration,
@@ -65,8 +70,8 @@ pub enum ServeError {
     /// rustls rejected the certificate or the key.
     #[error("the HTTP TLS certificate or private key is unusable: {0}")]
     Tls(#[from] rustls::Error),
-    /// The listener has no local address.
-    #[error("cannot read the HTTP listen address: {0}")]
+    /// The listener has no local address, or rejects the backlog.
+    #[error("cannot configure the HTTP listener: {0}")]
     Listener(#[from] std::io::Error),
 }
 
@@ -136,19 +141,19 @@ fn start_server(
     if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(ServeError::InvalidToken);
     }
+    rustix::net::listen(&listener, LISTEN_BACKLOG).map_err(std::io::Error::from)?;
     let acceptor = tls.map(create_tls_acceptor).transpose()?;
     let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
     let (shutdown_sender, mut shutdown) = watch::channel(());
-    let max_connections = u32::try_from(options.max_connections).unwrap_or(u32::MAX);
+    let table = Arc::new(ConnectionTable::new(options.max_connections));
+    let metrics_upkeep = crate::background::RUNTIME.spawn(run_metrics_upkeep());
     let accept_task = tokio::spawn(async move {
-        let permits = Arc::new(Semaphore::new(max_connections as usize));
         tokio::select! {
-            () = accept_connections(listener, server, &permits, shutdown.clone()) => {}
-            () = run_metrics_upkeep() => {}
+            () = accept_connections(listener, server, &table, shutdown.clone()) => {}
             _ = shutdown.changed() => {}
         }
-        // All permits are free once every connection has closed.
-        drop(permits.acquire_many(max_connections).await);
+        metrics_upkeep.abort();
+        table.wait_until_empty().await;
     });
     Ok(HttpServer {
         local_address,
@@ -179,12 +184,11 @@ fn create_tls_acceptor(identity: TlsIdentity) -> Result<TlsAcceptor, rustls::Err
 async fn accept_connections<R: Router>(
     listener: TcpListener,
     server: Arc<ConnectionServer<R>>,
-    permits: &Arc<Semaphore>,
+    table: &Arc<ConnectionTable>,
     shutdown: watch::Receiver<()>,
 ) {
-    let open_connections = metrics::gauge!("nilhaven_http_connections");
     let refused_connections = metrics::counter!("nilhaven_http_connections_refused_total");
-    loop {
+    for sequence in 0.. {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
@@ -193,19 +197,15 @@ async fn accept_connections<R: Router>(
                 continue;
             }
         };
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
+        let Some(permit) = table.acquire_permit().await else {
             refused_connections.increment(1);
             continue;
         };
         let (server, shutdown) = (server.clone(), shutdown.clone());
-        let open_connections = open_connections.clone();
-        tokio::spawn(async move {
-            open_connections.increment(1);
-            if let Err(error) = server.serve_connection(stream, shutdown).await {
+        table.spawn_connection(permit, sequence, async move |state| {
+            if let Err(error) = server.serve_connection(stream, state, shutdown).await {
                 tracing::debug!(%error, "HTTP connection ended with an error");
             }
-            open_connections.decrement(1);
-            drop(permit);
         });
     }
 }

@@ -19,7 +19,7 @@ impl Operation {
         let value = json!({"operationId": operation_id, "summary": summary, "responses": {}});
         Self {
             value,
-            problem_codes: vec![Unauthorized, NotReady],
+            problem_codes: vec![Overloaded, Unauthorized, NotReady],
         }
     }
 
@@ -247,6 +247,13 @@ fn build_node_paths() -> Value {
     let readiness = Operation::new_public("getReadiness", "Check that the node can serve")
         .with_text("It has caught up and has its quorums.", "text/plain")
         .with_problems(&[NotReady]);
+    let query_readiness =
+        Operation::new_public("getQueryReadiness", "Check that the node can serve queries")
+            .with_text(
+                "It has its quorums; its report store may be waiting.",
+                "text/plain",
+            )
+            .with_problems(&[NotReady]);
     let metrics = Operation::new("getMetrics", "Read the metrics")
         .with_field("security", json!([{}, {"bearer": []}]))
         .with_text(
@@ -264,6 +271,7 @@ fn build_node_paths() -> Value {
         "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
         "/v1/injection": {"put": injection.build()},
         "/healthz": {"get": health.build()},
+        "/readyz/queries": {"get": query_readiness.build()},
         "/readyz": {"get": readiness.build()},
         "/metrics": {"get": metrics.build()},
         "/openapi.json": {"get": document.build()},

@@ -19,6 +19,7 @@ use crate::{AggregatorBackend, ServerOptions};
 const MAX_UNIX_MS: u64 = (1 << 48) - 1;
 /// Records that are serialized before other tasks get to run.
 const RECORDS_PER_FRAME: usize = 32;
+const MAX_BUFFERED_FRAMES: usize = 4;
 
 pub(crate) struct AggregatorRouter<B> {
     node: NodeRoutes<B>,
@@ -50,7 +51,10 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
                 }
                 Ok(Frame::data(lines.into()))
             });
-        let mut response = Response::new(Either::Right(StreamBody::new(frames).boxed_unsync()));
+        // The response body is polled on the connection's thread, so a task of this runtime fills it.
+        let (sender, receiver) = futures::channel::mpsc::channel(MAX_BUFFERED_FRAMES);
+        tokio::spawn(frames.map(Ok).forward(sender));
+        let mut response = Response::new(Either::Right(StreamBody::new(receiver).boxed_unsync()));
         let content_type = HeaderValue::from_static("application/x-ndjson");
         response
             .headers_mut()
@@ -64,10 +68,7 @@ impl<B: AggregatorBackend> Router for AggregatorRouter<B> {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/v1/decisions") => {
                 let access = Access::WithoutStore(Scope::Admin);
-                self.node
-                    .authorizer
-                    .authorize(request.headers(), access)
-                    .await?;
+                self.node.authorizer.authorize(&request, access).await?;
                 self.export_decisions(request.uri())
             }
             (_, "/v1/decisions") => Ok(reject_method("GET, HEAD")),

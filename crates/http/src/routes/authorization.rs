@@ -6,6 +6,7 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
 use subtle::ConstantTimeEq;
 
+use super::Request;
 use crate::response::Rejection;
 use crate::{NodeBackend, ServerOptions};
 
@@ -47,9 +48,15 @@ impl<B: NodeBackend> Authorizer<B> {
 
     pub(super) async fn authorize(
         &self,
-        headers: &HeaderMap,
+        request: &Request,
         access: Access,
     ) -> Result<Caller, Rejection> {
+        let caller = self.check_token(request.headers(), access).await?;
+        request.body().connection.mark_authenticated();
+        Ok(caller)
+    }
+
+    async fn check_token(&self, headers: &HeaderMap, access: Access) -> Result<Caller, Rejection> {
         let token = parse_bearer_token(headers)?;
         let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
         if self.recovery_token.as_deref().is_some_and(is_equal) {

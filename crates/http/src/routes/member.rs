@@ -36,8 +36,7 @@ impl<B: MemberBackend> MemberRouter<B> {
     async fn route_other_request(&self, request: Request) -> Result<Response, Rejection> {
         let path = request.uri().path();
         let id_segment = path.strip_prefix("/v1/reports/");
-        let headers = request.headers();
-        let authorize = |access| self.node.authorizer.authorize(headers, access);
+        let authorize = |access| self.node.authorizer.authorize(&request, access);
         if let Some(name) = path.strip_prefix("/v1/tokens/") {
             if request.method() != Method::DELETE {
                 return Ok(reject_method("DELETE"));
@@ -112,10 +111,7 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let access = Access::WithoutStore(Scope::Query);
-            self.node
-                .authorizer
-                .authorize(request.headers(), access)
-                .await?;
+            self.node.authorizer.authorize(&request, access).await?;
             self.verdicts.answer_query(request.into_body()).await
         } else {
             // Boxed, so that the other handlers' state does not enlarge each query's future.

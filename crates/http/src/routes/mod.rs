@@ -11,6 +11,7 @@ mod tokens;
 mod verdicts;
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use http_body_util::{Either, Full};
 use hyper::header::{self, HeaderValue};
@@ -19,9 +20,11 @@ use nilhaven_api::{FieldError, ProblemCode};
 
 pub(crate) use self::aggregator::AggregatorRouter;
 pub(crate) use self::member::MemberRouter;
+use crate::background::run_in_background;
 use crate::body::RequestBody;
+use crate::connection_table::{Budget, MemoryCharge};
 use crate::json::truncate_text;
-use crate::response::{Rejection, Response};
+use crate::response::{Rejection, Response, charge_response};
 
 /// The log target of the lines that say which token read or erased reports, or changed tokens.
 const AUDIT_TARGET: &str = "nilhaven_audit";
@@ -37,19 +40,40 @@ pub(crate) trait Router: Send + Sync + 'static {
 }
 
 /// Answers any request, with a problem document if it fails.
-pub(crate) async fn answer_request(router: &impl Router, mut request: Request) -> Response {
+pub(crate) async fn answer_request(router: Arc<impl Router>, mut request: Request) -> Response {
     let is_head = request.method() == Method::HEAD;
     if is_head {
         *request.method_mut() = Method::GET;
     }
-    let mut response = router
-        .route_request(request)
-        .await
-        .unwrap_or_else(Rejection::into_response);
+    let result = match request.uri().path() {
+        "/v1/verdicts" | "/healthz" | "/readyz" | "/readyz/queries" => {
+            router.route_request(request).await
+        }
+        _ => Box::pin(route_in_background(router, request)).await,
+    };
+    let mut response = result.unwrap_or_else(Rejection::into_response);
     if is_head {
         *response.body_mut() = Either::Left(Full::default());
     }
     response
+}
+
+async fn route_in_background(
+    router: Arc<impl Router>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    run_in_background(async move {
+        let connection = request.body().connection.clone();
+        let response = router.route_request(request).await?;
+        if connection.is_authenticated() {
+            return Ok(response);
+        }
+        charge_response(
+            response,
+            MemoryCharge::new(connection, Budget::AnonymousResponses),
+        )
+    })
+    .await
 }
 
 /// Creates the 405 response of a route that supports the comma-separated methods in `allowed`.

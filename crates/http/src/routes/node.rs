@@ -37,11 +37,14 @@ impl<B: NodeBackend> NodeRoutes<B> {
     }
 
     pub(super) async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
-        let headers = request.headers();
-        let authorize = |access| self.authorizer.authorize(headers, access);
+        let authorize = |access| self.authorizer.authorize(&request, access);
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/healthz") => Ok(create_response(TEXT, "ok\n")),
-            (&Method::GET, "/readyz") => self.check_readiness().await,
+            (&Method::GET, "/readyz") => self.report_readiness(self.backend.is_ready()).await,
+            (&Method::GET, "/readyz/queries") => {
+                self.report_readiness(self.backend.can_serve_queries())
+                    .await
+            }
             (&Method::GET, "/metrics") => {
                 // The token is optional here, but a wrong one must not silently hide series.
                 let has_token = request.headers().contains_key(header::AUTHORIZATION);
@@ -67,7 +70,7 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 authorize(Access::Operation).await?;
                 self.set_injection(request).await
             }
-            (_, "/healthz" | "/readyz" | "/metrics" | "/v1/status") => {
+            (_, "/healthz" | "/readyz" | "/readyz/queries" | "/metrics" | "/v1/status") => {
                 Ok(reject_method("GET, HEAD"))
             }
             (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
@@ -84,8 +87,8 @@ impl<B: NodeBackend> NodeRoutes<B> {
         }
     }
 
-    async fn check_readiness(&self) -> Result<Response, Rejection> {
-        if self.backend.is_ready() {
+    async fn report_readiness(&self, is_ready: bool) -> Result<Response, Rejection> {
+        if is_ready {
             return Ok(create_response(TEXT, "ready\n"));
         }
         let reasons = self.backend.get_status().await.not_ready_reasons;

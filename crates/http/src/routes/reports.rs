@@ -73,7 +73,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
             Rejection::new(ProblemCode::NotSaved, detail)
         })?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
-        let (reports, allowance) = run_blocking(move || parse_batch(&body)).await??;
+        let (reports, allowance) = parse_batch(&body)?;
+        drop(body);
         // A restore uses the import allowance, and must bring back whatever was once saved.
         if allowance == Allowance::Live
             && let Some((index, error)) = self.find_future_report(&reports).await?
@@ -184,7 +185,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
         let saved = self.backend.export_reports(after, limit).await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
-        run_blocking(move || create_json_response(&build_page(saved))).await
+        Ok(create_json_response(&build_page(saved)))
     }
 
     pub(super) async fn search_reports(
@@ -212,12 +213,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
         let is_last_page = saved.len() <= limit;
         saved.truncate(limit);
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports searched");
-        let create_response = move || {
-            let mut page = build_page(saved);
-            page.next_after.take_if(|_| is_last_page);
-            create_json_response(&page)
-        };
-        run_blocking(create_response).await
+        let mut page = build_page(saved);
+        page.next_after.take_if(|_| is_last_page);
+        Ok(create_json_response(&page))
     }
 }
 
@@ -227,14 +225,6 @@ fn validate_after(after: Option<String>) -> Result<Option<String>, FieldError> {
         validate_report_id(after).map_err(|error| FieldError::new("after", error.cause))?;
     }
     Ok(after)
-}
-
-/// Runs milliseconds of work on the blocking pool, since the calling thread also serves queries.
-async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, Rejection> {
-    let result = tokio::task::spawn_blocking(work).await;
-    result.map_err(|_| Rejection::new(ProblemCode::InternalError, "a worker task was aborted"))
 }
 
 fn parse_batch(body: &[u8]) -> Result<(Vec<ValidReport>, Allowance), Rejection> {

@@ -8,15 +8,25 @@ use nilhaven_api::{
     FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
     RefusalResponse, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
 };
+use serde_json::value::RawValue;
 use uuid::Uuid;
 
 use crate::body::RequestBody;
-use crate::json::parse_json;
+use crate::json::{parse_array_entry, parse_json};
 use crate::query_id::QueryIdResolver;
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::traffic::TrafficLog;
 use crate::{MemberBackend, QueryError, QueryOutcome, ValidQuery};
+
+struct PreparedQuery {
+    query_id: Uuid,
+    /// The request field from which `query_id` has its timestamp.
+    timestamp_field: &'static str,
+    skipped: SkippedIdentifiers,
+    /// The query to run, or the refusal of a node that is shedding load.
+    admission: Result<ValidQuery, QueryOutcome>,
+}
 
 pub(super) struct VerdictRoutes<B> {
     backend: Arc<B>,
@@ -38,31 +48,18 @@ impl<B: MemberBackend> VerdictRoutes<B> {
 
     pub(super) async fn answer_query(&self, body: RequestBody) -> Result<Response, Rejection> {
         let received_at = Instant::now();
-        let request: QueryRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
-        let deadline = validate_deadline(request.deadline_ms)?;
-        let query_id = self
-            .resolver
-            .resolve_query_id(&request, || self.backend.get_unix_ms())?;
-        let (outcome, skipped) = match self.backend.check_admission() {
-            Some(refusal) => (refusal, Vec::new()),
-            None => {
-                let id_field = match request.payment_id {
-                    Some(_) => "created_at",
-                    None => "query_id",
-                };
-                let (identifiers, skipped) = normalize_query(request)?;
-                let query = ValidQuery {
-                    query_id,
-                    identifiers,
-                    deadline,
-                    received_at,
-                };
+        let PreparedQuery {
+            query_id,
+            timestamp_field,
+            skipped,
+            admission,
+        } = self.prepare_query(&body.read_all(MAX_BODY_BYTES).await?, received_at)?;
+        let outcome = match admission {
+            Ok(query) => {
                 let result = self.backend.query(query).await;
-                (
-                    result.map_err(|error| reject_query(error, id_field))?,
-                    skipped,
-                )
+                result.map_err(|error| reject_query(error, timestamp_field))?
             }
+            Err(refusal) => refusal,
         };
         let now = Instant::now();
         let latency = now - received_at;
@@ -70,6 +67,34 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         self.traffic.record_query(&outcome, latency, now);
         let response = build_response(query_id, outcome, skipped);
         Ok(create_json_response(&response))
+    }
+
+    fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {
+        let request: QueryRequest<&RawValue> = parse_json(body)?;
+        let deadline = validate_deadline(request.deadline_ms)?;
+        let query_id = self
+            .resolver
+            .resolve_query_id(&request, || self.backend.get_unix_ms())?;
+        let mut skipped = Vec::new();
+        let admission = match self.backend.check_admission() {
+            Some(refusal) => Err(refusal),
+            None => Ok(ValidQuery {
+                query_id,
+                identifiers: normalize_query(&request, &mut skipped)?,
+                deadline,
+                received_at,
+            }),
+        };
+        let timestamp_field = match request.payment_id {
+            Some(_) => "created_at",
+            None => "query_id",
+        };
+        Ok(PreparedQuery {
+            query_id,
+            timestamp_field,
+            skipped,
+            admission,
+        })
     }
 }
 
@@ -86,15 +111,16 @@ fn validate_deadline(deadline_ms: Option<u32>) -> Result<Option<Duration>, Field
 /// The index and error of each identifier that `skip_invalid` left out, in request order.
 type SkippedIdentifiers = Vec<(usize, FieldError)>;
 
-/// Returns at least one valid identifier, and those that were skipped.
+/// Returns at least one valid identifier, and appends those that it skips to `skipped`.
 fn normalize_query(
-    request: QueryRequest,
-) -> Result<(Vec<NormalizedIdentifier>, SkippedIdentifiers), FieldError> {
+    request: &QueryRequest<&RawValue>,
+    skipped: &mut SkippedIdentifiers,
+) -> Result<Vec<NormalizedIdentifier>, FieldError> {
     check_identifier_count(request.identifiers.len(), MAX_QUERY_IDENTIFIERS)?;
     let mut valid = Vec::with_capacity(request.identifiers.len());
-    let mut skipped = Vec::new();
-    for (index, identifier) in request.identifiers.iter().enumerate() {
-        match normalize_identifier(identifier, index) {
+    for (index, entry) in request.identifiers.iter().enumerate() {
+        let parsed = parse_array_entry(entry, "identifiers", index);
+        match parsed.and_then(|identifier| normalize_identifier(&identifier, index)) {
             Ok(identifier) => valid.push(identifier),
             Err(error) if request.skip_invalid == Some(true) => skipped.push((index, error)),
             Err(error) => return Err(error),
@@ -103,7 +129,7 @@ fn normalize_query(
     if valid.is_empty() {
         return Err(skipped.swap_remove(0).1);
     }
-    Ok((valid, skipped))
+    Ok(valid)
 }
 
 /// Depends on nothing but its arguments, which makes all final answers to a request byte-identical.
@@ -155,7 +181,6 @@ fn build_response(
     }
 }
 
-/// `timestamp_field` is the request field from which the query ID has its timestamp.
 fn reject_query(error: QueryError, timestamp_field: &str) -> Rejection {
     let (code, field) = match error {
         QueryError::Conflict => (ProblemCode::QueryIdConflict, "identifiers"),

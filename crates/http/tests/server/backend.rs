@@ -27,6 +27,9 @@ pub struct MockBackend {
     pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
     /// Queries do not complete while a test holds the write lock.
     pub query_lock: RwLock<()>,
+    pub admission_refusal: Mutex<Option<QueryOutcome>>,
+    /// Saving a report blocks its thread while a test holds this lock.
+    pub save_lock: Mutex<()>,
     pub reports: Mutex<BTreeMap<String, SavedReport>>,
     pub allowances: Mutex<Vec<Allowance>>,
     pub report_error: Mutex<Option<ReportError>>,
@@ -39,6 +42,11 @@ pub struct MockBackend {
 impl NodeBackend for MockBackend {
     fn is_ready(&self) -> bool {
         self.status.lock().ready
+    }
+
+    fn can_serve_queries(&self) -> bool {
+        let status = self.status.lock();
+        status.ready || status.not_ready_reasons == ["store"]
     }
 
     async fn get_status(&self) -> NodeStatus {
@@ -74,6 +82,10 @@ impl MemberBackend for MockBackend {
         self.member_secret
     }
 
+    fn check_admission(&self) -> Option<QueryOutcome> {
+        self.admission_refusal.lock().clone()
+    }
+
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
         let clear = IdentifierResult {
             verdict: Verdict::Clear,
@@ -100,6 +112,11 @@ impl MemberBackend for MockBackend {
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         self.report_error.lock().clone().map_or(Ok(()), Err)?;
         self.allowances.lock().push(allowance);
+        assert!(
+            self.save_lock
+                .try_lock_for(crate::client::TEST_TIMEOUT)
+                .is_some()
+        );
         let mut saved = self.reports.lock();
         let save_report = |report: ValidReport| match saved.get(&report.report_id) {
             Some(old) if old.state == ReportState::Retracted => ReportOutcome::Retracted,

@@ -1,5 +1,6 @@
 //! Starts a server and sends requests to it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,6 +129,18 @@ impl TestNode {
         TcpStream::connect(self.server.get_local_address())
             .await
             .unwrap()
+    }
+
+    pub async fn connect_http2<B>(&self) -> http2::SendRequest<B>
+    where
+        B: hyper::body::Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
+    {
+        let stream = TokioIo::new(self.connect().await);
+        let (sender, connection) = http2::handshake(TokioExecutor::new(), stream)
+            .await
+            .unwrap();
+        tokio::spawn(connection);
+        sender
     }
 
     pub async fn send_request(&self, line: &str, body: impl ToString) -> Reply {

@@ -171,18 +171,43 @@ async fn silent_slow_and_idle_connections_are_closed() {
 }
 
 #[tokio::test]
-async fn connections_past_the_limit_are_closed_at_once() {
+async fn new_connection_past_the_limit_evicts_only_a_connection_without_a_token() {
     let node = start_with_options(|options| {
-        options.max_connections = 1;
+        options.max_connections = 2;
         options.header_timeout = TEST_TIMEOUT * 2;
     })
     .await;
-    let mut first = node.connect().await;
+    let connect_with_token = async |token| {
+        let mut sender = node.connect_http2().await;
+        sender
+            .send_request(build_request("GET /v1/status", Some(token), ""))
+            .await
+            .unwrap();
+        sender
+    };
+    let mut oldest = connect_with_token(TOKEN).await;
+    let silent = node.connect().await;
+    let unauthorized = connect_with_token("wrong").await;
+    assert_eq!(read_until_closed(silent).await, "");
+    let _newest = connect_with_token(TOKEN).await;
+    wait_until(|| unauthorized.is_closed()).await;
+
     assert_eq!(read_until_closed(node.connect().await).await, "");
-    first.write_all(HEALTH_REQUEST).await.unwrap();
-    first.shutdown().await.unwrap();
-    assert!(read_until_closed(first).await.starts_with("HTTP/1.1 200"));
-    assert_eq!(node.send_request("GET /healthz", "").await.status, 200);
+    let response = oldest
+        .send_request(build_request("GET /healthz", None, ""))
+        .await;
+    assert_eq!(response.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn listen_backlog_holds_a_reconnecting_pool() {
+    let node = TestNode::start_member().await;
+    let address = node.server.get_local_address();
+    // These calls block the server's only thread, so it accepts none of the connections.
+    for index in 0..1000 {
+        let result = std::net::TcpStream::connect_timeout(&address, TEST_TIMEOUT);
+        assert!(result.is_ok(), "connection {index}: {result:?}");
+    }
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod backend;
 mod client;
 mod connections;
+mod isolation;
 mod operations;
 mod queries;
 mod reports;

@@ -229,3 +229,14 @@ async fn console_has_a_content_security_policy() {
     let policy = reply.headers["content-security-policy"].to_str().unwrap();
     assert!(policy.starts_with("default-src 'none'") && !policy.contains("unsafe"));
 }
+
+#[tokio::test]
+async fn query_readiness_does_not_require_the_store() {
+    let node = TestNode::start_member().await;
+    for (reason, expected_status) in [("store", 200), ("quorum", 503)] {
+        node.backend.status.lock().not_ready_reasons = vec![reason.into()];
+        assert_eq!(node.send_request("GET /readyz", "").await.status, 503);
+        let reply = node.send_with_token("GET /readyz/queries", None, "").await;
+        assert_eq!(reply.status, expected_status);
+    }
+}

@@ -248,9 +248,15 @@ async fn problems_do_not_repeat_identifiers() {
         (json!("4111111111111111"), "identifiers[1]"),
         (json!("x, expected 4111111111111111"), "identifiers[1]"),
     ] {
-        let query = json!({"identifiers": [{"type": "device", "value": "d-17"}, identifier]});
-        let reply = node.send_request(ROUTE, query).await;
+        let mut query = json!({"identifiers": [{"type": "device", "value": "d-17"}, identifier]});
+        let reply = node.send_request(ROUTE, &query).await;
         reply.assert_problem(422, "invalid_identifier", Some(field));
+        query["skip_invalid"] = json!(true);
+        let answer = node.send_request(ROUTE, query).await.parse_json();
+        assert_eq!(
+            answer["identifiers"][1]["error"]["detail"],
+            reply.parse_json()["detail"]
+        );
         assert!(!reply.text.contains("41111"), "{}", reply.text);
     }
 }
@@ -306,4 +312,19 @@ async fn skip_invalid_gives_each_invalid_identifier_an_error_entry() {
     let query = json!({"identifiers": [card, card], "skip_invalid": true});
     let reply = node.send_request(ROUTE, query).await;
     reply.assert_problem(422, "invalid_identifier", Some("identifiers[0].value"));
+}
+
+#[tokio::test]
+async fn admission_refusal_precedes_normalization() {
+    let node = TestNode::start_member().await;
+    *node.backend.admission_refusal.lock() = Some(QueryOutcome::Refusal {
+        cause: RefusalCause::Overloaded,
+        is_final: false,
+        min_responders: 2,
+    });
+    let query = json!({"query_id": QUERY_ID, "identifiers": [{"type": "card", "value": "1"}]});
+    let answer = node.send_request(ROUTE, query).await.parse_json();
+    assert_eq!(answer["cause"], "overloaded");
+    assert_eq!(answer["query_id"], QUERY_ID);
+    assert!(node.backend.queries.lock().is_empty());
 }

@@ -8,9 +8,9 @@ use crate::backend::COMMITTEE_UNIX_MS;
 use crate::client::TestNode;
 
 const SAVE: &str = "POST /v1/reports";
-const SAVE_BATCH: &str = "POST /v1/reports/batch";
+pub const SAVE_BATCH: &str = "POST /v1/reports/batch";
 
-fn create_report(report_id: &str, device: &str) -> Value {
+pub fn create_report(report_id: &str, device: &str) -> Value {
     json!({
         "report_id": report_id,
         "identifiers": [{"type": "device", "value": device}],

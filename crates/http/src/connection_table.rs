@@ -1,0 +1,174 @@
+//! Limits the number of open connections, and the memory of the bodies that they buffer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::{AbortHandle, Abortable};
+use nilhaven_api::ProblemCode;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::response::Rejection;
+
+/// What each connection may buffer even if a shared budget is exhausted. It exceeds a usual query.
+const RESERVED_BYTES_PER_CONNECTION: usize = 8 << 10;
+
+/// A memory budget that all connections share.
+#[derive(Clone, Copy)]
+pub(crate) enum Budget {
+    /// Unfinished bodies of queries, single reports and other small requests.
+    SmallRequests,
+    /// Unfinished bodies of batches and manifests.
+    LargeRequests,
+    /// Responses that clients without a token have not yet read.
+    AnonymousResponses,
+}
+
+/// In the order of [`Budget`]. The second holds 64 batches and a manifest of the largest size.
+const BUDGET_BYTES: [usize; 3] = [32 << 20, 272 << 20, 32 << 20];
+
+/// The open connections of one server.
+pub(crate) struct ConnectionTable {
+    max_connections: u32,
+    permits: Arc<Semaphore>,
+    /// The tasks of the connections that have not yet sent a valid token, by sequence number.
+    anonymous: Mutex<BTreeMap<u64, AbortHandle>>,
+    budgets: [Semaphore; 3],
+    open_connections: metrics::Gauge,
+}
+
+impl ConnectionTable {
+    pub(crate) fn new(max_connections: usize) -> Self {
+        let max_connections = u32::try_from(max_connections).unwrap_or(u32::MAX);
+        Self {
+            max_connections,
+            permits: Arc::new(Semaphore::new(max_connections as usize)),
+            anonymous: Mutex::default(),
+            budgets: BUDGET_BYTES.map(Semaphore::new),
+            open_connections: metrics::gauge!("nilhaven_http_connections"),
+        }
+    }
+
+    /// Returns the permit for a new connection. If the table is full, closes the oldest connection
+    /// that has not sent a valid token, or returns `None` if there is none.
+    pub(crate) async fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
+        if self.permits.available_permits() == 0 {
+            let (_, task) = self.anonymous.lock().pop_first()?;
+            task.abort();
+        }
+        self.permits.clone().acquire_owned().await.ok()
+    }
+
+    /// Spawns the task that `serve` returns. `sequence` must exceed that of earlier calls.
+    pub(crate) fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        permit: OwnedSemaphorePermit,
+        sequence: u64,
+        serve: impl FnOnce(Arc<ConnectionState>) -> F + Send + 'static,
+    ) {
+        let state = Arc::new(ConnectionState {
+            table: self.clone(),
+            sequence,
+            is_authenticated: AtomicBool::new(false),
+            reserved_bytes: Semaphore::new(RESERVED_BYTES_PER_CONNECTION),
+        });
+        self.open_connections.increment(1);
+        let entry = TableEntry {
+            state: state.clone(),
+            _permit: permit,
+        };
+        let (handle, registration) = AbortHandle::new_pair();
+        self.anonymous.lock().insert(sequence, handle);
+        tokio::spawn(async move {
+            let _entry = entry;
+            let _ = Abortable::new(serve(state), registration).await;
+        });
+    }
+
+    pub(crate) async fn wait_until_empty(&self) {
+        drop(self.permits.acquire_many(self.max_connections).await);
+    }
+}
+
+/// Removes a connection from the table when its task ends or is aborted.
+struct TableEntry {
+    state: Arc<ConnectionState>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Drop for TableEntry {
+    fn drop(&mut self) {
+        let table = &self.state.table;
+        table.anonymous.lock().remove(&self.state.sequence);
+        table.open_connections.decrement(1);
+    }
+}
+
+/// The state that the requests of one connection share.
+pub(crate) struct ConnectionState {
+    table: Arc<ConnectionTable>,
+    sequence: u64,
+    is_authenticated: AtomicBool,
+    reserved_bytes: Semaphore,
+}
+
+impl ConnectionState {
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.is_authenticated.load(Relaxed)
+    }
+
+    /// Records that the client sent a valid token, after which no new connection evicts this one.
+    pub(crate) fn mark_authenticated(&self) {
+        if !self.is_authenticated() {
+            self.is_authenticated.store(true, Relaxed);
+            self.table.anonymous.lock().remove(&self.sequence);
+        }
+    }
+}
+
+/// Bytes that count against a connection's reserve, and then against a budget, until dropped.
+pub(crate) struct MemoryCharge {
+    connection: Arc<ConnectionState>,
+    budget: Budget,
+    reserved_bytes: usize,
+    shared_bytes: usize,
+}
+
+impl MemoryCharge {
+    pub(crate) fn new(connection: Arc<ConnectionState>, budget: Budget) -> Self {
+        Self {
+            connection,
+            budget,
+            reserved_bytes: 0,
+            shared_bytes: 0,
+        }
+    }
+
+    pub(crate) fn add_bytes(&mut self, byte_count: usize) -> Result<(), Rejection> {
+        let try_acquire = |semaphore: &Semaphore| {
+            let permits = semaphore.try_acquire_many(u32::try_from(byte_count).unwrap_or(u32::MAX));
+            permits.map(|permits| permits.forget()).is_ok()
+        };
+        if try_acquire(&self.connection.reserved_bytes) {
+            self.reserved_bytes += byte_count;
+        } else if try_acquire(&self.connection.table.budgets[self.budget as usize]) {
+            self.shared_bytes += byte_count;
+        } else {
+            let limit = BUDGET_BYTES[self.budget as usize];
+            let detail =
+                format!("bodies in transit have reached the node's limit of {limit} bytes");
+            return Err(Rejection::new(ProblemCode::Overloaded, detail));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.connection
+            .reserved_bytes
+            .add_permits(self.reserved_bytes);
+        self.connection.table.budgets[self.budget as usize].add_permits(self.shared_bytes);
+    }
+}
