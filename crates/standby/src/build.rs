@@ -1,11 +1,12 @@
 //! The owner's side: splits levels into a table and a key.
 
+use std::array::from_fn;
 use std::sync::Arc;
 
 use nilhaven_crypto::Token;
 use rand::{CryptoRng, RngExt};
 
-use crate::codes::find_code;
+use crate::codes::Layer;
 use crate::fuse::FuseTable;
 use crate::part::{Contents, TableKey};
 use crate::{BuildError, HeldVersion, HolderKind, MAX_LEVEL, Part, VersionId, VersionSeed};
@@ -51,7 +52,7 @@ pub fn build_shard(
         base_level: 0,
         level,
     });
-    build_parts(changes, capacity, rng)
+    build_parts(Layer::Shard, changes, capacity, rng)
 }
 
 /// Builds a delta under a fresh key. Changes whose `level` equals their `base_level` are skipped.
@@ -60,7 +61,7 @@ pub fn build_delta(
     capacity: usize,
     rng: &mut impl CryptoRng,
 ) -> Result<Parts, BuildError> {
-    build_parts(changes.iter().copied(), capacity, rng)
+    build_parts(Layer::Delta, changes.iter().copied(), capacity, rng)
 }
 
 /// Builds a version with one shard and an empty delta, for tests and simulations: the shard's size
@@ -84,17 +85,21 @@ pub fn build_version(entries: &[(Token, u8)], rng: &mut impl CryptoRng) -> Parts
 }
 
 fn build_parts(
+    layer: Layer,
     changes: impl ExactSizeIterator<Item = LevelChange>,
     capacity: usize,
     rng: &mut impl CryptoRng,
 ) -> Result<Parts, BuildError> {
+    const LEVEL_COUNT: usize = MAX_LEVEL as usize + 1;
+    let codes: [[_; LEVEL_COUNT]; LEVEL_COUNT] =
+        from_fn(|base_level| from_fn(|level| layer.find_code(base_level as u8, level as u8)));
     let key = TableKey::new(rng.random());
     let mut entries = Vec::with_capacity(changes.len());
     for change in changes {
         if change.base_level.max(change.level) > MAX_LEVEL {
             return Err(BuildError::InvalidLevel);
         }
-        if let Some(code) = find_code(change.base_level, change.level) {
+        if let Some(code) = codes[usize::from(change.base_level)][usize::from(change.level)] {
             entries.push((change.token, key.compute_pad(change.token) ^ code as u64));
         }
     }

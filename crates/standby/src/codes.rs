@@ -1,31 +1,84 @@
 //! The codes that tables store, and the field element that each one contributes to a sum.
+//!
+//! A code's value is affine in its bits, so the word encoding needs one field element per bit
+//! instead of one slot per code.
 
 use nilhaven_crypto::sharing::FieldElement;
 
 /// The highest level: confirmed fraud.
 pub const MAX_LEVEL: u8 = 4;
 
-/// One (base level, level) for each distinct nonzero difference. A shard uses the first four.
-#[rustfmt::skip]
-const CHANGES: [(u8, u8); 14] = [
-    (0, 1), (0, 2), (0, 3), (0, 4), (1, 0), (2, 0), (3, 0), (4, 0),
-    (1, 2), (1, 3), (1, 4), (2, 1), (3, 1), (4, 1),
+/// What every nonzero level adds to a sum, besides the level itself.
+const FLAG: u32 = 1 << 16;
+pub(crate) const MAX_CODE_BITS: usize = 4;
+/// What each set bit adds to a code's value. The two high bits select one of the ranges
+/// `-FLAG - 4..=-FLAG - 1`, `0..=3`, `-3..=0` and `FLAG + 1..=FLAG + 4`.
+pub(crate) const BIT_WEIGHTS: [FieldElement; MAX_CODE_BITS] = [
+    FieldElement::new(1),
+    FieldElement::new(2),
+    FieldElement::new(FLAG + 4),
+    FieldElement::new(FLAG + 1),
 ];
 
 /// Returns a member's contribution for `level`, without branching on it: the level in the low 16
 /// bits, and above them 1 if it is nonzero.
 pub fn encode_level(level: u8) -> FieldElement {
     let level = u32::from(level.min(MAX_LEVEL));
-    FieldElement::new(level | (level.min(1) << 16))
+    FieldElement::new(level + level.min(1) * FLAG)
 }
 
-pub(crate) fn get_code_values() -> [FieldElement; 14] {
-    CHANGES.map(|(base_level, level)| encode_level(level) - encode_level(base_level))
+/// One of the two tables that a token is looked up in.
+#[derive(Clone, Copy)]
+pub(crate) enum Layer {
+    /// A code is a nonzero level.
+    Shard,
+    /// A code is the difference of two encoded levels.
+    Delta,
 }
 
-pub(crate) fn find_code(base_level: u8, level: u8) -> Option<usize> {
-    let difference = encode_level(level) - encode_level(base_level);
-    get_code_values()
-        .iter()
-        .position(|&value| value == difference)
+impl Layer {
+    pub const ALL: [Self; 2] = [Self::Shard, Self::Delta];
+
+    pub const fn get_code_bits(self) -> usize {
+        match self {
+            Self::Shard => 2,
+            Self::Delta => MAX_CODE_BITS,
+        }
+    }
+
+    /// Returns the low bits of `bits` that a code of this layer consists of.
+    #[inline]
+    pub fn truncate_code(self, bits: u64) -> u64 {
+        bits & ((1 << self.get_code_bits()) - 1)
+    }
+
+    #[inline]
+    pub fn compute_value(self, code: u64) -> FieldElement {
+        let offset = match self {
+            Self::Shard => encode_level(1),
+            Self::Delta => -encode_level(MAX_LEVEL),
+        };
+        offset + sum_selected(&BIT_WEIGHTS, code)
+    }
+
+    /// Returns the code of a change, or `None` if it is empty or this layer has no code for it.
+    pub fn find_code(self, base_level: u8, level: u8) -> Option<u64> {
+        let difference = encode_level(level) - encode_level(base_level);
+        (0..1 << self.get_code_bits())
+            .find(|&code| level != base_level && self.compute_value(code) == difference)
+    }
+}
+
+/// Returns the sum of the `terms` whose bit in `selection` is set, without branching on it.
+#[inline]
+pub(crate) fn sum_selected(terms: &[FieldElement; MAX_CODE_BITS], selection: u64) -> FieldElement {
+    let selected = (0..)
+        .zip(terms)
+        .map(|(bit, term)| u64::from(term.value()) * (selection >> bit & 1));
+    reduce_to_field(selected.sum())
+}
+
+#[inline]
+pub(crate) fn reduce_to_field(value: u64) -> FieldElement {
+    FieldElement::new((value % u64::from(FieldElement::MODULUS)) as u32)
 }

@@ -6,7 +6,7 @@
 //! The encoding is the cells, then a trailer: the 16-byte hash seed, the segment length and the
 //! segment count, both as little-endian `u32`.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use nilhaven_crypto::Token;
 use rand::{CryptoRng, RngExt};
 
@@ -102,40 +102,50 @@ impl FuseTable {
         }
         loop {
             let layout = Layout::new(capacity, rng.random());
-            let edges: Vec<_> = entries
-                .iter()
-                .map(|&(token, _)| layout.select_cells(token))
-                .collect();
-            let Some(order) = peel_edges(&edges, layout.count_cells()) else {
-                entries.sort_unstable();
-                if entries.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-                    return Err(BuildError::DuplicateToken);
-                }
-                continue;
-            };
-            let mut bytes = Vec::with_capacity(compute_table_bytes(capacity));
-            bytes.resize(layout.count_cells() * CELL_BYTES, 0);
-            rng.fill_bytes(&mut bytes);
-            bytes.extend(layout.seed.into_iter().flat_map(u64::to_le_bytes));
-            bytes.extend(layout.segment_length.to_le_bytes());
-            bytes.extend(layout.segment_count.to_le_bytes());
-            for &(entry, cell) in order.iter().rev() {
-                let difference =
-                    entries[entry as usize].1 ^ xor_cells(&bytes, edges[entry as usize]);
-                let cell = &mut bytes[cell as usize * CELL_BYTES..][..CELL_BYTES];
-                for (byte, difference) in cell.iter_mut().zip(difference.to_le_bytes()) {
-                    *byte ^= difference;
-                }
+            if let Some(table) = Self::solve_cells(&entries, layout, |cells| rng.fill_bytes(cells))
+            {
+                return Ok(table);
             }
-            return Ok(Self {
-                layout,
-                bytes: bytes.into(),
-            });
+            // With distinct tokens, another seed succeeds.
+            entries.sort_unstable();
+            if entries.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+                return Err(BuildError::DuplicateToken);
+            }
         }
     }
 
+    /// Starts from the cells that `fill_cells` writes, and changes one cell for each entry.
+    fn solve_cells(
+        entries: &[(Token, u64)],
+        layout: Layout,
+        fill_cells: impl FnOnce(&mut [u8]),
+    ) -> Option<Self> {
+        let (edges, values) = sort_edges(entries, layout);
+        let order = peel_edges(&edges, layout.count_cells())?;
+        let cell_bytes = layout.count_cells() * CELL_BYTES;
+        let mut bytes = vec![0; cell_bytes + TRAILER_BYTES];
+        let (cells, mut trailer) = bytes.split_at_mut(cell_bytes);
+        fill_cells(cells);
+        layout
+            .seed
+            .into_iter()
+            .for_each(|limb| trailer.put_u64_le(limb));
+        trailer.put_u32_le(layout.segment_length);
+        trailer.put_u32_le(layout.segment_count);
+        for &(entry, cell) in order.iter().rev() {
+            let cells = edges[entry as usize].map(|cell| get_cell(&bytes, cell));
+            let value = values[entry as usize]
+                ^ xor_cells(cells)
+                ^ u64::from_le_bytes(*get_cell(&bytes, cell));
+            bytes[cell as usize * CELL_BYTES..][..8].copy_from_slice(&value.to_le_bytes());
+        }
+        Some(Self {
+            layout,
+            bytes: bytes.into(),
+        })
+    }
+
     pub fn from_bytes(bytes: Bytes) -> Option<Self> {
-        use bytes::Buf;
         let (cells, mut trailer) = bytes.split_at(bytes.len().checked_sub(TRAILER_BYTES)?);
         let layout = Layout {
             seed: [trailer.get_u64_le(), trailer.get_u64_le()],
@@ -156,19 +166,49 @@ impl FuseTable {
         &self.bytes
     }
 
+    /// Returns the cells of `token` without reading them.
     #[inline]
-    pub fn look_up(&self, token: Token) -> u64 {
-        xor_cells(&self.bytes, self.layout.select_cells(token))
+    pub fn locate_cells(&self, token: Token) -> [&[u8; 8]; 3] {
+        self.layout
+            .select_cells(token)
+            .map(|cell| get_cell(&self.bytes, cell))
     }
 }
 
+/// Returns the cell and the 3 bytes that follow it.
 #[inline]
-fn xor_cells(bytes: &[u8], cells: [u32; 3]) -> u64 {
-    let read_cell = |cell: u32| {
-        let bytes = bytes[cell as usize * CELL_BYTES..].first_chunk();
-        u64::from_le_bytes(*bytes.expect("the trailer follows the last cell"))
-    };
-    (read_cell(cells[0]) ^ read_cell(cells[1]) ^ read_cell(cells[2])) & CELL_MASK
+fn get_cell(bytes: &[u8], cell: u32) -> &[u8; 8] {
+    let bytes = bytes[cell as usize * CELL_BYTES..].first_chunk();
+    bytes.expect("the trailer follows the last cell")
+}
+
+#[inline]
+pub(crate) fn xor_cells(cells: [&[u8; 8]; 3]) -> u64 {
+    cells
+        .iter()
+        .fold(0, |value, cell| value ^ u64::from_le_bytes(**cell))
+        & CELL_MASK
+}
+
+/// Returns the cells and the value of each entry, in the order of their first segments. Peeling
+/// advances segment by segment, and then stays in the cache.
+fn sort_edges(entries: &[(Token, u64)], layout: Layout) -> (Vec<[u32; 3]>, Vec<u64>) {
+    let get_segment = |cells: [u32; 3]| (cells[0] >> layout.segment_length.ilog2()) as usize;
+    let mut offsets = vec![0; layout.segment_count as usize + 1];
+    for &(token, _) in entries {
+        offsets[get_segment(layout.select_cells(token)) + 1] += 1;
+    }
+    for segment in 1..offsets.len() {
+        offsets[segment] += offsets[segment - 1];
+    }
+    let (mut edges, mut values) = (vec![[0; 3]; entries.len()], vec![0; entries.len()]);
+    for &(token, value) in entries {
+        let cells = layout.select_cells(token);
+        let offset = &mut offsets[get_segment(cells)];
+        (edges[*offset], values[*offset]) = (cells, value);
+        *offset += 1;
+    }
+    (edges, values)
 }
 
 /// Returns (entry, its own cell) in peeling order, or `None` if the hypergraph has a 2-core.
@@ -201,4 +241,102 @@ fn peel_edges(edges: &[[u32; 3]], cell_count: usize) -> Option<Vec<(u32, u32)>> 
         }
     }
     (order.len() == edges.len()).then_some(order)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::build_shard;
+    use crate::histograms::Histograms;
+
+    const SAMPLE_COUNT: usize = 10_000;
+    const CAPACITY: usize = 50_000;
+
+    /// Returns the distribution of what a table holder computes for `tokens`.
+    fn sample_cells(table: &FuseTable, tokens: &[(Token, u8)]) -> Histograms {
+        let mut histograms = Histograms::default();
+        for &(token, _) in tokens {
+            let [first, second, third] = table
+                .locate_cells(token)
+                .map(|cell| u64::from_le_bytes(*cell));
+            let values = [
+                first ^ second ^ third,
+                first ^ second,
+                first ^ third,
+                second ^ third,
+            ];
+            let mut features = values.map(u64::to_le_bytes).concat();
+            features.push(
+                [first, second, third]
+                    .iter()
+                    .filter(|&cell| cell & CELL_MASK == 0)
+                    .count() as u8,
+            );
+            histograms.add_sample(&features);
+        }
+        histograms
+    }
+
+    /// Returns [`SAMPLE_COUNT`] entries of each level from 0 to 4.
+    fn generate_entries(rng: &mut StdRng) -> Vec<(Token, u8)> {
+        (0..5 * SAMPLE_COUNT)
+            .map(|index| (Token(rng.random()), (index / SAMPLE_COUNT) as u8))
+            .collect()
+    }
+
+    fn reveals_hits(table: &FuseTable, entries: &[(Token, u8)]) -> bool {
+        let mut levels = entries
+            .chunks(SAMPLE_COUNT)
+            .map(|tokens| sample_cells(table, tokens));
+        let misses = levels.next().unwrap();
+        levels.any(|hits| hits.find_difference(&misses).is_some())
+    }
+
+    #[test]
+    fn cells_of_every_level_are_distributed_like_those_of_a_miss() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let entries = generate_entries(&mut rng);
+        let shard = build_shard(&entries, CAPACITY, &mut rng).unwrap();
+        let table = FuseTable::from_bytes(shard.table.to_bytes()).unwrap();
+        assert!(!reveals_hits(&table, &entries));
+
+        // Positive control: values that are not encrypted.
+        let hits = entries[SAMPLE_COUNT..].iter();
+        let plaintext = hits
+            .clone()
+            .map(|&(token, level)| (token, level.into()))
+            .collect();
+        assert!(reveals_hits(
+            &FuseTable::build(plaintext, CAPACITY, &mut rng).unwrap(),
+            &entries
+        ));
+
+        // Positive control: the same values, with zeros in the unused cells.
+        let values: Vec<_> = hits
+            .map(|&(token, _)| (token, xor_cells(table.locate_cells(token))))
+            .collect();
+        let zero_filled = FuseTable::solve_cells(&values, table.layout, |_| ()).unwrap();
+        assert!(reveals_hits(&zero_filled, &entries));
+    }
+
+    #[test]
+    fn bytes_of_a_full_table_are_distributed_like_those_of_an_empty_one() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let entries = generate_entries(&mut rng);
+        let [full, empty] = [&entries[..], &[]].map(|entries| {
+            let bytes = build_shard(entries, 4 * SAMPLE_COUNT, &mut rng)
+                .unwrap()
+                .table
+                .to_bytes();
+            assert_eq!(bytes.len(), compute_table_bytes(4 * SAMPLE_COUNT));
+            let mut histograms = Histograms::default();
+            bytes
+                .chunks_exact(CELL_BYTES)
+                .for_each(|cell| histograms.add_sample(cell));
+            histograms
+        });
+        assert_eq!(full.find_difference(&empty), None);
+    }
 }

@@ -11,6 +11,8 @@ mod build;
 mod codes;
 mod error;
 mod fuse;
+#[cfg(test)]
+mod histograms;
 mod holdings;
 mod part;
 mod version;

@@ -10,7 +10,7 @@ use nilhaven_crypto::Token;
 use serde::{Deserialize, Serialize};
 
 use crate::InvalidPart;
-use crate::fuse::{CELL_MASK, FuseTable};
+use crate::fuse::{CELL_MASK, FuseTable, xor_cells};
 
 /// Which half of an owner's data a holder has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,14 +83,24 @@ impl Part {
             Contents::Key(_) => HolderKind::Key,
         }
     }
+}
 
-    /// Returns the part's output. For a stored token, the XOR of both parts' outputs is its code.
-    pub(crate) fn look_up(&self, token: Token) -> u64 {
-        match &self.0 {
-            Contents::Table(table) => table.look_up(token),
-            Contents::Key(key) => key.compute_pad(token),
+/// Returns the output of each (part, token) of `lookups`, whose parts are all of one kind. For a
+/// stored token, the XOR of the table's and the key's output is its code.
+pub(crate) fn look_up_all<'a>(
+    lookups: impl ExactSizeIterator<Item = (&'a Part, Token)>,
+) -> Vec<u64> {
+    let mut outputs = Vec::with_capacity(lookups.len());
+    let mut located = Vec::with_capacity(lookups.len());
+    for (part, token) in lookups {
+        match &part.0 {
+            Contents::Table(table) => located.push(table.locate_cells(token)),
+            Contents::Key(key) => outputs.push(key.compute_pad(token)),
         }
     }
+    // A loop of nothing but independent loads overlaps their cache misses.
+    outputs.extend(located.into_iter().map(xor_cells));
+    outputs
 }
 
 impl fmt::Debug for Part {

@@ -7,6 +7,8 @@ use nilhaven_crypto::Token;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
+use crate::codes::Layer;
+use crate::part::look_up_all;
 use crate::{EncodedWords, HolderKind, InvalidPart, Part, words};
 
 /// Identifies a version. It is random, because a restored disk would repeat a counter.
@@ -92,12 +94,15 @@ impl HeldVersion {
     /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
     /// order. Answers for two different token lists under one digest reveal levels.
     pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
-        let look_up = |&token: &Token| {
-            let shard = &self.shards[select_shard(token, self.shards.len())];
-            [shard.look_up(token), self.delta.look_up(token)]
-        };
-        let outputs: Vec<[u64; 2]> = tokens.iter().map(look_up).collect();
-        let batch_key = blake3::keyed_hash(&self.seed.0, batch_digest);
-        words::encode_outputs(self.kind(), batch_key.as_bytes(), &outputs)
+        let outputs = look_up_all((0..2 * tokens.len()).map(|index| {
+            let token = tokens[index / 2];
+            match Layer::ALL[index % 2] {
+                Layer::Shard => (&self.shards[select_shard(token, self.shards.len())], token),
+                Layer::Delta => (&self.delta, token),
+            }
+        }));
+        let hash = blake3::keyed_hash(&self.seed.0, batch_digest);
+        let batch_key = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0)
     }
 }

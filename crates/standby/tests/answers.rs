@@ -1,26 +1,162 @@
-//! Both holders' words decode to the owner's levels.
+//! Both holders' words decode to the owner's levels, and invalid input is refused.
 
-use nilhaven_crypto::Token;
-use nilhaven_standby::{build_version, decode_words, encode_level};
+use std::sync::Arc;
+
+use nilhaven_crypto::{Token, sharing::FieldElement};
+use nilhaven_standby::{
+    BuildError, HeldVersion, HolderKind, InvalidPart, LevelChange, MAX_TABLE_CAPACITY, Part,
+    VersionId, VersionSeed, WORD_BYTES_PER_TOKEN, build_delta, build_shard, build_version,
+    decode_words, encode_level, select_shard,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
+fn open_levels(
+    table: &HeldVersion,
+    key: &HeldVersion,
+    tokens: &[Token],
+) -> Vec<Option<FieldElement>> {
+    let (table, key) = (
+        table.encode_words(&[1; 32], tokens),
+        key.encode_words(&[1; 32], tokens),
+    );
+    assert!(table.negated_blinds.is_empty());
+    let decoded = decode_words(&table.words, &key.words);
+    assert_eq!(
+        (decoded.len(), key.negated_blinds.len()),
+        (tokens.len(), tokens.len())
+    );
+    decoded
+        .into_iter()
+        .zip(key.negated_blinds)
+        .map(|(value, negated_blind)| Some(value? + negated_blind))
+        .collect()
+}
+
 #[test]
-fn words_decode_to_the_blinded_levels() {
+fn full_tables_of_any_size_return_their_levels() {
     let mut rng = StdRng::seed_from_u64(1);
-    for entry_count in [0, 1, 70, 5000] {
+    for entry_count in [0, 1, 7, 64, 65, 1024, 11_500] {
         let entries: Vec<_> = (0..entry_count)
-            .map(|_| (Token(rng.random()), rng.random_range(0..=4)))
+            .map(|index: u128| (Token(index.to_be_bytes()), rng.random_range(1..=4)))
             .collect();
         let version = build_version(&entries, &mut rng);
-        let tokens: Vec<_> = entries.iter().map(|entry| entry.0).collect();
-        let table = version.table.encode_words(&[1; 32], &tokens);
-        let key = version.key.encode_words(&[1; 32], &tokens);
-        let decoded = decode_words(&table.words, &key.words);
-        for (index, &(_, level)) in entries.iter().enumerate() {
-            assert_eq!(
-                decoded[index].unwrap() + key.negated_blinds[index],
-                encode_level(level)
-            );
-        }
+        let (tokens, expected): (Vec<_>, Vec<_>) = entries
+            .iter()
+            .map(|&(token, level)| (token, Some(encode_level(level))))
+            .unzip();
+        let opened = open_levels(&version.table, &version.key, &tokens);
+        let mismatches: Vec<_> = opened
+            .iter()
+            .zip(&expected)
+            .filter(|(opened, expected)| opened != expected)
+            .collect();
+        // One in 320,000 tokens is undecodable, but none may be wrong.
+        assert!(
+            matches!(mismatches[..], [] | [(None, _)]),
+            "{entry_count} entries"
+        );
     }
+}
+
+#[test]
+fn every_change_of_level_decodes_from_transferred_parts() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let changes: Vec<_> = (0..2500)
+        .map(|index| LevelChange {
+            token: Token(rng.random()),
+            base_level: (index % 5) as u8,
+            level: (index / 5 % 5) as u8,
+        })
+        .collect();
+    let mut entries = vec![Vec::new(); 3];
+    for change in &changes {
+        entries[select_shard(change.token, 3)].push((change.token, change.base_level));
+    }
+    let shards: Vec<_> = entries
+        .iter()
+        .map(|entries| build_shard(entries, 1000, &mut rng).unwrap())
+        .collect();
+    let delta = build_delta(&changes, 2000, &mut rng).unwrap();
+    let (id, seed) = (
+        VersionId::generate(&mut rng),
+        VersionSeed::generate(&mut rng),
+    );
+    let [table, key] = [HolderKind::Table, HolderKind::Key].map(|kind| {
+        let transfer_part = |part: &Part| Part::from_bytes(kind, part.to_bytes()).unwrap();
+        let shards = shards
+            .iter()
+            .map(|shard| transfer_part(shard.get(kind)))
+            .collect();
+        HeldVersion::new(id, seed.clone(), shards, transfer_part(delta.get(kind))).unwrap()
+    });
+    let (tokens, expected): (Vec<_>, Vec<_>) = changes
+        .iter()
+        .map(|change| (change.token, Some(encode_level(change.level))))
+        .unzip();
+    assert!(open_levels(&table, &key, &tokens) == expected);
+}
+
+#[test]
+fn words_of_different_versions_or_batches_do_not_decode() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let tokens = [Token([1; 16]), Token([2; 16])];
+    let [first, second] = [(); 2].map(|()| build_version(&[(tokens[0], 3)], &mut rng));
+    assert_eq!(open_levels(&first.table, &second.key, &tokens), [None; 2]);
+    let table = first.table.encode_words(&[1; 32], &tokens);
+    assert_eq!(table, first.table.encode_words(&[1; 32], &tokens));
+    let key = first.key.encode_words(&[2; 32], &tokens);
+    assert_eq!(decode_words(&table.words, &key.words), [None; 2]);
+    let zeros = [0; WORD_BYTES_PER_TOKEN];
+    assert_eq!(decode_words(&zeros, &zeros), [None]);
+}
+
+#[test]
+fn invalid_entries_are_refused() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let mut build = |entries: &[_], capacity| build_shard(entries, capacity, &mut rng).unwrap_err();
+    let token = Token([1; 16]);
+    assert_eq!(
+        build(&[(token, 1), (token, 2)], 10),
+        BuildError::DuplicateToken
+    );
+    assert_eq!(build(&[(token, 5)], 10), BuildError::InvalidLevel);
+    assert_eq!(
+        build(&[(token, 1)], 0),
+        BuildError::TooManyEntries {
+            entry_count: 1,
+            capacity: 0
+        }
+    );
+    assert_eq!(
+        build(&[], MAX_TABLE_CAPACITY + 1),
+        BuildError::CapacityTooLarge(MAX_TABLE_CAPACITY + 1)
+    );
+}
+
+#[test]
+fn invalid_parts_are_refused() {
+    let mut rng = StdRng::seed_from_u64(5);
+    let shard = build_shard(&[], 100, &mut rng).unwrap();
+    let bytes = shard.table.to_bytes();
+    for length in 0..bytes.len() {
+        assert!(Part::from_bytes(HolderKind::Table, bytes.slice(..length)).is_err());
+    }
+    // The last 8 bytes are the segment length and count.
+    for bit in 0..64 {
+        let mut corrupt = bytes.to_vec();
+        corrupt[bytes.len() - 8 + bit / 8] ^= 1 << (bit % 8);
+        assert!(Part::from_bytes(HolderKind::Table, corrupt.into()).is_err());
+    }
+    assert!(Part::from_bytes(HolderKind::Key, bytes).is_err());
+    let (id, seed) = (
+        VersionId::generate(&mut rng),
+        VersionSeed::generate(&mut rng),
+    );
+    let assemble =
+        |shards| HeldVersion::new(id, seed.clone(), shards, shard.key.clone()).unwrap_err();
+    assert_eq!(assemble(Arc::from([])), InvalidPart::NoShards);
+    assert_eq!(
+        assemble(Arc::from([shard.table.clone()])),
+        InvalidPart::MixedKinds
+    );
 }

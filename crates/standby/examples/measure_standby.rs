@@ -1,0 +1,126 @@
+//! Measures tables and words for an owner with the given number of million entries, checking every
+//! answer: `cargo run --release -p nilhaven-standby --example measure_standby -- 350`.
+
+use std::time::Instant;
+
+use nilhaven_crypto::Token;
+use nilhaven_standby::{
+    HeldVersion, HolderKind, LevelChange, VersionId, VersionSeed, build_delta, build_shard,
+    decode_words, encode_level,
+};
+use rand::{RngExt, rngs::ThreadRng, seq::IndexedRandom};
+
+const SHARD_CAPACITY: usize = 1_000_000;
+const DELTA_CAPACITY: usize = 65_536;
+const SAMPLE_COUNT: usize = 10_000_000;
+
+fn main() {
+    let argument = std::env::args().nth(1);
+    let shard_count = argument.map_or(10, |text| text.parse().expect("the argument is a number"));
+    let mut rng = rand::rng();
+    let (versions, sample) = build_owner(shard_count, &mut rng);
+    for (batch_length, batch_count) in [(5, 200_000), (138, 150_000), (1000, 20_000)] {
+        measure_batches(&versions, &sample, batch_length, batch_count, &mut rng);
+    }
+}
+
+fn time_call<T>(seconds: &mut Vec<f64>, call: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = call();
+    seconds.push(start.elapsed().as_secs_f64());
+    result
+}
+
+fn compute_median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+/// Returns both holders' versions and a sample of the entries.
+fn build_owner(shard_count: usize, rng: &mut ThreadRng) -> ([HeldVersion; 2], Vec<LevelChange>) {
+    let (mut shards, mut sample, mut shard_seconds, mut delta_seconds) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for shard in 0..shard_count {
+        let [start, end] =
+            [shard, shard + 1].map(|shard| ((shard as u128) << 32).div_ceil(shard_count as u128));
+        let entries: Vec<_> = (0..SHARD_CAPACITY)
+            .map(|_| {
+                let token = rng.random_range(start..end) << 96 | rng.random::<u128>() >> 32;
+                (Token(token.to_be_bytes()), rng.random_range(1..=4))
+            })
+            .collect();
+        shards.push(
+            time_call(&mut shard_seconds, || {
+                build_shard(&entries, SHARD_CAPACITY, rng)
+            })
+            .expect("the entries fit"),
+        );
+        let sampled = entries.iter().take(SAMPLE_COUNT / shard_count);
+        sample.extend(sampled.map(|&(token, level)| LevelChange {
+            token,
+            base_level: level,
+            level,
+        }));
+    }
+    for change in &mut sample[..DELTA_CAPACITY] {
+        change.level = (change.level + rng.random_range(1..=4)) % 5;
+    }
+    let delta = time_call(&mut delta_seconds, || {
+        build_delta(&sample[..DELTA_CAPACITY], DELTA_CAPACITY, rng)
+    })
+    .expect("the changes fit");
+    println!(
+        "{shard_count} shards: {} bytes, {:.1} s, median {:.0} ms; full delta: {} bytes, {:.1} ms",
+        shard_count * shards[0].table.to_bytes().len(),
+        shard_seconds.iter().sum::<f64>(),
+        compute_median(shard_seconds.clone()) * 1e3,
+        delta.table.to_bytes().len(),
+        delta_seconds[0] * 1e3
+    );
+    let (id, seed) = (VersionId::generate(rng), VersionSeed::generate(rng));
+    let versions = [HolderKind::Table, HolderKind::Key].map(|kind| {
+        let shards = shards.iter().map(|shard| shard.get(kind).clone()).collect();
+        HeldVersion::new(id, seed.clone(), shards, delta.get(kind).clone())
+            .expect("the parts are of one kind")
+    });
+    (versions, sample)
+}
+
+/// Half of the tokens are from `sample`, and the others are misses.
+fn measure_batches(
+    [table, key]: &[HeldVersion; 2],
+    sample: &[LevelChange],
+    batch_length: usize,
+    batch_count: usize,
+    rng: &mut ThreadRng,
+) {
+    let mut seconds: [Vec<f64>; 3] = Default::default();
+    let (mut wrong_count, mut failure_counts) = (0, [0; 2]);
+    for _ in 0..batch_count {
+        let entries: Vec<_> = (0..batch_length)
+            .map(|_| sample.choose(rng).filter(|_| rng.random()))
+            .collect();
+        let tokens: Vec<_> = entries
+            .iter()
+            .map(|entry| entry.map_or(Token(rng.random()), |entry| entry.token))
+            .collect();
+        let digest = rng.random();
+        let table = time_call(&mut seconds[0], || table.encode_words(&digest, &tokens));
+        let key = time_call(&mut seconds[1], || key.encode_words(&digest, &tokens));
+        let decoded = time_call(&mut seconds[2], || decode_words(&table.words, &key.words));
+        for ((entry, value), negated_blind) in entries.iter().zip(decoded).zip(key.negated_blinds) {
+            let expected = encode_level(entry.map_or(0, |entry| entry.level));
+            match value {
+                Some(value) => wrong_count += usize::from(value + negated_blind != expected),
+                None => failure_counts[usize::from(entry.is_some())] += 1,
+            }
+        }
+    }
+    let [table_ns, key_ns, decode_ns] =
+        seconds.map(|seconds| compute_median(seconds) * 1e9 / batch_length as f64);
+    let [miss_failures, hit_failures] = failure_counts;
+    println!(
+        "{batch_count} batches of {batch_length}: median ns per token: table holder {table_ns:.0}, key holder {key_ns:.0}, \
+         coordinator {decode_ns:.0}; {wrong_count} wrong; undecodable: {hit_failures} hits, {miss_failures} misses"
+    );
+}
