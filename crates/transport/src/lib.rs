@@ -14,6 +14,7 @@ mod faults;
 mod frame_queue;
 pub mod framing;
 mod link;
+pub mod signatures;
 mod tls;
 mod trust;
 mod wake_timer;

@@ -1,0 +1,338 @@
+//! An aggregator node's side of the protocol: it forwards payloads, stores minimums, and chooses
+//! the version with which its coordinator covers each owner.
+
+mod choice;
+mod inventories;
+mod minimums;
+mod reads;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nilhaven_manifest::{MAX_MEMBER_NODES, MAX_MEMBERS, MemberId, NodeId};
+use nilhaven_standby::CoverPlan;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::coverage::{Coverage, HolderCounts, Uncovered};
+use crate::message::{
+    FrameError, Inventory, MemberMessage, MemberNodeId, Outbox, PeerMessage, ReadReply,
+    RelayMessage, Status, Transmit, decode_value, encode_value,
+};
+use crate::minimum::{Authenticator, Session, SignedMinimum};
+use crate::payload::PayloadId;
+use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, RECOVERY_DELAY};
+use crate::topology::{Topology, get_relay_id, get_relay_index};
+use choice::{Choice, choose_version};
+use inventories::{Inventories, count_holders};
+use minimums::MinimumTable;
+use reads::Reads;
+
+/// The state machine of one aggregator node.
+///
+/// After each `handle_*` or `set_*` call, the driver drains the `poll_*` methods.
+pub struct StandbyAggregator {
+    local: NodeId,
+    topology: Arc<Topology>,
+    authenticator: Arc<dyn Authenticator>,
+    rng: StdRng,
+    outbox: Outbox,
+    inventories: Inventories,
+    minimums: MinimumTable,
+    reads: Reads,
+    next_read_at: Micros,
+    recovery_starts_at: Micros,
+    /// Whether the disk has the result of a read that started after `recovery_starts_at`.
+    is_recovered: bool,
+    choices: BTreeMap<MemberId, Choice>,
+    has_new_choices: bool,
+}
+
+impl StandbyAggregator {
+    /// Creates the state of node `local`, whose process has just started.
+    pub fn new(
+        local: NodeId,
+        authenticator: Arc<dyn Authenticator>,
+        topology: Arc<Topology>,
+        seed: [u8; 32],
+        now: Micros,
+    ) -> Self {
+        Self {
+            local,
+            topology,
+            authenticator,
+            rng: StdRng::from_seed(seed),
+            outbox: Outbox::default(),
+            inventories: Inventories::default(),
+            minimums: MinimumTable::default(),
+            reads: Reads::default(),
+            next_read_at: now,
+            recovery_starts_at: now + RECOVERY_DELAY,
+            is_recovered: false,
+            choices: BTreeMap::new(),
+            has_new_choices: false,
+        }
+    }
+
+    /// Loads a result of [`Self::poll_sync`] from the disk, before any other call. It may be old.
+    pub fn load_minimums(&mut self, contents: &[u8]) -> Result<(), FrameError> {
+        self.merge_minimums(decode_value(contents)?);
+        Ok(())
+    }
+
+    /// Returns false if one of `minimums` had to be left out because it is not authentic.
+    fn merge_minimums(&mut self, minimums: Vec<SignedMinimum>) -> bool {
+        let mut is_complete = true;
+        for signed in minimums {
+            is_complete &= self.minimums.merge_minimum(signed, |signed| {
+                signed.is_authentic(&*self.authenticator, &self.topology)
+            });
+        }
+        is_complete
+    }
+
+    /// Applies a newer manifest version, which the authenticator must already use.
+    pub fn set_topology(&mut self, topology: Arc<Topology>, now: Micros) {
+        (self.minimums)
+            .retain_minimums(|signed| signed.is_authentic(&*self.authenticator, &topology));
+        self.topology = topology;
+        self.choose_versions(now);
+    }
+
+    /// Handles the end of the connection to `peer`.
+    pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
+        if let NodeId::Member { member, node } = peer {
+            self.inventories.remove_node(MemberNodeId { member, node });
+            self.choose_versions(now);
+        }
+    }
+
+    /// Handles a frame from `sender`.
+    pub fn handle_frame(
+        &mut self,
+        sender: NodeId,
+        frame: &[u8],
+        now: Micros,
+    ) -> Result<(), FrameError> {
+        match sender {
+            NodeId::Member { member, node } if node < MAX_MEMBER_NODES => {
+                self.handle_member_message(MemberNodeId { member, node }, decode_value(frame)?, now)
+            }
+            NodeId::Member { .. } => Err(FrameError::Invalid("node number is out of range")),
+            NodeId::Aggregator { .. } => {
+                self.handle_peer_message(sender, decode_value(frame)?, now);
+                Ok(())
+            }
+        }
+    }
+
+    fn is_relay(&self) -> bool {
+        get_relay_index(self.local).is_some()
+    }
+
+    fn handle_member_message(
+        &mut self,
+        sender: MemberNodeId,
+        message: MemberMessage,
+        now: Micros,
+    ) -> Result<(), FrameError> {
+        match message {
+            MemberMessage::Inventory(inventory) => self.handle_inventory(sender, inventory, now)?,
+            _ if !self.is_relay() => return Err(FrameError::Invalid("receiver is not a relay")),
+            MemberMessage::Publish(payload) if payload.header.owner == sender.member => {
+                self.forward_payload(sender, payload);
+            }
+            MemberMessage::StoreMinimum { request_id, signed }
+                if signed.minimum.owner == sender.member =>
+            {
+                if self.check_session(sender, signed.minimum.stamp.session)
+                    && self.merge_minimums(vec![signed])
+                {
+                    self.minimums.next_sync.requests.insert(sender, request_id);
+                }
+            }
+            MemberMessage::Publish(_) | MemberMessage::StoreMinimum { .. } => {
+                return Err(FrameError::Invalid("sender is not the owner"));
+            }
+            MemberMessage::CheckSession(session) => {
+                self.check_session(sender, session);
+            }
+            MemberMessage::Receipt { publisher, receipt } => {
+                self.forward_receipt(sender.member, publisher, receipt);
+            }
+            MemberMessage::Fetch { owner, id } => self.forward_fetch(sender, owner, id),
+            MemberMessage::FetchReply { requester, payload } => {
+                self.forward_fetch_reply(sender.member, requester, payload);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `session` is current, and otherwise tells `publisher` what supersedes it.
+    fn check_session(&mut self, publisher: MemberNodeId, session: Session) -> bool {
+        let highest = self.minimums.get_minimum(publisher.member);
+        let superseding = highest.filter(|signed| signed.minimum.stamp.session > session);
+        if let Some(signed) = superseding {
+            (self.outbox).push_message(publisher, &RelayMessage::Superseded(signed.clone()));
+        }
+        superseding.is_none()
+    }
+
+    fn handle_inventory(
+        &mut self,
+        sender: MemberNodeId,
+        inventory: Inventory,
+        now: Micros,
+    ) -> Result<(), FrameError> {
+        if inventory.len() > MAX_MEMBERS
+            || (inventory.values()).any(|list| list.versions.len() > HELD_VERSION_COUNT)
+        {
+            return Err(FrameError::Invalid("inventory lists too many versions"));
+        }
+        if self.is_relay() {
+            let nodes = (self.inventories).list_holder_nodes(sender.member, &self.topology);
+            let reachable = count_holders(&nodes);
+            let status = Status {
+                reachable,
+                coverage: self.get_coverage(sender.member, reachable),
+                offers: self.list_offers(&inventory),
+            };
+            (self.outbox).push_message(sender, &RelayMessage::Status(status));
+        }
+        self.inventories.insert_inventory(sender, inventory, now);
+        Ok(())
+    }
+
+    /// Returns the chosen versions that `inventory` lacks, and another holder of its kind has.
+    fn list_offers(&self, inventory: &Inventory) -> Vec<(MemberId, PayloadId)> {
+        let offers = inventory.iter().filter_map(|(&owner, list)| {
+            let choice = self.choices.get(&owner)?;
+            let id = PayloadId(choice.cover.version_id.0);
+            let is_missing = list.versions.iter().all(|version| version.1 != id);
+            (is_missing && choice.holder_counts.get_count(list.kind) > 0).then_some((owner, id))
+        });
+        offers.collect()
+    }
+
+    fn get_coverage(&self, owner: MemberId, reachable: HolderCounts) -> Coverage {
+        let minimum = self.minimums.get_minimum(owner);
+        if !self.reads.has_result() {
+            Err(Uncovered::AggregatorsUnavailable)
+        } else if !reachable.has_both_kinds() {
+            Err(Uncovered::HoldersUnreachable)
+        } else if minimum.is_some_and(|signed| signed.minimum.version_sequence.is_none()) {
+            Err(Uncovered::Withdrawn)
+        } else {
+            let counts = self.choices.get(&owner).map(|choice| choice.holder_counts);
+            (counts.filter(|counts| counts.has_both_kinds())).ok_or(Uncovered::Publishing)
+        }
+    }
+
+    fn handle_peer_message(&mut self, sender: NodeId, message: PeerMessage, now: Micros) {
+        match message {
+            PeerMessage::Read { .. } if now < self.recovery_starts_at => {}
+            PeerMessage::Read { request_id, known } => {
+                let reply = PeerMessage::ReadReply(ReadReply {
+                    request_id,
+                    is_recovered: self.is_recovered,
+                    minimums: self.minimums.list_higher(&known),
+                });
+                if sender == self.local {
+                    self.handle_peer_message(sender, reply, now);
+                } else {
+                    self.outbox.push_message(sender, &reply);
+                }
+            }
+            PeerMessage::ReadReply(reply) => self.handle_read_reply(sender, reply, now),
+        }
+    }
+
+    fn handle_read_reply(&mut self, sender: NodeId, reply: ReadReply, now: Micros) {
+        // A minimum that only a newer manifest can verify keeps the reply from being counted.
+        if let Some(relay) = get_relay_index(sender)
+            && self.merge_minimums(reply.minimums)
+            && let Some(started_at) = self.reads.count_reply(
+                reply.request_id,
+                (relay, reply.is_recovered),
+                &self.minimums,
+                &self.topology,
+                now,
+            )
+        {
+            if self.is_relay() && !self.is_recovered && started_at >= self.recovery_starts_at {
+                self.minimums.next_sync.completes_recovery = true;
+            }
+            self.choose_versions(now);
+        }
+    }
+
+    fn choose_versions(&mut self, now: Micros) {
+        let choices = self.topology.owners.keys().filter_map(|&owner| {
+            let nodes = self.inventories.list_holder_nodes(owner, &self.topology);
+            Some((owner, choose_version(owner, &nodes, &self.reads, now)?))
+        });
+        self.choices = choices.collect();
+        self.has_new_choices = true;
+    }
+
+    /// Does the work that is due at [`Self::get_next_timeout`].
+    pub fn handle_timeout(&mut self, now: Micros) {
+        if now < self.next_read_at {
+            return;
+        }
+        self.next_read_at = now + READ_INTERVAL;
+        let request_id = self.rng.random();
+        self.reads.start_read(request_id, now);
+        let minimums = self.minimums.list_minimums();
+        let known = (minimums.map(|minimum| (minimum.owner, minimum.stamp))).collect();
+        let read = PeerMessage::Read { request_id, known };
+        let frame = encode_value(&read);
+        for relay in (0..self.topology.aggregator_count).map(get_relay_id) {
+            if relay != self.local {
+                self.outbox.push_frame(relay, frame.clone());
+            }
+        }
+        self.handle_peer_message(self.local, read, now);
+        self.inventories.remove_expired(now);
+        self.choose_versions(now);
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn get_next_timeout(&self) -> Micros {
+        (self.minimums.get_sync_time().unwrap_or(Micros::MAX)).min(self.next_read_at)
+    }
+
+    /// Returns the next frame to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.outbox.pop_transmit()
+    }
+
+    /// Returns contents that must atomically replace those on the disk. There is no further result
+    /// before [`Self::handle_sync_result`].
+    pub fn poll_sync(&mut self, now: Micros) -> Option<Bytes> {
+        self.minimums.poll_sync(now)
+    }
+
+    /// Handles the end of a sync. After a failure, the next request or read causes another.
+    pub fn handle_sync_result(&mut self, is_durable: bool) {
+        let waiters = self.minimums.finish_sync();
+        if is_durable {
+            self.is_recovered |= waiters.completes_recovery;
+            for (publisher, request_id) in waiters.requests {
+                (self.outbox).push_message(publisher, &RelayMessage::MinimumStored { request_id });
+            }
+        }
+    }
+
+    /// Returns the coordinator's plan, if it may have changed.
+    pub fn poll_cover_plan(&mut self) -> Option<CoverPlan> {
+        std::mem::take(&mut self.has_new_choices).then(|| CoverPlan {
+            owners: (self.choices.iter())
+                .filter(|(_, choice)| choice.holder_counts.has_both_kinds())
+                .map(|(&owner, choice)| (owner, choice.cover.clone()))
+                .collect(),
+        })
+    }
+}

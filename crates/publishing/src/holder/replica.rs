@@ -1,0 +1,154 @@
+//! One node's copy of one owner's shards and versions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nilhaven_standby::{HeldVersion, HolderKind, Part, VersionId};
+
+use crate::minimum::Stamp;
+use crate::payload::{Metadata, OpenPayload, PayloadId, ShardReference, VersionMetadata};
+use crate::store::BUCKET_COUNT;
+use crate::timing::HELD_VERSION_COUNT;
+
+struct Version {
+    payload: OpenPayload,
+    metadata: VersionMetadata,
+    /// Set once all shards are present.
+    held: Option<Arc<HeldVersion>>,
+}
+
+impl Version {
+    fn list_shard_ids(&self) -> impl Iterator<Item = PayloadId> {
+        (self.metadata.shards.iter()).filter_map(|(_, reference)| match reference {
+            ShardReference::Table(id) => Some(*id),
+            ShardReference::Key(_) => None,
+        })
+    }
+
+    /// Shards may differ in width while an owner grows. A wider one then takes several slots.
+    fn assemble_parts(&self, shards: &BTreeMap<PayloadId, OpenPayload>) -> Option<HeldVersion> {
+        let runs = &self.metadata.shards;
+        let slot_bits = runs.iter().map(|run| run.0.trailing_zeros()).min()?;
+        let mut slots = Vec::new();
+        for (bucket_count, reference) in runs {
+            let part = match reference {
+                ShardReference::Table(id) => shards.get(id)?.part.clone(),
+                ShardReference::Key(key) => {
+                    Part::from_bytes(HolderKind::Key, Bytes::copy_from_slice(key)).ok()?
+                }
+            };
+            slots.extend(std::iter::repeat_n(
+                part,
+                (bucket_count >> slot_bits).into(),
+            ));
+        }
+        let (id, seed) = (self.payload.header.id, self.metadata.seed.clone());
+        HeldVersion::new(
+            VersionId(id.0),
+            seed,
+            slots.into(),
+            self.payload.part.clone(),
+        )
+        .ok()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Replica {
+    shards: BTreeMap<PayloadId, OpenPayload>,
+    /// By first bucket, the latest shard that no version has referred to yet.
+    unreferenced_shards: BTreeMap<u16, PayloadId>,
+    versions: BTreeMap<Stamp, Version>,
+}
+
+impl Replica {
+    /// Returns false if `metadata` is invalid.
+    pub fn insert_payload(&mut self, metadata: Metadata, payload: OpenPayload) -> bool {
+        match metadata {
+            Metadata::Shard { first_bucket } => {
+                if first_bucket >= BUCKET_COUNT {
+                    return false;
+                }
+                let id = payload.header.id;
+                if !self.list_referenced_shards().any(|other| other == id) {
+                    self.unreferenced_shards.insert(first_bucket, id);
+                }
+                self.shards.insert(id, payload);
+            }
+            Metadata::Version(metadata) => {
+                let bucket_counts = metadata.shards.iter().map(|run| u64::from(run.0));
+                if bucket_counts.sum::<u64>() != u64::from(BUCKET_COUNT) {
+                    return false;
+                }
+                let version = Version {
+                    payload,
+                    metadata,
+                    held: None,
+                };
+                self.versions.insert(version.metadata.stamp, version);
+            }
+        }
+        for version in self.versions.values_mut() {
+            if version.held.is_none() {
+                version.held = version.assemble_parts(&self.shards).map(Arc::new);
+            }
+        }
+        self.evict_payloads();
+        true
+    }
+
+    fn list_referenced_shards(&self) -> impl Iterator<Item = PayloadId> {
+        self.versions.values().flat_map(Version::list_shard_ids)
+    }
+
+    /// Keeps the newest complete versions, as many incomplete ones, and their shards.
+    fn evict_payloads(&mut self) {
+        for is_complete in [true, false] {
+            let evicted: Vec<Stamp> = (self.versions.iter().rev())
+                .filter(|(_, version)| version.held.is_some() == is_complete)
+                .skip(HELD_VERSION_COUNT)
+                .map(|(&stamp, _)| stamp)
+                .collect();
+            self.versions.retain(|stamp, _| !evicted.contains(stamp));
+            if is_complete && let Some(newest_evicted) = evicted.first() {
+                self.versions = self.versions.split_off(newest_evicted);
+            }
+        }
+        let mut retained: BTreeSet<PayloadId> = self.list_referenced_shards().collect();
+        (self.unreferenced_shards).retain(|_, id| retained.insert(*id));
+        self.shards.retain(|id, _| retained.contains(id));
+    }
+
+    fn find_version(&self, id: PayloadId) -> Option<&Version> {
+        (self.versions.values()).find(|version| version.payload.header.id == id)
+    }
+
+    pub fn find_payload(&self, id: PayloadId) -> Option<&OpenPayload> {
+        let version = self.find_version(id).map(|version| &version.payload);
+        version.or_else(|| self.shards.get(&id))
+    }
+
+    /// Returns the newest version, complete or not.
+    pub fn get_newest_id(&self) -> Option<PayloadId> {
+        Some(self.versions.last_key_value()?.1.payload.header.id)
+    }
+
+    /// Returns nothing if `id` is not a version in this replica.
+    pub fn list_missing_shards(&self, id: PayloadId) -> impl Iterator<Item = PayloadId> {
+        (self.find_version(id).into_iter())
+            .flat_map(Version::list_shard_ids)
+            .filter(|shard| !self.shards.contains_key(shard))
+    }
+
+    /// Returns the complete versions, oldest first.
+    pub fn list_complete(&self) -> impl Iterator<Item = (Stamp, &Arc<HeldVersion>)> {
+        (self.versions.iter()).filter_map(|(&stamp, version)| Some((stamp, version.held.as_ref()?)))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let versions = self.versions.values().map(|version| &version.payload);
+        let payloads = versions.chain(self.shards.values());
+        payloads.map(OpenPayload::count_bytes).sum()
+    }
+}

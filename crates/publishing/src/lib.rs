@@ -1,0 +1,31 @@
+//! Gets an owner's standby tables to its holders, and lets each coordinator choose a version.
+//!
+//! A member node drives one [`StandbyMember`], and an aggregator node one [`StandbyAggregator`].
+//! Neither performs I/O or reads a clock, and all randomness derives from a seed.
+//! `docs/standby.md` describes the protocol.
+
+mod aggregator;
+mod coverage;
+mod holder;
+mod member;
+mod message;
+mod minimum;
+mod payload;
+mod publisher;
+mod relays;
+mod sizing;
+mod store;
+pub mod testing;
+pub mod timing;
+mod topology;
+
+pub use aggregator::StandbyAggregator;
+pub use coverage::{Coverage, HolderCounts, Uncovered};
+pub use member::StandbyMember;
+pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL};
+pub use minimum::Authenticator;
+pub use payload::PayloadId;
+pub use publisher::{BuiltShard, ShardBuild};
+pub use sizing::Sizing;
+pub use store::{BUCKET_COUNT, Changes, LogPosition, ShardLabel, StoreReply, StoreRequest};
+pub use topology::{RELAY_COMMITTEE, Topology};

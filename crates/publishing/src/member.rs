@@ -1,0 +1,299 @@
+//! A member node's side of the protocol: always a holder, and the publisher while it leads its store.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use nilhaven_crypto::envelope::EncryptionSecretKey;
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_standby::Holdings;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::coverage::{Coverage, Uncovered};
+use crate::holder::Holder;
+use crate::message::{
+    FrameError, MemberMessage, MemberNodeId, Outbox, RelayMessage, Transmit, decode_value,
+    encode_value,
+};
+use crate::minimum::Authenticator;
+use crate::payload::SealedPayload;
+use crate::publisher::Publisher;
+use crate::relays::Relays;
+use crate::sizing::Sizing;
+use crate::store::{LogPosition, StoreReply, StoreRequest};
+use crate::timing::{INVENTORY_INTERVAL, Micros, URGENT_INVENTORY_DELAY};
+use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
+
+/// What the holder and the publisher share.
+pub(crate) struct Context {
+    pub member: MemberId,
+    pub topology: Arc<Topology>,
+    pub authenticator: Arc<dyn Authenticator>,
+    pub sizing: Sizing,
+    pub rng: StdRng,
+    pub relays: Relays,
+    pub outbox: Outbox,
+    pub store_requests: VecDeque<StoreRequest>,
+}
+
+impl Context {
+    pub fn get_assignment(&self) -> &Assignment {
+        &self.topology.owners[&self.member]
+    }
+
+    pub fn has_holders(&self) -> bool {
+        !self.get_assignment().holders.is_empty()
+    }
+
+    /// Returns a generator for one table, whose entries decide how much randomness it consumes.
+    pub fn fork_rng(&mut self) -> StdRng {
+        StdRng::from_rng(&mut self.rng)
+    }
+
+    /// Sends `message` to every relay.
+    pub fn broadcast_message(&mut self, message: &MemberMessage) {
+        let frame = encode_value(message);
+        for relay in 0..self.topology.aggregator_count {
+            self.outbox.push_frame(get_relay_id(relay), frame.clone());
+        }
+    }
+}
+
+/// The state machine of one member node.
+///
+/// After each `handle_*` or `set_*` call, the driver drains the `poll_*` methods.
+pub struct StandbyMember {
+    context: Context,
+    holder: Holder,
+    publisher: Option<Publisher>,
+    aggregators: BTreeSet<NodeId>,
+    next_inventory_at: Micros,
+}
+
+impl StandbyMember {
+    /// Creates a node of `member`, which every `topology` must name. `seed` must be secret and fresh.
+    pub fn new(
+        member: MemberId,
+        secret_key: EncryptionSecretKey,
+        authenticator: Arc<dyn Authenticator>,
+        topology: Arc<Topology>,
+        sizing: Sizing,
+        seed: [u8; 32],
+    ) -> Self {
+        let context = Context {
+            member,
+            relays: Relays::new((member.0 % u16::from(topology.aggregator_count)) as u8),
+            topology,
+            authenticator,
+            sizing,
+            rng: StdRng::from_seed(seed),
+            outbox: Outbox::default(),
+            store_requests: VecDeque::new(),
+        };
+        Self {
+            holder: Holder::new(secret_key, &context),
+            context,
+            publisher: None,
+            aggregators: BTreeSet::new(),
+            next_inventory_at: 0,
+        }
+    }
+
+    /// Applies a newer manifest version.
+    pub fn set_topology(&mut self, topology: Arc<Topology>, now: Micros) {
+        let previous_digest = self.context.get_assignment().digest;
+        self.context.topology = topology;
+        self.holder.apply_topology(&self.context);
+        if self.context.get_assignment().digest != previous_digest {
+            self.update_publisher(now, Publisher::handle_new_holders);
+        }
+    }
+
+    /// Sets the term in which this node leads its store and has applied an entry of that term.
+    pub fn set_leader_term(&mut self, term: Option<u64>, now: Micros) {
+        if term != self.get_leader_term() {
+            self.context.store_requests.clear();
+            self.publisher = term.map(|term| Publisher::new(term, &mut self.context));
+            self.update_publisher(now, |_, _| {});
+        }
+    }
+
+    /// Returns the argument of the last [`Self::set_leader_term`].
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.publisher.as_ref().map(Publisher::get_term)
+    }
+
+    fn update_publisher(&mut self, now: Micros, update: impl FnOnce(&mut Publisher, &mut Context)) {
+        if let Some(publisher) = &mut self.publisher {
+            update(publisher, &mut self.context);
+            publisher.advance_state(&mut self.context, now);
+        }
+    }
+
+    /// Handles a new connection to the aggregator node `peer`.
+    pub fn handle_connect(&mut self, peer: NodeId) {
+        self.aggregators.insert(peer);
+        let inventory = MemberMessage::Inventory(self.holder.create_inventory());
+        self.context.outbox.push_message(peer, &inventory);
+    }
+
+    /// Handles the end of the connection to `peer`.
+    pub fn handle_disconnect(&mut self, peer: NodeId) {
+        self.aggregators.remove(&peer);
+        if let Some(relay) = get_relay_index(peer) {
+            self.context.relays.handle_disconnect(relay);
+        }
+    }
+
+    /// Handles a frame from `sender`.
+    pub fn handle_frame(
+        &mut self,
+        sender: NodeId,
+        frame: &[u8],
+        now: Micros,
+    ) -> Result<(), FrameError> {
+        let relay = get_relay_index(sender).ok_or(FrameError::Invalid("sender is not a relay"))?;
+        match decode_value(frame)? {
+            RelayMessage::Status(status) => {
+                self.context.relays.handle_status(relay, &status, now);
+                for offer in status.offers {
+                    (self.holder).handle_offer(relay, offer, &mut self.context, now);
+                }
+                self.update_publisher(now, |_, _| {});
+            }
+            RelayMessage::Superseded(signed) => {
+                self.update_publisher(now, |publisher, context| {
+                    publisher.handle_superseded(&signed, context)
+                });
+            }
+            RelayMessage::Payload {
+                receipt_node,
+                payload,
+            } => self.handle_payload(sender, receipt_node, payload, now),
+            RelayMessage::Receipt { holder, receipt } => {
+                self.update_publisher(now, |publisher, context| {
+                    publisher.handle_receipt(holder, &receipt, context)
+                });
+            }
+            RelayMessage::Fetch {
+                requester,
+                owner,
+                id,
+            } => {
+                if let Some(payload) = self.holder.reseal_payload(owner, id) {
+                    let reply = MemberMessage::FetchReply { requester, payload };
+                    self.context.outbox.push_message(sender, &reply);
+                }
+            }
+            RelayMessage::MinimumStored { request_id } => {
+                self.update_publisher(now, |publisher, context| {
+                    (publisher.gate).handle_stored(relay, request_id, context, now)
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_payload(
+        &mut self,
+        sender: NodeId,
+        receipt_node: Option<u8>,
+        payload: SealedPayload,
+        now: Micros,
+    ) {
+        let member = payload.header.owner;
+        let previous_session = self.holder.get_session(member);
+        let receipt = self.holder.handle_payload(payload, &mut self.context, now);
+        if let Some((receipt, node)) = receipt.zip(receipt_node) {
+            let publisher = MemberNodeId { member, node };
+            let message = MemberMessage::Receipt { publisher, receipt };
+            self.context.outbox.push_message(sender, &message);
+        }
+        if self.holder.get_session(member) != previous_session {
+            self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
+        }
+    }
+
+    /// Handles the result of a [`StoreRequest`] of the current leader term.
+    pub fn handle_store_reply(&mut self, reply: StoreReply, now: Micros) {
+        self.update_publisher(now, |publisher, context| {
+            publisher.handle_store_reply(reply, context, now)
+        });
+    }
+
+    /// Registers a committed write, whose acknowledgement waits for [`Self::get_write_outcome`].
+    pub fn handle_write(&mut self, position: LogPosition, is_import: bool, now: Micros) {
+        if self.get_write_outcome(position) != Some(false) {
+            self.update_publisher(now, |publisher, _| {
+                publisher.handle_write(position, is_import, now)
+            });
+        }
+    }
+
+    /// Returns `Some(true)` if the write at `position` may be acknowledged, `Some(false)` if only
+    /// another leader can decide that, and `None` while it must wait.
+    pub fn get_write_outcome(&self, position: LogPosition) -> Option<bool> {
+        match &self.publisher {
+            Some(publisher) if position.term <= publisher.get_term() => {
+                publisher.gate.is_released(position).then_some(true)
+            }
+            _ => Some(false),
+        }
+    }
+
+    /// Publishes a version ahead of schedule, before a shutdown.
+    pub fn start_flush(&mut self, now: Micros) {
+        self.update_publisher(now, |publisher, _| publisher.start_flush());
+    }
+
+    /// Returns whether the version of [`Self::start_flush`] is the stored minimum, or cannot be.
+    pub fn is_flushed(&self, now: Micros) -> bool {
+        (self.publisher.as_ref()).is_none_or(|publisher| publisher.is_flushed(&self.context, now))
+    }
+
+    /// Does the work that is due at [`Self::get_next_timeout`].
+    pub fn handle_timeout(&mut self, now: Micros) {
+        if now >= self.next_inventory_at {
+            self.next_inventory_at = now + INVENTORY_INTERVAL;
+            let frame = encode_value(&MemberMessage::Inventory(self.holder.create_inventory()));
+            for &aggregator in &self.aggregators {
+                self.context.outbox.push_frame(aggregator, frame.clone());
+            }
+        }
+        self.update_publisher(now, |_, _| {});
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn get_next_timeout(&self) -> Micros {
+        let publisher = self.publisher.as_ref();
+        (publisher.map_or(Micros::MAX, Publisher::get_next_timeout)).min(self.next_inventory_at)
+    }
+
+    /// Returns the next frame to send.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.context.outbox.pop_transmit()
+    }
+
+    /// Returns the next operation to start on the store.
+    pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
+        self.context.store_requests.pop_front()
+    }
+
+    /// Returns the versions that this node can answer from, if they may have changed.
+    pub fn poll_holdings(&mut self) -> Option<Holdings> {
+        self.holder.poll_holdings()
+    }
+
+    /// Returns whether a majority of the aggregators could cover this node's member.
+    pub fn get_coverage(&self, now: Micros) -> Coverage {
+        if !self.context.has_holders() {
+            return Err(Uncovered::NoHolders);
+        }
+        (self.context.relays).get_coverage(self.context.topology.majority, now)
+    }
+
+    /// Returns the size of the shards and versions that this node holds.
+    pub fn count_held_bytes(&self) -> usize {
+        self.holder.count_bytes()
+    }
+}

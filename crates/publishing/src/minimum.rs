@@ -1,0 +1,79 @@
+//! An owner's signed statement of which versions include its acknowledged writes.
+
+use bytes::Bytes;
+use nilhaven_manifest::{MemberId, hash_value};
+use serde::{Deserialize, Serialize};
+
+use crate::topology::Topology;
+
+/// Signs as the local member, and verifies the signatures of all members.
+pub trait Authenticator: Send + Sync {
+    /// Signs `digest`.
+    fn sign_digest(&self, digest: &[u8; 32]) -> Bytes;
+
+    /// Returns whether `signature` is one of `digest` by a node of `member`.
+    fn verify_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool;
+}
+
+/// One node's period as an owner's publisher. A later session compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Session {
+    /// Increases when the store's terms went back, after a restore of all of its disks.
+    pub epoch: u64,
+    /// The store's leader term.
+    pub term: u64,
+    /// Random, because a restored store repeats terms.
+    pub nonce: u64,
+}
+
+/// Orders an owner's versions and minimums. Unlike a log position, it does not count writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub session: Session,
+    pub sequence: u64,
+}
+
+/// Of all minimums of one owner, the one with the highest `stamp` applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Minimum {
+    pub owner: MemberId,
+    pub stamp: Stamp,
+    /// The sequence number of the session's oldest allowed version; `None` if the owner withdraws.
+    pub version_sequence: Option<u64>,
+}
+
+impl Minimum {
+    pub fn allows_version(&self, version: Stamp) -> bool {
+        version.session == self.stamp.session
+            && (self.version_sequence).is_some_and(|oldest| version.sequence >= oldest)
+    }
+
+    pub fn sign_with(
+        self,
+        authenticator: &dyn Authenticator,
+        topology: &Topology,
+    ) -> SignedMinimum {
+        SignedMinimum {
+            signature: authenticator.sign_digest(&self.compute_digest(topology)),
+            minimum: self,
+        }
+    }
+
+    fn compute_digest(&self, topology: &Topology) -> [u8; 32] {
+        hash_value("nilhaven v1 standby minimum", &(&topology.consortium, self))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedMinimum {
+    pub minimum: Minimum,
+    pub signature: Bytes,
+}
+
+impl SignedMinimum {
+    pub fn is_authentic(&self, authenticator: &dyn Authenticator, topology: &Topology) -> bool {
+        let digest = self.minimum.compute_digest(topology);
+        topology.owners.contains_key(&self.minimum.owner)
+            && authenticator.verify_signature(self.minimum.owner, &digest, &self.signature)
+    }
+}

@@ -1,0 +1,175 @@
+//! Stores minimums at the relays, and decides when a write may be acknowledged.
+//!
+//! Invariant: when a write is released, a majority has synced a minimum that allows no version
+//! without the write, and no later minimum allows such a version either.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+
+use crate::member::Context;
+use crate::message::MemberMessage;
+use crate::minimum::{Minimum, Session, SignedMinimum, Stamp};
+use crate::store::LogPosition;
+use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT};
+
+/// A version that holders of both kinds have.
+#[derive(Clone, Copy)]
+pub(super) struct ConfirmedVersion {
+    pub sequence: u64,
+    pub position: LogPosition,
+}
+
+/// One transmission of a minimum.
+struct Request {
+    id: u64,
+    deadline: Micros,
+    stamp: Stamp,
+    version: Option<ConfirmedVersion>,
+    /// A bitmap of the relays that have replied.
+    relays: u32,
+}
+
+struct LatestMinimum {
+    signed: SignedMinimum,
+    /// `None` for a withdrawal.
+    version: Option<ConfirmedVersion>,
+    /// `None` once a majority has stored it.
+    retry_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub(crate) struct WriteGate {
+    next_sequence: u64,
+    latest: Option<LatestMinimum>,
+    requests: VecDeque<Request>,
+    /// The writes that the latest minimum excludes, each with the time at which to withdraw for it.
+    unpublished_writes: Vec<(LogPosition, Micros)>,
+    released: LogPosition,
+    /// The sequence number of the newest version that a stored minimum names.
+    stored_sequence: Option<u64>,
+    /// Set while a withdrawn owner holds writes back, so that a version can include all released ones.
+    is_resuming: bool,
+}
+
+impl WriteGate {
+    pub fn is_released(&self, position: LogPosition) -> bool {
+        position <= self.released
+    }
+
+    pub(super) fn get_stored_sequence(&self) -> Option<u64> {
+        self.stored_sequence
+    }
+
+    pub(super) fn add_write(&mut self, position: LogPosition, withdraw_at: Micros) {
+        self.unpublished_writes.push((position, withdraw_at));
+    }
+
+    /// Forgets the minimums of a session that has been superseded.
+    pub(super) fn reset_session(&mut self, now: Micros) {
+        if let Some(version) = self.latest.take().and_then(|latest| latest.version) {
+            self.add_write(version.position, now);
+        }
+        self.requests.clear();
+        self.stored_sequence = None;
+    }
+
+    pub(super) fn handle_confirmed(
+        &mut self,
+        version: ConfirmedVersion,
+        session: Session,
+        context: &Context,
+    ) {
+        self.is_resuming = version.position < self.released;
+        if !self.is_resuming {
+            self.sign_minimum(Some(version), session, context);
+        }
+    }
+
+    fn sign_minimum(
+        &mut self,
+        version: Option<ConfirmedVersion>,
+        session: Session,
+        context: &Context,
+    ) {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let minimum = Minimum {
+            owner: context.member,
+            stamp: Stamp { session, sequence },
+            version_sequence: version.map(|version| version.sequence),
+        };
+        self.latest = Some(LatestMinimum {
+            signed: minimum.sign_with(&*context.authenticator, &context.topology),
+            version,
+            retry_at: Some(0),
+        });
+    }
+
+    pub fn handle_stored(&mut self, relay: u8, request_id: u64, context: &Context, now: Micros) {
+        let is_match = |request: &&mut Request| request.id == request_id && now < request.deadline;
+        let (Some(request), Some(latest)) =
+            (self.requests.iter_mut().find(is_match), &mut self.latest)
+        else {
+            return;
+        };
+        request.relays |= 1 << relay;
+        if request.relays.count_ones() < context.topology.majority {
+            return;
+        }
+        if latest.signed.minimum.stamp == request.stamp {
+            latest.retry_at = None;
+        }
+        if let Some(version) = request.version {
+            self.released = self.released.max(version.position);
+            self.stored_sequence = self.stored_sequence.max(Some(version.sequence));
+        }
+    }
+
+    pub(super) fn advance_state(&mut self, session: Session, context: &mut Context, now: Micros) {
+        let version = self.latest.as_ref().and_then(|latest| latest.version);
+        let published = version.map_or(self.released, |version| version.position);
+        (self.unpublished_writes).retain(|&(position, _)| position > published);
+        let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at || !context.has_holders();
+        if self.unpublished_writes.iter().any(is_overdue) {
+            self.is_resuming = false;
+            if self.latest.is_none() || version.is_some() {
+                self.sign_minimum(None, session, context);
+            }
+        }
+        let Some(latest) = &self.latest else {
+            return;
+        };
+        match latest.retry_at {
+            Some(retry_at) if now >= retry_at => self.send_minimum(context, now),
+            None if latest.version.is_none() && !self.is_resuming => {
+                let positions = self.unpublished_writes.drain(..).map(|write| write.0);
+                self.released = positions.fold(self.released, Ord::max);
+            }
+            _ => {}
+        }
+    }
+
+    fn send_minimum(&mut self, context: &mut Context, now: Micros) {
+        let Some(latest) = &mut self.latest else {
+            return;
+        };
+        latest.retry_at = Some(now + MINIMUM_RETRY_INTERVAL);
+        let request_id = context.rng.random();
+        self.requests.retain(|request| now < request.deadline);
+        self.requests.push_back(Request {
+            id: request_id,
+            deadline: now + QUORUM_TIMEOUT,
+            stamp: latest.signed.minimum.stamp,
+            version: latest.version,
+            relays: 0,
+        });
+        let signed = latest.signed.clone();
+        context.broadcast_message(&MemberMessage::StoreMinimum { request_id, signed });
+    }
+
+    pub(super) fn list_deadlines(&self) -> impl Iterator<Item = Micros> {
+        let withdrawals = self.unpublished_writes.iter().map(|write| write.1);
+        withdrawals.chain(self.latest.as_ref().and_then(|latest| latest.retry_at))
+    }
+}

@@ -1,0 +1,332 @@
+//! The publisher, which runs on the leader of the owner's store.
+
+mod budget;
+mod build;
+mod delivery;
+mod gate;
+mod shards;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use nilhaven_manifest::MemberId;
+use nilhaven_standby::{HolderKind, Parts, VersionSeed, build_delta};
+use rand::RngExt;
+
+use crate::member::Context;
+use crate::message::{MemberMessage, Receipt, encode_value};
+use crate::minimum::{Session, SignedMinimum, Stamp};
+use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
+use crate::sizing::Layout;
+use crate::store::{Changes, LogPosition, StoreReply, StoreRequest};
+use crate::timing::{
+    IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, VERSION_RECEIPT_TIMEOUT, WITHDRAWAL_TIMEOUT,
+};
+use budget::ChangeBudget;
+pub use build::{BuiltShard, ShardBuild};
+use delivery::Delivery;
+use gate::{ConfirmedVersion, WriteGate};
+use shards::ShardScheduler;
+
+/// The newest versions whose receipts are counted.
+const MAX_SENT_VERSIONS: usize = 3;
+
+struct SentVersion {
+    id: PayloadId,
+    sequence: u64,
+    position: LogPosition,
+    delivery: Delivery,
+}
+
+pub(crate) struct Publisher {
+    pub gate: WriteGate,
+    session: Session,
+    /// The epoch to enter if the outstanding leadership check succeeds.
+    proposed_epoch: Option<u64>,
+    sealers: Parts<Arc<Sealer>>,
+    shards: ShardScheduler,
+    budget: ChangeBudget,
+    /// `None` before the first read.
+    layout: Option<Layout>,
+    sent_versions: VecDeque<SentVersion>,
+    next_sequence: u64,
+    confirmed_sequence: Option<u64>,
+    flush_sequence: u64,
+    is_reading: bool,
+    next_read_at: Micros,
+    next_rotation_at: Option<Micros>,
+    /// When the import counts as finished. It stays set until the first read after that.
+    import_ends_at: Option<Micros>,
+    next_timeout: Micros,
+}
+
+fn create_sealers(context: &mut Context) -> Parts<Arc<Sealer>> {
+    let [table, key] = [HolderKind::Table, HolderKind::Key].map(|kind| {
+        let authenticator = context.authenticator.clone();
+        let (topology, rng) = (&context.topology, &mut context.rng);
+        Arc::new(Sealer::new(
+            context.member,
+            kind,
+            topology,
+            authenticator,
+            rng,
+        ))
+    });
+    Parts { table, key }
+}
+
+impl Publisher {
+    pub fn new(term: u64, context: &mut Context) -> Self {
+        Self {
+            gate: WriteGate::default(),
+            session: Session {
+                epoch: 0,
+                term,
+                nonce: context.rng.random(),
+            },
+            proposed_epoch: None,
+            sealers: create_sealers(context),
+            shards: ShardScheduler::default(),
+            budget: ChangeBudget::default(),
+            layout: None,
+            sent_versions: VecDeque::new(),
+            next_sequence: 0,
+            confirmed_sequence: None,
+            flush_sequence: 0,
+            is_reading: false,
+            next_read_at: 0,
+            next_rotation_at: None,
+            import_ends_at: None,
+            next_timeout: 0,
+        }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.session.term
+    }
+
+    pub fn get_next_timeout(&self) -> Micros {
+        self.next_timeout
+    }
+
+    /// Abandons everything that is addressed to the previous holders.
+    pub fn handle_new_holders(&mut self, context: &mut Context) {
+        self.sealers = create_sealers(context);
+        self.shards = ShardScheduler::default();
+        self.sent_versions.clear();
+        self.next_read_at = 0;
+    }
+
+    /// Either another node now leads the store, or the minimum is from before a restore of all the
+    /// store's disks. A leadership check that starts after the minimum was signed tells which.
+    pub fn handle_superseded(&mut self, signed: &SignedMinimum, context: &mut Context) {
+        let other = signed.minimum.stamp.session;
+        if other > self.session
+            && self.proposed_epoch.is_none()
+            && signed.minimum.owner == context.member
+            && signed.is_authentic(&*context.authenticator, &context.topology)
+        {
+            let has_term_regressed = other.term >= self.session.term;
+            self.proposed_epoch = Some(other.epoch.saturating_add(has_term_regressed.into()));
+            (context.store_requests).push_back(StoreRequest::ConfirmLeadership);
+        }
+    }
+
+    pub fn handle_write(&mut self, position: LogPosition, is_import: bool, now: Micros) {
+        if is_import {
+            self.import_ends_at = Some(now + IMPORT_IDLE_TIMEOUT);
+            self.sent_versions.clear();
+        }
+        let timeout = if is_import { 0 } else { WITHDRAWAL_TIMEOUT };
+        self.gate.add_write(position, now + timeout);
+    }
+
+    pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &Context) {
+        match (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id) {
+            Some(version) => version.delivery.handle_receipt(holder, receipt, context),
+            None => self.shards.handle_receipt(holder, receipt, context),
+        }
+        if !receipt.missing_shards.is_empty() {
+            self.invalidate_lost_shards(Delivery::has_all_table_receipts);
+        }
+    }
+
+    /// Rebuilds the shards that the table holders cannot fetch from each other, according to the
+    /// newest version for which `is_conclusive` returns true.
+    fn invalidate_lost_shards(&mut self, is_conclusive: impl Fn(&Delivery) -> bool) {
+        let mut deliveries = self.sent_versions.iter().map(|version| &version.delivery);
+        if let Some(delivery) = deliveries.rfind(|delivery| is_conclusive(delivery)) {
+            let lost_ids: BTreeSet<_> = delivery.list_missing_shards().iter().collect();
+            (self.shards).invalidate_shards(|record| lost_ids.contains(&record.id));
+        }
+    }
+
+    pub fn handle_store_reply(&mut self, reply: StoreReply, context: &mut Context, now: Micros) {
+        match reply {
+            StoreReply::ReadChanges(changes) => {
+                self.is_reading = false;
+                if let Some(changes) = changes.filter(|_| !self.is_importing(now)) {
+                    self.handle_changes(changes, context, now);
+                }
+            }
+            StoreReply::BuildShard(id, shard) => self.shards.handle_built(id, shard, context, now),
+            StoreReply::CommitShard(id, is_committed) => {
+                self.shards.finish_job(id);
+                self.schedule_shards(context, now);
+                let is_last_job = self.shards.count_active_jobs() == 0;
+                if is_committed && is_last_job && self.shards.has_stale_buckets() {
+                    self.next_read_at = now;
+                }
+            }
+            StoreReply::ConfirmLeadership(term) => {
+                let epoch = self.proposed_epoch.take();
+                if let Some(epoch) = epoch.filter(|_| term == Some(self.session.term)) {
+                    self.session.epoch = epoch;
+                    self.gate.reset_session(now);
+                    self.sent_versions.clear();
+                    self.next_read_at = now;
+                }
+            }
+        }
+    }
+
+    fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
+        let capacity = (view.token_count).max(context.get_assignment().declared_capacity);
+        let layout = *self.layout.insert(context.sizing.compute_layout(capacity));
+        self.shards.set_labels(&view.shards, context);
+        self.invalidate_lost_shards(|_| true);
+        let follows_import = self.import_ends_at.take().is_some();
+        if !context.has_holders() || self.shards.has_stale_buckets() {
+            return;
+        }
+        // An import says nothing about the rate of later changes, so it must not grow the budget.
+        let changes = (view.changes)
+            .filter(|changes| !follows_import || changes.len() <= layout.delta_capacity);
+        let delta = changes.and_then(|changes| {
+            let capacity = (self.budget).fit_changes(changes.len(), layout, &context.sizing, now);
+            build_delta(&changes, capacity, &mut context.fork_rng()).ok()
+        });
+        match delta {
+            Some(delta) => self.send_version(&delta, view.position, context, now),
+            None => self.shards.invalidate_shards(|_| true),
+        }
+    }
+
+    fn send_version(
+        &mut self,
+        delta: &Parts,
+        position: LogPosition,
+        context: &mut Context,
+        now: Micros,
+    ) {
+        let id = PayloadId(context.rng.random());
+        let seed = VersionSeed::generate(&mut context.rng);
+        let (session, sequence) = (self.session, self.next_sequence);
+        self.next_sequence += 1;
+        let frames = [HolderKind::Key, HolderKind::Table].map(|kind| {
+            let metadata = Metadata::Version(VersionMetadata {
+                stamp: Stamp { session, sequence },
+                seed: seed.clone(),
+                shards: self.shards.list_references(kind),
+            });
+            let payload = (self.sealers.get(kind)).seal_payload(id, &metadata, delta.get(kind));
+            (kind, encode_value(&MemberMessage::Publish(payload)))
+        });
+        if self.sent_versions.len() == MAX_SENT_VERSIONS {
+            self.sent_versions.pop_front();
+        }
+        self.sent_versions.push_back(SentVersion {
+            id,
+            sequence,
+            position,
+            delivery: Delivery::start(frames.into(), VERSION_RECEIPT_TIMEOUT, context, now),
+        });
+    }
+
+    fn is_importing(&self, now: Micros) -> bool {
+        self.import_ends_at.is_some_and(|end| now < end)
+    }
+
+    /// An owner without holders still rotates its shards, because that is when levels decay.
+    fn is_active(&self, context: &Context, now: Micros) -> bool {
+        !self.is_importing(now) && (context.relays.can_reach_holders(now) || !context.has_holders())
+    }
+
+    pub fn start_flush(&mut self) {
+        self.flush_sequence = self.next_sequence;
+        self.next_read_at = 0;
+    }
+
+    pub fn is_flushed(&self, context: &Context, now: Micros) -> bool {
+        self.gate.get_stored_sequence() >= Some(self.flush_sequence)
+            || !context.has_holders()
+            || !self.is_active(context, now)
+    }
+
+    /// Does whatever the last event or the time has made due.
+    pub fn advance_state(&mut self, context: &mut Context, now: Micros) {
+        self.advance_versions(context, now);
+        self.gate.advance_state(self.session, context, now);
+        self.shards.advance_deliveries(context, now);
+        self.schedule_shards(context, now);
+        if now >= self.next_read_at && !self.is_reading && self.is_active(context, now) {
+            self.start_read(context, now);
+        }
+        let versions = self.sent_versions.iter();
+        // What is overdue waits for another event, after which this method runs again.
+        self.next_timeout = (versions.filter_map(|version| version.delivery.get_deadline()))
+            .chain(self.gate.list_deadlines())
+            .chain(self.shards.list_deadlines())
+            .chain([self.next_read_at])
+            .chain(self.next_rotation_at)
+            .chain(self.import_ends_at)
+            .filter(|&deadline| deadline > now)
+            .fold(Micros::MAX, Ord::min);
+    }
+
+    fn advance_versions(&mut self, context: &mut Context, now: Micros) {
+        for version in &mut self.sent_versions {
+            version.delivery.retry_if_due(context, now);
+        }
+        let mut versions = self.sent_versions.iter();
+        if let Some(version) = versions.rfind(|version| version.delivery.is_confirmed())
+            && Some(version.sequence) > self.confirmed_sequence
+        {
+            let (sequence, position) = (version.sequence, version.position);
+            self.confirmed_sequence = Some(sequence);
+            let version = ConfirmedVersion { sequence, position };
+            self.gate.handle_confirmed(version, self.session, context);
+        }
+    }
+
+    fn start_read(&mut self, context: &mut Context, now: Micros) {
+        self.is_reading = true;
+        self.next_read_at = now + VERSION_INTERVAL;
+        self.shards.handle_read_start();
+        let limit = context.sizing.max_delta_capacity;
+        (context.store_requests).push_back(StoreRequest::ReadChanges { limit });
+        if self.gate.get_stored_sequence().is_none() {
+            // Holders discard the versions of a superseded session, so it never gets to a minimum.
+            context.broadcast_message(&MemberMessage::CheckSession(self.session));
+        }
+    }
+
+    fn schedule_shards(&mut self, context: &mut Context, now: Micros) {
+        let Some(layout) = self.layout.filter(|_| self.is_active(context, now)) else {
+            return;
+        };
+        let sealer = &self.sealers.table;
+        if context.has_holders() {
+            self.shards.rebuild_stale_shards(layout, sealer, context);
+        }
+        let interval = self.budget.get_rotation_interval(layout, &context.sizing);
+        // With a random phase, frequent leader changes neither stop nor speed up the rotation.
+        let next_rotation_at = (self.next_rotation_at)
+            .get_or_insert_with(|| now + context.rng.random_range(0..interval));
+        *next_rotation_at = (now + interval).min(*next_rotation_at);
+        if now >= *next_rotation_at {
+            *next_rotation_at = now + interval;
+            self.shards.rebuild_oldest_shard(layout, sealer, context);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A member node's view of the relays.
+
+use std::collections::BTreeMap;
+
+use crate::coverage::{Coverage, HolderCounts, Uncovered};
+use crate::message::Status;
+use crate::timing::{INVENTORY_TIMEOUT, Micros};
+
+struct RelayState {
+    reachable: HolderCounts,
+    coverage: Coverage,
+    expires_at: Micros,
+}
+
+pub(crate) struct Relays {
+    states: BTreeMap<u8, RelayState>,
+    /// Wins ties, so that one connection's congestion window stays open.
+    preferred: u8,
+}
+
+impl Relays {
+    pub fn new(preferred: u8) -> Self {
+        Self {
+            states: BTreeMap::new(),
+            preferred,
+        }
+    }
+
+    pub fn handle_status(&mut self, relay: u8, status: &Status, now: Micros) {
+        let state = RelayState {
+            reachable: status.reachable,
+            coverage: status.coverage,
+            expires_at: now + INVENTORY_TIMEOUT,
+        };
+        self.states.insert(relay, state);
+    }
+
+    pub fn handle_disconnect(&mut self, relay: u8) {
+        self.states.remove(&relay);
+    }
+
+    fn list_current(&self, now: Micros) -> impl Iterator<Item = (u8, &RelayState)> {
+        let states = self.states.iter().map(|(&relay, state)| (relay, state));
+        states.filter(move |(_, state)| now < state.expires_at)
+    }
+
+    /// Returns whether some relay reaches a table holder and a key holder of this member.
+    pub fn can_reach_holders(&self, now: Micros) -> bool {
+        (self.list_current(now)).any(|(_, state)| state.reachable.has_both_kinds())
+    }
+
+    /// Selects the relay that reaches most holders, other than those in the bitmap `excluded`.
+    pub fn select_relay(&mut self, excluded: u32, now: Micros) -> Option<(u8, HolderCounts)> {
+        let (relay, reachable) = (self.list_current(now))
+            .filter(|(relay, _)| excluded & 1 << relay == 0)
+            .map(|(relay, state)| (relay, state.reachable))
+            .max_by_key(|(relay, reachable)| {
+                let distance = relay.wrapping_sub(self.preferred);
+                (reachable.get_redundancy(), std::cmp::Reverse(distance))
+            })?;
+        self.preferred = relay;
+        Some((relay, reachable))
+    }
+
+    /// Returns the best coverage that `majority` relays report.
+    pub fn get_coverage(&self, majority: u32, now: Micros) -> Coverage {
+        let reports = self.list_current(now).map(|(_, state)| state.coverage);
+        let mut reports: Vec<Coverage> = reports.collect();
+        reports.sort_by_key(|coverage| coverage.ok().map(HolderCounts::get_redundancy));
+        let report = reports.into_iter().nth_back(majority as usize - 1);
+        report.unwrap_or(Err(Uncovered::AggregatorsUnavailable))
+    }
+}

@@ -1,0 +1,69 @@
+//! What a publisher asks of its member's report store.
+
+use std::ops::Range;
+
+use nilhaven_standby::LevelChange;
+
+use crate::payload::PayloadId;
+use crate::publisher::{BuiltShard, ShardBuild};
+
+/// A token's bucket is its first 12 bits. A shard is a range of buckets.
+pub const BUCKET_COUNT: u16 = 4096;
+
+/// The publisher's record of a shard, which the store replicates. It contains the shard's key.
+pub type ShardLabel = [u8; 48];
+
+/// A position in the store's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogPosition {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+/// One consistent view of the store.
+pub struct Changes {
+    /// The last applied entry.
+    pub position: LogPosition,
+    /// The number of tokens in the store.
+    pub token_count: u64,
+    /// Consecutive ranges of all buckets, each with its committed label if it has one.
+    pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
+    /// The tokens that changed since their shards' scans; `None` if they exceed the request's
+    /// `limit` or a label is missing.
+    pub changes: Option<Vec<LevelChange>>,
+}
+
+/// An operation for the driver. Each gets one [`StoreReply`], in any order, except that the driver
+/// cancels those that are outstanding when the leader term changes.
+pub enum StoreRequest {
+    /// Read the [`Changes`].
+    ReadChanges {
+        /// The most changes to return.
+        limit: usize,
+    },
+    /// Scan the build's buckets, and pass their levels to [`ShardBuild::build_shard`].
+    BuildShard(Box<ShardBuild>),
+    /// Make the scan of build `id` the base of its buckets.
+    CommitShard {
+        /// [`ShardBuild::id`].
+        id: PayloadId,
+        /// The label to record.
+        label: ShardLabel,
+    },
+    /// Check with a quorum of the store that this node still leads it.
+    ConfirmLeadership,
+}
+
+/// The result of the [`StoreRequest`] with the same name. `None` and `false` report a failure.
+pub enum StoreReply {
+    /// The view.
+    ReadChanges(Option<Changes>),
+    /// The build's ID and result.
+    BuildShard(PayloadId, Option<BuiltShard>),
+    /// The build's ID, and whether it is committed.
+    CommitShard(PayloadId, bool),
+    /// The confirmed term.
+    ConfirmLeadership(Option<u64>),
+}

@@ -1,0 +1,130 @@
+//! In-memory substitutes for node certificates and the report store, for tests and simulations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use nilhaven_crypto::Token;
+use nilhaven_manifest::{MemberId, hash_value};
+use nilhaven_standby::{LevelChange, select_shard};
+
+use crate::{
+    Authenticator, BUCKET_COUNT, Changes, LogPosition, PayloadId, ShardLabel, StoreReply,
+    StoreRequest,
+};
+
+/// Signs as a member with an unkeyed hash, which detects corruption but not forgery.
+pub struct HashAuthenticator(pub MemberId);
+
+impl Authenticator for HashAuthenticator {
+    fn sign_digest(&self, digest: &[u8; 32]) -> Bytes {
+        Bytes::copy_from_slice(&hash_value("nilhaven test signature", &(self.0, digest)))
+    }
+
+    fn verify_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool {
+        Self(member).sign_digest(digest) == signature
+    }
+}
+
+type Levels = BTreeMap<Token, u8>;
+
+fn get_bucket(token: Token) -> u16 {
+    select_shard(token, BUCKET_COUNT.into()) as u16
+}
+
+/// The replicated state of one member's store. A clone is a backup, or a deposed leader's view.
+#[derive(Clone, Default)]
+pub struct MemoryStore {
+    position: LogPosition,
+    levels: Levels,
+    base_levels: Levels,
+    /// By first bucket. A run ends where the next one starts.
+    labels: BTreeMap<u16, Option<ShardLabel>>,
+    scans: BTreeMap<PayloadId, (Range<u16>, Levels)>,
+}
+
+impl MemoryStore {
+    /// Starts the next leader term, and returns it.
+    pub fn start_term(&mut self) -> u64 {
+        self.position.term += 1;
+        self.position.index += 1;
+        self.position.term
+    }
+
+    /// Commits a write, and returns its position.
+    pub fn set_level(&mut self, token: Token, level: u8) -> LogPosition {
+        self.levels.insert(token, level);
+        self.position.index += 1;
+        self.position
+    }
+
+    /// Executes `request` for the publisher of `term`. Only reads succeed after that term.
+    pub fn handle_request(&mut self, request: StoreRequest, term: u64) -> StoreReply {
+        let is_leader = term == self.position.term;
+        match request {
+            StoreRequest::ReadChanges { limit } => {
+                StoreReply::ReadChanges(Some(self.read_changes(limit)))
+            }
+            StoreRequest::BuildShard(build) if is_leader => {
+                let (id, buckets) = (build.id, build.buckets.clone());
+                let mut levels = self.levels.clone();
+                levels.retain(|&token, _| buckets.contains(&get_bucket(token)));
+                let shard = build.build_shard(&Vec::from_iter(levels.clone()));
+                self.scans.retain(|_, (other, _)| {
+                    other.end <= buckets.start || buckets.end <= other.start
+                });
+                self.scans.insert(id, (buckets, levels));
+                StoreReply::BuildShard(id, shard.ok())
+            }
+            StoreRequest::BuildShard(build) => StoreReply::BuildShard(build.id, None),
+            StoreRequest::CommitShard { id, label } => {
+                StoreReply::CommitShard(id, is_leader && self.commit_shard(id, label))
+            }
+            StoreRequest::ConfirmLeadership => {
+                StoreReply::ConfirmLeadership(is_leader.then_some(term))
+            }
+        }
+    }
+
+    fn commit_shard(&mut self, id: PayloadId, label: ShardLabel) -> bool {
+        let Some((buckets, levels)) = self.scans.remove(&id) else {
+            return false;
+        };
+        (self.base_levels).retain(|&token, _| !buckets.contains(&get_bucket(token)));
+        self.base_levels.extend(levels);
+        let following = self.labels.range(..=buckets.end).next_back();
+        let following = following.and_then(|(_, label)| *label);
+        self.labels.retain(|bucket, _| !buckets.contains(bucket));
+        (self.labels).extend([(buckets.start, Some(label)), (buckets.end, following)]);
+        self.position.index += 1;
+        true
+    }
+
+    fn read_changes(&self, limit: usize) -> Changes {
+        let starts = self.labels.keys().copied().chain([0, BUCKET_COUNT]);
+        let starts = Vec::from_iter(starts.collect::<BTreeSet<_>>());
+        let shards: Vec<_> = (starts.windows(2))
+            .map(|pair| {
+                (
+                    pair[0]..pair[1],
+                    self.labels.get(&pair[0]).copied().flatten(),
+                )
+            })
+            .collect();
+        let changes: Vec<_> = (self.levels.iter())
+            .map(|(&token, &level)| LevelChange {
+                token,
+                base_level: self.base_levels.get(&token).copied().unwrap_or(0),
+                level,
+            })
+            .filter(|change| change.level != change.base_level)
+            .collect();
+        let is_usable = changes.len() <= limit && shards.iter().all(|(_, label)| label.is_some());
+        Changes {
+            position: self.position,
+            token_count: self.levels.len() as u64,
+            shards,
+            changes: is_usable.then_some(changes),
+        }
+    }
+}

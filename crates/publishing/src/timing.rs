@@ -1,0 +1,54 @@
+//! Every duration of the protocol. Only monotonic clocks are used.
+
+/// A monotonic time or a duration, in microseconds.
+pub type Micros = u64;
+
+/// One millisecond.
+pub const MILLISECOND: Micros = 1_000;
+/// One second.
+pub const SECOND: Micros = 1_000 * MILLISECOND;
+
+/// How often an owner publishes a version, changed or not.
+pub const VERSION_INTERVAL: Micros = SECOND;
+/// How long a write waits for a version that includes it before the owner withdraws.
+pub const WITHDRAWAL_TIMEOUT: Micros = 2 * SECOND;
+/// How long after the start of a read of the minimums its result may be used. A covered answer
+/// includes every write that was acknowledged at least this long ago.
+pub const MINIMUM_LEASE: Micros = 3 * SECOND;
+
+/// How long an owner waits for a version's receipts before it tries another relay.
+pub(crate) const VERSION_RECEIPT_TIMEOUT: Micros = 200 * MILLISECOND;
+/// The same for a shard, which has up to 3 MB.
+pub(crate) const SHARD_RECEIPT_TIMEOUT: Micros = 2 * SECOND;
+/// An import counts as finished this long after its last write.
+pub(crate) const IMPORT_IDLE_TIMEOUT: Micros = 2 * SECOND;
+
+/// How often a member node sends its inventory. This also keeps its connections alive.
+pub(crate) const INVENTORY_INTERVAL: Micros = SECOND;
+/// The delay of the inventory that lists a session's first version.
+pub(crate) const URGENT_INVENTORY_DELAY: Micros = 50 * MILLISECOND;
+/// An inventory, or the reply to one, is disregarded after this long.
+pub(crate) const INVENTORY_TIMEOUT: Micros = 2_500 * MILLISECOND;
+/// How long a holder waits for a payload before it requests it again.
+pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
+
+/// The least time between an aggregator's disk syncs. Each covers all owners.
+pub(crate) const SYNC_INTERVAL: Micros = 125 * MILLISECOND;
+/// How often an owner repeats a minimum that no majority has confirmed.
+pub(crate) const MINIMUM_RETRY_INTERVAL: Micros = 500 * MILLISECOND;
+/// How often an aggregator reads the minimums of a majority.
+pub(crate) const READ_INTERVAL: Micros = 500 * MILLISECOND;
+/// The replies that form a majority, for a write or a read, arrive within this time of the request.
+pub(crate) const QUORUM_TIMEOUT: Micros = 1_400 * MILLISECOND;
+/// For this long after its start an aggregator neither recovers nor answers reads. By then every
+/// majority that counts a reply of its previous process is complete or void.
+pub(crate) const RECOVERY_DELAY: Micros = 1_500 * MILLISECOND;
+
+/// The versions that a holder keeps of each owner.
+pub(crate) const HELD_VERSION_COUNT: usize = 5;
+
+const _: () = {
+    assert!(QUORUM_TIMEOUT < RECOVERY_DELAY);
+    assert!(MINIMUM_LEASE + VERSION_INTERVAL < HELD_VERSION_COUNT as Micros * VERSION_INTERVAL);
+    assert!(VERSION_INTERVAL + 3 * VERSION_RECEIPT_TIMEOUT < WITHDRAWAL_TIMEOUT);
+};

@@ -1,0 +1,92 @@
+//! What publishing needs from a manifest.
+
+use std::collections::BTreeMap;
+
+use nilhaven_crypto::envelope::EncryptionPublicKey;
+use nilhaven_manifest::{Manifest, MemberId, NodeId, hash_value};
+use nilhaven_standby::HolderKind;
+
+/// The committee whose nodes (the *relays*) forward payloads and store minimums. The nodes of other
+/// committees read the minimums from it, so a change of the committee count moves no state.
+pub const RELAY_COMMITTEE: u8 = 0;
+
+pub(crate) fn get_relay_id(aggregator: u8) -> NodeId {
+    NodeId::Aggregator {
+        aggregator,
+        committee: RELAY_COMMITTEE,
+    }
+}
+
+pub(crate) fn get_relay_index(node: NodeId) -> Option<u8> {
+    match node {
+        NodeId::Aggregator {
+            aggregator,
+            committee: RELAY_COMMITTEE,
+        } => Some(aggregator),
+        _ => None,
+    }
+}
+
+/// The holders of one owner.
+#[derive(Debug)]
+pub(crate) struct Assignment {
+    pub holders: BTreeMap<MemberId, (HolderKind, EncryptionPublicKey)>,
+    /// A hash of `holders`.
+    pub digest: [u8; 8],
+    pub declared_capacity: u64,
+}
+
+/// The aggregators and the holder assignment of one manifest version.
+#[derive(Debug)]
+pub struct Topology {
+    pub(crate) consortium: String,
+    pub(crate) aggregator_count: u8,
+    pub(crate) majority: u32,
+    pub(crate) owners: BTreeMap<MemberId, Assignment>,
+}
+
+impl Topology {
+    /// Indexes a valid `manifest`.
+    pub fn new(manifest: &Manifest) -> Self {
+        let mut owners = BTreeMap::new();
+        for (owner, indices) in manifest.members.iter().zip(manifest.assign_holders()) {
+            let mut holders = BTreeMap::new();
+            for (kind, indices) in [
+                (HolderKind::Table, indices.table),
+                (HolderKind::Key, indices.key),
+            ] {
+                for holder in indices.into_iter().map(|index| &manifest.members[index]) {
+                    holders.insert(holder.id, (kind, holder.keys.encryption));
+                }
+            }
+            let hash = hash_value("nilhaven v1 holder assignment", &holders);
+            let assignment = Assignment {
+                holders,
+                digest: std::array::from_fn(|index| hash[index]),
+                declared_capacity: owner.declaration.table_capacity.unwrap_or(0),
+            };
+            owners.insert(owner.id, assignment);
+        }
+        Self {
+            consortium: manifest.consortium.clone(),
+            aggregator_count: manifest.aggregator_count(),
+            majority: manifest.threshold().into(),
+            owners,
+        }
+    }
+
+    /// Returns what `member` holds for `owner`, if anything.
+    pub(crate) fn get_kind(&self, owner: MemberId, member: MemberId) -> Option<HolderKind> {
+        Some(self.owners.get(&owner)?.holders.get(&member)?.0)
+    }
+
+    pub(crate) fn list_holders(
+        &self,
+        owner: MemberId,
+    ) -> impl Iterator<Item = (MemberId, HolderKind)> {
+        let assignment = self.owners.get(&owner).into_iter();
+        assignment
+            .flat_map(|assignment| &assignment.holders)
+            .map(|(&member, &(kind, _))| (member, kind))
+    }
+}

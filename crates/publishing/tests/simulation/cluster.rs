@@ -1,0 +1,483 @@
+//! A simulated consortium. Every plan is checked against the acknowledged writes of [`OWNER`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nilhaven_crypto::Token;
+use nilhaven_manifest::testing::{Consortium, generate_consortium};
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_publishing::testing::{HashAuthenticator, MemoryStore};
+use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, Micros, SECOND};
+use nilhaven_publishing::*;
+use nilhaven_standby::{
+    CoverPlan, HolderKind, Holdings, MAX_LEVEL, VersionId, decode_words, encode_level,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+/// The only member that publishes.
+pub const OWNER: MemberId = MemberId(0);
+pub const MEMBER_COUNT: u16 = 9;
+pub const NODE_COUNT: u8 = 2;
+pub const RELAY_COUNT: u8 = 5;
+/// One node of a second committee, which is no relay.
+pub const OTHER_COMMITTEE: NodeId = NodeId::Aggregator {
+    aggregator: 0,
+    committee: 1,
+};
+pub const SIZING: Sizing = Sizing {
+    min_capacity: 256,
+    max_shard_capacity: 64,
+    min_delta_capacity: 32,
+    max_delta_capacity: 256,
+    rotation_period: 20 * SECOND,
+};
+
+pub fn get_relay(aggregator: u8) -> NodeId {
+    NodeId::Aggregator {
+        aggregator,
+        committee: RELAY_COMMITTEE,
+    }
+}
+
+pub fn list_nodes(member: MemberId) -> Vec<NodeId> {
+    Vec::from_iter((0..NODE_COUNT).map(|node| NodeId::Member { member, node }))
+}
+
+pub fn list_aggregators() -> Vec<NodeId> {
+    Vec::from_iter((0..RELAY_COUNT).map(get_relay).chain([OTHER_COMMITTEE]))
+}
+
+pub fn list_all_nodes() -> Vec<NodeId> {
+    let members = (0..MEMBER_COUNT).map(MemberId).flat_map(list_nodes);
+    members.chain(list_aggregators()).collect()
+}
+
+/// `None` where the words are ambiguous, which they are for a few tokens in a million.
+type DecodedLevels = BTreeMap<Token, Option<u8>>;
+
+enum Process {
+    Member(Box<StandbyMember>, Holdings),
+    Aggregator(Box<StandbyAggregator>, CoverPlan),
+}
+
+enum Input {
+    Timeout,
+    Connect(NodeId),
+    Disconnect(NodeId),
+    Frame(NodeId, Bytes),
+    Store(u64, StoreReply),
+    Synced(Bytes),
+    Topology,
+    LeaderTerm(Option<u64>),
+    Write(LogPosition, bool),
+}
+
+pub struct Write {
+    token: Token,
+    level: u8,
+    position: LogPosition,
+    pub started_at: Micros,
+    pub acknowledged_at: Option<Micros>,
+}
+
+pub struct Cluster {
+    pub now: Micros,
+    pub rng: StdRng,
+    pub consortium: Consortium,
+    pub store: MemoryStore,
+    pub disks: BTreeMap<NodeId, Bytes>,
+    pub writes: Vec<Write>,
+    /// (sender, receiver) pairs whose frames are lost.
+    pub blocked_links: BTreeSet<(NodeId, NodeId)>,
+    /// Extra one-way delays.
+    pub link_delays: BTreeMap<(NodeId, NodeId), Micros>,
+    /// The time, receiver and length of each frame that a node has sent.
+    pub traffic: Vec<(Micros, NodeId, usize)>,
+    pub shard_build_count: usize,
+    /// How often an aggregator had no valid version of the owner.
+    pub gap_count: usize,
+    topology: Arc<Topology>,
+    processes: BTreeMap<NodeId, Process>,
+    /// What the leader of each past term still reads.
+    deposed_stores: BTreeMap<u64, MemoryStore>,
+    paused_until: BTreeMap<NodeId, Micros>,
+    last_arrivals: BTreeMap<(NodeId, NodeId), Micros>,
+    inputs: BTreeMap<(Micros, u64), (NodeId, Input)>,
+    input_count: u64,
+    decoded_versions: BTreeMap<VersionId, DecodedLevels>,
+}
+
+impl Cluster {
+    /// Starts all nodes, and runs until the owner is covered.
+    pub fn start(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let consortium = generate_consortium(MEMBER_COUNT, RELAY_COUNT, 2, 4, &mut rng);
+        let mut cluster = Self {
+            now: 0,
+            rng,
+            topology: Arc::new(Topology::new(&consortium.manifest)),
+            consortium,
+            store: MemoryStore::default(),
+            disks: BTreeMap::new(),
+            writes: Vec::new(),
+            blocked_links: BTreeSet::new(),
+            link_delays: BTreeMap::new(),
+            traffic: Vec::new(),
+            shard_build_count: 0,
+            gap_count: 0,
+            processes: BTreeMap::new(),
+            deposed_stores: BTreeMap::new(),
+            paused_until: BTreeMap::new(),
+            last_arrivals: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            input_count: 0,
+            decoded_versions: BTreeMap::new(),
+        };
+        cluster.restart_nodes(&list_all_nodes());
+        cluster.elect_leader(0);
+        cluster.run_until(3 * SECOND, Self::is_covered);
+        cluster.run_for(SECOND);
+        cluster.gap_count = 0;
+        cluster
+    }
+
+    pub fn list_holder_nodes(&self, kind: HolderKind) -> Vec<NodeId> {
+        let holders = self.consortium.manifest.assign_holders().swap_remove(0);
+        let indices = match kind {
+            HolderKind::Table => holders.table,
+            HolderKind::Key => holders.key,
+        };
+        let members = indices.into_iter().map(|index| MemberId(index as u16));
+        members.flat_map(list_nodes).collect()
+    }
+
+    /// Returns the running nodes that `node` has connections to.
+    fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
+        let is_member = |node: &NodeId| matches!(node, NodeId::Member { .. });
+        let peers = self.processes.keys().copied();
+        Vec::from_iter(peers.filter(|peer| is_member(peer) != is_member(&node)))
+    }
+
+    pub fn kill_nodes(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.processes.remove(&node);
+            self.paused_until.remove(&node);
+            self.inputs.retain(|_, (receiver, _)| *receiver != node);
+            for peer in self.list_peers(node) {
+                self.schedule_input(self.now, peer, Input::Disconnect(node));
+            }
+        }
+    }
+
+    pub fn restart_nodes(&mut self, nodes: &[NodeId]) {
+        self.kill_nodes(nodes);
+        for &node in nodes {
+            let (topology, seed) = (self.topology.clone(), self.rng.random());
+            let process = if let NodeId::Member { member, .. } = node {
+                let keys = &self.consortium.member_keys[usize::from(member.0)];
+                let (key, signer) = (keys.encryption.clone(), Arc::new(HashAuthenticator(member)));
+                let state = StandbyMember::new(member, key, signer, topology, SIZING, seed);
+                Process::Member(state.into(), Holdings::default())
+            } else {
+                let verifier = Arc::new(HashAuthenticator(MemberId(u16::MAX)));
+                let mut state = StandbyAggregator::new(node, verifier, topology, seed, self.now);
+                if let Some(contents) = self.disks.get(&node) {
+                    state.load_minimums(contents).unwrap();
+                }
+                Process::Aggregator(state.into(), CoverPlan::default())
+            };
+            self.processes.insert(node, process);
+            for peer in self.list_peers(node) {
+                self.schedule_input(self.now, peer, Input::Connect(node));
+                self.schedule_input(self.now, node, Input::Connect(peer));
+            }
+        }
+    }
+
+    /// Starts a new term on the owner's `node`. The previous leader does not notice.
+    pub fn elect_leader(&mut self, node: u8) {
+        let previous = self.store.clone();
+        let term = self.store.start_term();
+        self.deposed_stores.retain(|&other, _| other < term);
+        self.deposed_stores.insert(term - 1, previous);
+        self.set_leader_term(node, Some(term));
+    }
+
+    pub fn set_leader_term(&mut self, node: u8, term: Option<u64>) {
+        let node = list_nodes(OWNER)[usize::from(node)];
+        self.schedule_input(self.now, node, Input::LeaderTerm(term));
+    }
+
+    /// Installs `self.consortium.manifest` on every node.
+    pub fn install_manifest(&mut self) {
+        self.topology = Arc::new(Topology::new(&self.consortium.manifest));
+        for node in list_all_nodes() {
+            let delay = self.rng.random_range(0..300 * MILLISECOND);
+            self.schedule_input(self.now + delay, node, Input::Topology);
+        }
+    }
+
+    /// Commits `level` for token number `token_index`.
+    pub fn write_level(&mut self, token_index: u32, level: u8, is_import: bool) {
+        let hash = blake3::hash(&token_index.to_be_bytes());
+        let token = Token(std::array::from_fn(|index| hash.as_bytes()[index]));
+        let position = self.store.set_level(token, level);
+        self.writes.push(Write {
+            token,
+            level,
+            position,
+            started_at: self.now,
+            acknowledged_at: None,
+        });
+        for node in list_nodes(OWNER) {
+            self.schedule_input(self.now, node, Input::Write(position, is_import));
+        }
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.processes.contains_key(&node)
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        (self.writes.iter()).all(|write| write.acknowledged_at.is_some())
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        self.get_member(list_nodes(OWNER)[0]).get_coverage(self.now)
+    }
+
+    pub fn get_member(&self, node: NodeId) -> &StandbyMember {
+        match &self.processes[&node] {
+            Process::Member(state, _) => state,
+            Process::Aggregator(..) => panic!("{node} is not a member node"),
+        }
+    }
+
+    /// Returns the number of holder nodes in the valid plan of `aggregator`, if it runs.
+    pub fn count_planned_nodes(&self, aggregator: NodeId) -> Option<u32> {
+        let Process::Aggregator(_, plan) = self.processes.get(&aggregator)? else {
+            return None;
+        };
+        let cover = plan.owners.get(&OWNER);
+        let cover = cover.filter(|cover| self.now < cover.valid_until);
+        let bitmaps = cover.iter().flat_map(|cover| &cover.holder_nodes);
+        Some(bitmaps.map(|(_, bitmap)| bitmap.count_ones()).sum())
+    }
+
+    /// Returns whether every running aggregator has a valid version of the owner.
+    pub fn is_covered(&self) -> bool {
+        (list_aggregators().into_iter()).all(|node| self.count_planned_nodes(node) != Some(0))
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, timeout: Micros, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + timeout;
+        while !is_done(self) {
+            assert!(self.now < deadline, "timed out after {timeout} us");
+            self.run_for(MILLISECOND);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Micros) {
+        let end = self.now + duration;
+        loop {
+            let timeouts = self.processes.iter().map(|(&node, process)| {
+                let timeout = match process {
+                    Process::Member(state, _) => state.get_next_timeout(),
+                    Process::Aggregator(state, _) => state.get_next_timeout(),
+                };
+                (timeout.max(self.get_resume_time(node)), node)
+            });
+            let (timeout, node) = timeouts.min().expect("a node is running");
+            let due = self.inputs.first_entry();
+            let due = due.filter(|entry| entry.key().0 <= timeout.min(end));
+            if let Some(((time, number), (node, input))) = due.map(|entry| entry.remove_entry()) {
+                self.now = time;
+                match self.get_resume_time(node) {
+                    later if later > time => {
+                        drop(self.inputs.insert((later, number), (node, input)))
+                    }
+                    _ => self.handle_input(node, input),
+                }
+            } else if timeout <= end {
+                self.now = timeout;
+                self.handle_input(node, Input::Timeout);
+            } else {
+                return self.now = end;
+            }
+        }
+    }
+
+    pub fn pause_node(&mut self, node: NodeId, duration: Micros) {
+        self.paused_until.insert(node, self.now + duration);
+    }
+
+    fn get_resume_time(&self, node: NodeId) -> Micros {
+        (self.paused_until.get(&node)).map_or(self.now, |&time| time.max(self.now))
+    }
+
+    fn schedule_input(&mut self, time: Micros, node: NodeId, input: Input) {
+        self.input_count += 1;
+        self.inputs.insert((time, self.input_count), (node, input));
+    }
+
+    fn handle_input(&mut self, node: NodeId, input: Input) {
+        self.gap_count += usize::from(self.count_planned_nodes(node) == Some(0));
+        let Some(mut process) = self.processes.remove(&node) else {
+            return;
+        };
+        match &mut process {
+            Process::Member(state, holdings) => self.drive_member(node, state, holdings, input),
+            Process::Aggregator(state, plan) => self.drive_aggregator(node, state, plan, input),
+        }
+        self.processes.insert(node, process);
+    }
+
+    fn drive_member(
+        &mut self,
+        node: NodeId,
+        state: &mut StandbyMember,
+        holdings: &mut Holdings,
+        input: Input,
+    ) {
+        let now = self.now;
+        match input {
+            Input::Timeout => state.handle_timeout(now),
+            Input::Connect(peer) => state.handle_connect(peer),
+            Input::Disconnect(peer) => state.handle_disconnect(peer),
+            Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
+            Input::Topology => state.set_topology(self.topology.clone(), now),
+            Input::LeaderTerm(term) => state.set_leader_term(term, now),
+            Input::Write(position, is_import) => state.handle_write(position, is_import, now),
+            Input::Store(term, reply) if state.get_leader_term() == Some(term) => {
+                state.handle_store_reply(reply, now);
+            }
+            Input::Store(..) | Input::Synced(_) => {}
+        }
+        if let Some(changed) = state.poll_holdings() {
+            *holdings = changed;
+        }
+        while let Some(transmit) = state.poll_transmit() {
+            self.send_frame(node, transmit);
+        }
+        while let Some(request) = state.poll_store_request() {
+            self.shard_build_count += usize::from(matches!(request, StoreRequest::BuildShard(_)));
+            let term = state.get_leader_term().unwrap();
+            let is_local_read = matches!(request, StoreRequest::ReadChanges { .. });
+            let deposed = self.deposed_stores.get_mut(&term).filter(|_| is_local_read);
+            let store = deposed.unwrap_or(&mut self.store);
+            let reply = store.handle_request(request, term);
+            let delay = self.rng.random_range(0..10 * MILLISECOND);
+            self.schedule_input(now + delay, node, Input::Store(term, reply));
+        }
+        for write in &mut self.writes {
+            if state.get_write_outcome(write.position) == Some(true) {
+                write.acknowledged_at.get_or_insert(now);
+            }
+        }
+    }
+
+    fn drive_aggregator(
+        &mut self,
+        node: NodeId,
+        state: &mut StandbyAggregator,
+        plan: &mut CoverPlan,
+        input: Input,
+    ) {
+        let now = self.now;
+        match input {
+            Input::Timeout => state.handle_timeout(now),
+            Input::Disconnect(peer) => state.handle_disconnect(peer, now),
+            Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
+            Input::Topology => state.set_topology(self.topology.clone(), now),
+            Input::Synced(contents) => {
+                self.disks.insert(node, contents);
+                state.handle_sync_result(true);
+            }
+            _ => {}
+        }
+        while let Some(transmit) = state.poll_transmit() {
+            self.send_frame(node, transmit);
+        }
+        if let Some(contents) = state.poll_sync(now) {
+            let delay = self.rng.random_range(0..20 * MILLISECOND);
+            self.schedule_input(now + delay, node, Input::Synced(contents));
+        }
+        if let Some(changed) = state.poll_cover_plan() {
+            if let Some(cover) = changed.owners.get(&OWNER) {
+                self.check_version(cover.version_id, cover.valid_until);
+            }
+            *plan = changed;
+        }
+    }
+
+    fn send_frame(&mut self, sender: NodeId, Transmit { destination, frame }: Transmit) {
+        self.traffic.push((self.now, destination, frame.len()));
+        let link = (sender, destination);
+        let delay = self.rng.random_range(5 * MILLISECOND..22 * MILLISECOND)
+            + self.link_delays.get(&link).unwrap_or(&0);
+        if !self.blocked_links.contains(&link) {
+            let last_arrival = self.last_arrivals.entry(link).or_default();
+            let arrival = (self.now + delay).max(*last_arrival);
+            *last_arrival = arrival;
+            self.schedule_input(arrival, destination, Input::Frame(sender, frame));
+        }
+    }
+
+    /// Returns the levels that holders answer from version `id`, for all tokens written so far.
+    fn decode_version(&self, id: VersionId) -> Option<DecodedLevels> {
+        let tokens = BTreeSet::from_iter(self.writes.iter().map(|write| write.token));
+        let tokens = Vec::from_iter(tokens);
+        let encode_words = |kind| {
+            let mut versions = self.processes.values().filter_map(|process| match process {
+                Process::Member(_, holdings) => holdings.get(OWNER, id),
+                Process::Aggregator(..) => None,
+            });
+            let version = versions.find(|version| version.kind() == kind)?;
+            Some(version.encode_words(&[0; 32], &tokens))
+        };
+        let (table, key) = encode_words(HolderKind::Table).zip(encode_words(HolderKind::Key))?;
+        let values = decode_words(&table.words, &key.words).into_iter();
+        let levels = values.enumerate().map(|(index, value)| {
+            let level = value.map(|value| {
+                let is_match =
+                    |&level: &u8| encode_level(level) == value + key.negated_blinds[index];
+                (0..=MAX_LEVEL)
+                    .find(is_match)
+                    .expect("the words decode to a level")
+            });
+            (tokens[index], level)
+        });
+        Some(levels.collect())
+    }
+
+    /// Asserts that version `id` has every write acknowledged one lease before `valid_until`.
+    fn check_version(&mut self, id: VersionId, valid_until: Micros) {
+        if !self.decoded_versions.contains_key(&id)
+            && let Some(levels) = self.decode_version(id)
+        {
+            self.decoded_versions.insert(id, levels);
+        }
+        let Some(levels) = self.decoded_versions.get(&id) else {
+            return;
+        };
+        let mut matched_tokens = BTreeSet::new();
+        for write in self.writes.iter().rev() {
+            if levels
+                .get(&write.token)
+                .unwrap_or(&Some(0))
+                .is_none_or(|level| level == write.level)
+            {
+                matched_tokens.insert(write.token);
+            }
+            assert!(
+                matched_tokens.contains(&write.token)
+                    || (write.acknowledged_at).is_none_or(|at| at + MINIMUM_LEASE >= valid_until),
+                "a version that is valid until {valid_until} lacks the write at {:?}",
+                write.position
+            );
+        }
+    }
+}

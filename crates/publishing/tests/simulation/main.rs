@@ -1,0 +1,6 @@
+//! Publishers, holders and aggregators on a simulated network, with seeded faults.
+
+mod cluster;
+mod faults;
+mod random_faults;
+mod steady_state;

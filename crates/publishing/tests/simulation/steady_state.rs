@@ -1,0 +1,142 @@
+//! Coverage, latency and traffic without failures.
+
+use nilhaven_manifest::NamedHolders;
+use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::{HolderCounts, Uncovered};
+use nilhaven_standby::HolderKind;
+use rand::RngExt;
+
+use crate::cluster::*;
+
+#[test]
+fn plan_has_no_gaps_while_holders_stall() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(seed);
+        for index in 0..60 {
+            for node in list_all_nodes()[usize::from(NODE_COUNT)..].iter().take(16) {
+                if cluster.rng.random_bool(0.1) {
+                    let duration = cluster.rng.random_range(50..800) * MILLISECOND;
+                    cluster.pause_node(*node, duration);
+                }
+            }
+            cluster.write_level(index % 17, (index % 5) as u8, false);
+            cluster.run_for(830 * MILLISECOND);
+        }
+        cluster.run_until(2 * SECOND, Cluster::is_acknowledged);
+        assert_eq!(cluster.gap_count, 0);
+        for write in &cluster.writes {
+            assert!(write.acknowledged_at.unwrap() - write.started_at < 1_400 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn plan_lists_every_node_of_every_holder() {
+    let mut cluster = Cluster::start(1);
+    for _ in 0..50 {
+        cluster.run_for(330 * MILLISECOND);
+        for aggregator in list_aggregators() {
+            assert_eq!(cluster.count_planned_nodes(aggregator), Some(16));
+        }
+    }
+    assert_eq!(
+        cluster.get_coverage(),
+        Ok(HolderCounts { table: 4, key: 4 })
+    );
+}
+
+#[test]
+fn traffic_is_independent_of_writes_within_the_change_budget() {
+    let record_traffic = |writes_per_second| {
+        let mut cluster = Cluster::start(2);
+        for second in 0..50 {
+            for index in 0..writes_per_second {
+                cluster.write_level(second * writes_per_second + index, 1, false);
+            }
+            cluster.run_for(SECOND);
+        }
+        assert_eq!(cluster.gap_count, 0);
+        cluster.traffic
+    };
+    let idle_traffic = record_traffic(0);
+    assert!(record_traffic(1) == idle_traffic);
+    assert!(
+        record_traffic(5) != idle_traffic,
+        "5 writes/s overflow the delta"
+    );
+}
+
+#[test]
+fn growing_owner_stays_covered_while_its_shards_split() {
+    let mut cluster = Cluster::start(3);
+    let holder = cluster.list_holder_nodes(HolderKind::Table)[0];
+    let initial_bytes = cluster.get_member(holder).count_held_bytes();
+    for index in 0..700 {
+        cluster.write_level(index, 1 + (index % 4) as u8, false);
+        cluster.run_for(100 * MILLISECOND);
+    }
+    assert_eq!(cluster.gap_count, 0);
+    assert!(cluster.get_member(holder).count_held_bytes() > 2 * initial_bytes);
+}
+
+#[test]
+fn holder_frees_the_shards_that_the_rotation_replaced() {
+    let mut cluster = Cluster::start(4);
+    let holder = cluster.list_holder_nodes(HolderKind::Table)[0];
+    cluster.run_for(SIZING.rotation_period);
+    let held_bytes = cluster.get_member(holder).count_held_bytes();
+    cluster.shard_build_count = 0;
+    cluster.run_for(3 * SIZING.rotation_period);
+    assert_eq!(cluster.shard_build_count, 3 * 4);
+    assert_eq!(cluster.get_member(holder).count_held_bytes(), held_bytes);
+}
+
+#[test]
+fn import_is_acknowledged_without_delay_and_covered_afterwards() {
+    let mut cluster = Cluster::start(5);
+    cluster.write_level(0, 1, true);
+    cluster.run_until(300 * MILLISECOND, Cluster::is_acknowledged);
+    for index in 1..400 {
+        cluster.write_level(index, 2, true);
+        cluster.run_for(10 * MILLISECOND);
+        assert!(cluster.is_acknowledged());
+    }
+    assert_eq!(cluster.get_coverage(), Err(Uncovered::Withdrawn));
+    assert!(!cluster.is_covered());
+    cluster.run_until(5 * SECOND, Cluster::is_covered);
+}
+
+fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
+    let [table, key] = [table, key].map(|names| names.iter().map(|&name| name.into()).collect());
+    cluster.consortium.manifest.members[0].declaration.holders = Some(NamedHolders { table, key });
+    cluster.install_manifest();
+}
+
+#[test]
+fn owner_without_holders_acknowledges_writes_and_rotates_its_shards() {
+    let mut cluster = Cluster::start(6);
+    name_holders(&mut cluster, &[], &[]);
+    cluster.run_for(SECOND);
+    cluster.write_level(0, 1, false);
+    cluster.run_until(300 * MILLISECOND, Cluster::is_acknowledged);
+    cluster.shard_build_count = 0;
+    cluster.run_for(SIZING.rotation_period);
+    assert_eq!(cluster.shard_build_count, 4);
+    assert_eq!(cluster.get_coverage(), Err(Uncovered::NoHolders));
+}
+
+#[test]
+fn holders_that_exchange_kinds_get_only_new_shards() {
+    let mut cluster = Cluster::start(7);
+    cluster.write_level(0, 3, false);
+    for (table, key) in [("m01", "m02"), ("m02", "m01")] {
+        cluster.shard_build_count = 0;
+        name_holders(&mut cluster, &[table], &[key]);
+        cluster.run_for(MINIMUM_LEASE + 3 * SECOND);
+        assert!(cluster.shard_build_count >= 4);
+        assert_eq!(
+            cluster.get_coverage(),
+            Ok(HolderCounts { table: 1, key: 1 })
+        );
+    }
+}
