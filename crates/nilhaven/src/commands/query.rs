@@ -145,3 +145,27 @@ fn get_verdict_name(verdict: Verdict) -> &'static str {
         Verdict::KnownFraud => "known_fraud",
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incomplete_clear_is_shown_as_incomplete() {
+        let verdict = VerdictResponse {
+            query_id: Uuid::nil(),
+            is_final: true,
+            verdict: Verdict::Clear,
+            responders: 4,
+            min_responders: 4,
+            members_counted: 5,
+            member_count: 6,
+            is_complete: false,
+            identifiers: Vec::new(),
+        };
+        assert_eq!(
+            format_headline(&verdict),
+            "clear, incomplete: only 5 of 6 members counted (4 responders, minimum 4)"
+        );
+    }
+}

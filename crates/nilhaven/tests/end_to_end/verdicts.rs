@@ -208,3 +208,37 @@ fn lost_aggregator_majority_gives_a_provisional_refusal() {
         true
     );
 }
+
+#[test]
+fn query_with_skipped_identifier_is_bound_to_the_valid_ones() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m01-0", "case-1", &["mule"]);
+    cluster.wait_for_flags("m00-0", "mule", 6, 1);
+    let (mut query, verdict) = wait_until("a verdict that counts the report", || {
+        let mut query = build_query(&["replaced", "mule"]);
+        query["identifiers"][0] = json!({"type": "card", "value": "4111111111111112"});
+        query["skip_invalid"] = json!(true);
+        let answer = cluster.query_until_final("m00-0", &query).json;
+        if answer["identifiers"][1]["flagged_by"] == 1 {
+            Ok((query, answer))
+        } else {
+            Err(answer)
+        }
+    });
+    assert_eq!(verdict["verdict"], "suspicious");
+    assert_eq!(
+        verdict["identifiers"][0]["error"]["field"],
+        "identifiers[0].value"
+    );
+    assert_eq!(cluster.query_until_final("m00-1", &query).json, verdict);
+
+    query["identifiers"][0] = json!({"type": "device", "value": "corrected"});
+    wait_until("a conflict", || {
+        let response = cluster.query_once("m00-2", &query);
+        if response.json["code"] == "query_id_conflict" {
+            Ok(())
+        } else {
+            Err(response.json)
+        }
+    });
+}
