@@ -1,44 +1,94 @@
-//! Measures CPU time per frame and the accuracy of injected delays, on one thread over loopback.
+//! Measures the CPU time of one received and one sent frame, with cold caches, over loopback.
+//!
+//! The measured node and its peers take turns on one thread. In each turn a node reads one frame
+//! from every link and sends one. The lower bound is `recv` and `send` on plain sockets.
 //!
 //! Run with `cargo run --release -p nilhaven-transport --example measure_link`.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::certificates::{
     generate_ca, issue_node_certificate, parse_certificate_chain, parse_private_key,
 };
-use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, LinkDelays, Trust};
+use nilhaven_transport::{Endpoint, EndpointConfig, Faults, LinkDelays, Trust};
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::mpsc;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::yield_now;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
-const SENDER: NodeId = NodeId::Aggregator {
-    aggregator: 0,
-    committee: 0,
-};
-const RECEIVER: NodeId = NodeId::Aggregator {
-    aggregator: 1,
-    committee: 0,
-};
-const DELAY: Duration = Duration::from_millis(5);
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Returns the connected sender and the receiver's events.
-async fn connect_pair(
-    faults: Option<Faults>,
-) -> Result<(Endpoint, mpsc::UnboundedReceiver<Event>)> {
+const TURN_COUNT: usize = 300;
+const EVICTION_BYTES: usize = 16 << 20;
+/// An aggregator applies them to both directions of a member's link.
+const LINK_DELAYS: LinkDelays = LinkDelays {
+    seed: 0,
+    rtt_ms: [4.0, 4.0],
+    jitter_ms: 0.1,
+};
+
+fn create_member(index: u8) -> NodeId {
+    NodeId::Member {
+        member: MemberId(index.into()),
+        node: 0,
+    }
+}
+
+fn create_aggregator(aggregator: u8) -> NodeId {
+    NodeId::Aggregator {
+        aggregator,
+        committee: 0,
+    }
+}
+
+/// One end of every link.
+struct Side {
+    runtime: Runtime,
+    links: Vec<(Endpoint, NodeId)>,
+    event_count: Arc<AtomicUsize>,
+}
+
+impl Side {
+    fn new() -> Result<Self> {
+        Ok(Self {
+            runtime: Builder::new_current_thread().enable_all().build()?,
+            links: Vec::new(),
+            event_count: Arc::default(),
+        })
+    }
+
+    fn run_turn(&self, frame: &Bytes) {
+        self.runtime.block_on(async {
+            // The first yield polls the sockets, and the second runs their tasks.
+            yield_now().await;
+            yield_now().await;
+            for (endpoint, peer) in &self.links {
+                endpoint.send(*peer, frame.clone());
+            }
+            yield_now().await;
+        });
+    }
+}
+
+/// Returns the side of `local` and that of `peers`. Members dial.
+fn connect_sides(local: NodeId, peers: &[NodeId]) -> Result<[Side; 2]> {
     let ca = generate_ca("benchmark")?;
     let mut trust = Trust::default();
-    for node in [SENDER, RECEIVER] {
+    for &node in peers.iter().chain([&local]) {
         trust.add_ca(
             node.into(),
             &parse_certificate_chain(&ca.certificate_pem)?[0],
         )?;
     }
-    let start_endpoint = |local, faults| -> Result<_> {
+    let start_endpoint = |side: &Side, local| -> Result<_> {
         let identity = issue_node_certificate(&ca, local)?;
         let config = EndpointConfig {
             local,
@@ -47,82 +97,110 @@ async fn connect_pair(
             listen: Some(([127, 0, 0, 1], 0).into()),
             protocol: "benchmark/1",
             trust: trust.clone(),
-            faults,
+            faults: Some(Faults::new(local, LINK_DELAYS)),
         };
-        let (event_sender, events) = mpsc::unbounded_channel();
-        let endpoint = Endpoint::start(
-            config,
-            Arc::new(move |event| drop(event_sender.send(event))),
-        )?;
-        endpoint.set_idle_timeout(Duration::from_secs(3600));
-        Ok((endpoint, events))
+        let (_guard, event_count) = (side.runtime.enter(), side.event_count.clone());
+        let handler = move |_| _ = event_count.fetch_add(1, Relaxed);
+        Ok(Endpoint::start(config, Arc::new(handler))?)
     };
-    let (sender, mut sender_events) = start_endpoint(SENDER, faults)?;
-    let (receiver, mut receiver_events) = start_endpoint(RECEIVER, None)?;
-    let address = receiver.local_address().ok_or("no listen address")?;
-    sender.set_dial_targets(vec![(RECEIVER, address.to_string())]);
-    sender_events.recv().await;
-    receiver_events.recv().await;
-    Ok((sender, receiver_events))
+    let mut sides = [Side::new()?, Side::new()?];
+    let endpoint = start_endpoint(&sides[0], local)?;
+    let get_address = |endpoint: &Endpoint| endpoint.local_address().unwrap().to_string();
+    let mut targets = Vec::new();
+    for &peer in peers {
+        let peer_endpoint = start_endpoint(&sides[1], peer)?;
+        match peer {
+            NodeId::Member { .. } => {
+                peer_endpoint.set_dial_targets(vec![(local, get_address(&endpoint))])
+            }
+            NodeId::Aggregator { .. } => targets.push((peer, get_address(&peer_endpoint))),
+        }
+        sides[0].links.push((endpoint.clone(), peer));
+        sides[1].links.push((peer_endpoint, local));
+    }
+    endpoint.set_dial_targets(targets);
+    while !peers.iter().all(|&peer| endpoint.is_connected(peer)) {
+        sides.iter().for_each(|side| side.run_turn(&Bytes::new()));
+    }
+    sides
+        .iter()
+        .for_each(|side| side.event_count.store(0, Relaxed));
+    Ok(sides)
+}
+
+/// Returns two connected sockets, the first of which has received `frame`.
+fn connect_sockets(frame: &[u8]) -> Result<(TcpStream, TcpStream)> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let first = TcpStream::connect(listener.local_addr()?)?;
+    let (mut second, _) = listener.accept()?;
+    first.set_nodelay(true)?;
+    second.set_nodelay(true)?;
+    second.write_all(frame)?;
+    Ok((first, second))
+}
+
+fn echo_frames(sockets: &[TcpStream], buffer: &mut [u8]) {
+    for mut socket in sockets {
+        socket.read_exact(buffer).unwrap();
+        socket.write_all(buffer).unwrap();
+    }
 }
 
 fn read_cpu_us() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
+    let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
 }
 
-/// Prints the mean time by which `wait` exceeds `DELAY`, from random phases of the timer's tick.
-async fn print_delay_error(name: &str, mut wait: impl AsyncFnMut()) {
-    let sample_count = 400;
-    let mut total = Duration::ZERO;
-    for _ in 0..sample_count {
-        std::thread::sleep(Duration::from_micros(rand::random_range(0..1000)));
-        let start = Instant::now();
-        wait().await;
-        total += start.elapsed();
+fn measure_cold_us(eviction_buffer: &mut [u8], work: impl FnOnce()) -> f64 {
+    std::thread::sleep(Duration::from_millis(2));
+    for byte in std::hint::black_box(eviction_buffer).iter_mut().step_by(64) {
+        *byte = !*byte;
     }
-    let error_ms = ((total / sample_count).as_secs_f64() - DELAY.as_secs_f64()) * 1e3;
-    println!("{name}: mean error {error_ms:+.3} ms");
+    let start_us = read_cpu_us();
+    work();
+    read_cpu_us() - start_us
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
-    let (sender, mut events) = connect_pair(None).await?;
-    for (frame_bytes, burst_size, burst_count) in
-        [(200, 1, 50_000), (200, 10, 20_000), (32_768, 1, 10_000)]
-    {
-        let frame = Bytes::from(vec![0; frame_bytes]);
-        let start_us = read_cpu_us();
-        for _ in 0..burst_count {
-            for _ in 0..burst_size {
-                assert!(sender.send(RECEIVER, frame.clone()));
-            }
-            for _ in 0..burst_size {
-                events.recv().await;
-            }
-        }
-        let cpu_us = (read_cpu_us() - start_us) / f64::from(burst_size * burst_count);
-        println!("{frame_bytes} B, {burst_size} per write: {cpu_us:.2} us of CPU per frame");
+fn measure_node(local: NodeId, peers: &[NodeId], frame_bytes: usize) -> Result<()> {
+    let (mut buffer, mut eviction_buffer) = (vec![1; frame_bytes], vec![1; EVICTION_BYTES]);
+    let frame = Bytes::from(buffer.clone());
+    let sides = connect_sides(local, peers)?;
+    let (sockets, peer_sockets): (Vec<_>, Vec<_>) = peers
+        .iter()
+        .map(|_| connect_sockets(&frame))
+        .collect::<Result<_>>()?;
+    let mut samples = [Vec::new(), Vec::new()];
+    for _ in 0..TURN_COUNT {
+        samples[0].push(measure_cold_us(&mut eviction_buffer, || {
+            sides[0].run_turn(&frame)
+        }));
+        sides[1].run_turn(&frame);
+        samples[1].push(measure_cold_us(&mut eviction_buffer, || {
+            echo_frames(&sockets, &mut buffer)
+        }));
+        echo_frames(&peer_sockets, &mut buffer);
     }
-
-    let rtt_ms = [2e3 * DELAY.as_secs_f64(); 2];
-    let faults = Faults::new(
-        SENDER,
-        LinkDelays {
-            seed: 0,
-            rtt_ms,
-            jitter_ms: 0.0,
-        },
+    for side in sides {
+        assert!(side.event_count.load(Relaxed) >= (TURN_COUNT - 5) * peers.len());
+    }
+    let [link_us, socket_us] = samples.map(|mut samples| {
+        samples.sort_by(f64::total_cmp);
+        samples[TURN_COUNT / 2] / peers.len() as f64
+    });
+    println!(
+        "{local}, {} links, {frame_bytes} B: {link_us:.1} us; plain sockets {socket_us:.1} us; ratio {:.2}",
+        peers.len(),
+        link_us / socket_us
     );
-    let (sender, mut events) = connect_pair(Some(faults)).await?;
-    print_delay_error("injected delay", async || {
-        assert!(sender.send(RECEIVER, Bytes::new()));
-        events.recv().await;
-    })
-    .await;
-    print_delay_error("tokio::time::sleep", async || {
-        tokio::time::sleep(DELAY).await
-    })
-    .await;
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let aggregators: Vec<_> = (0..3).map(create_aggregator).collect();
+    let members: Vec<_> = (0..30).map(create_member).collect();
+    for frame_bytes in [300, 30_000] {
+        measure_node(members[0], &aggregators, frame_bytes)?;
+        measure_node(aggregators[0], &members, frame_bytes)?;
+    }
     Ok(())
 }
