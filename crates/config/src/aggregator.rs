@@ -42,7 +42,7 @@ pub struct AggregatorConfig {
     /// The number of runtime threads. One serves about 10,000 queries/s.
     /// `None` leaves it to the machine that runs the node, which may not be the one that wrote the file.
     pub worker_threads: Option<usize>,
-    /// Marks a node of a single-machine cluster, which alone may have `[injection]`.
+    /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
     /// The HTTP API.
@@ -143,7 +143,7 @@ impl AggregatorConfig {
                 &self.keys.encryption_key,
                 &self.keys.key_share,
             ],
-            has_only_loopback_links: self.listen.ip().is_loopback(),
+            is_loopback_only: self.listen.ip().is_loopback() && self.http.listen.ip().is_loopback(),
         };
         settings.validate()
     }

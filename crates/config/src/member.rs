@@ -40,7 +40,7 @@ pub struct MemberConfig {
     /// The number of runtime threads. 1 uses the least CPU per query.
     #[serde(default = "get_default_worker_threads")]
     pub worker_threads: usize,
-    /// Marks a node of a single-machine cluster, which alone may have `[injection]`.
+    /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
     /// The HTTP API.
@@ -190,6 +190,15 @@ impl MemberConfig {
         }
     }
 
+    /// Returns `[injection]` if it may enable link faults, frame capture and `PUT /v1/injection`.
+    pub fn get_link_injection(&self) -> Option<&InjectionSection> {
+        self.injection.as_ref().filter(|_| self.is_loopback_only())
+    }
+
+    fn is_loopback_only(&self) -> bool {
+        self.store.is_loopback_only() && self.http.listen.ip().is_loopback()
+    }
+
     /// Reads the key files.
     pub fn load_identity(&self) -> Result<MemberIdentity, ConfigError> {
         Ok(MemberIdentity {
@@ -215,7 +224,7 @@ impl MemberConfig {
                 &self.keys.encryption_key,
                 &self.keys.fingerprint_key,
             ],
-            has_only_loopback_links: self.store.is_loopback_only(),
+            is_loopback_only: self.is_loopback_only(),
         };
         settings.validate()
     }

@@ -100,7 +100,8 @@ impl HttpSection {
 
 /// The `[injection]` section: simulated delays and faults for benchmarks and tests.
 ///
-/// Its presence also enables `PUT /v1/injection`. It is refused outside a local cluster.
+/// It is refused outside a test cluster. On loopback, its presence also enables `PUT /v1/injection`; on other
+/// addresses, it may hold only `scoring`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct InjectionSection {
@@ -112,6 +113,17 @@ pub struct InjectionSection {
     pub scoring: Option<ScoringInjection>,
 }
 
+impl InjectionSection {
+    /// Whether this build has the `testing` feature, without which the section is refused.
+    pub const IS_SUPPORTED: bool = cfg!(feature = "testing");
+
+    fn has_only_scoring(&self) -> bool {
+        self.scoring.is_some()
+            && self.capture_file.is_none()
+            && self.link_delays == LinkDelays::default()
+    }
+}
+
 /// A view of the settings that both node types have.
 pub(crate) struct CommonSettings<'a> {
     pub data_dir: &'a Path,
@@ -121,8 +133,8 @@ pub(crate) struct CommonSettings<'a> {
     pub injection: Option<&'a InjectionSection>,
     /// The manifest directory and every key file.
     pub protected_paths: [&'a Path; 4],
-    /// Whether every address outside `[http]` is loopback.
-    pub has_only_loopback_links: bool,
+    /// Whether every address is loopback.
+    pub is_loopback_only: bool,
 }
 
 impl CommonSettings<'_> {
@@ -149,12 +161,20 @@ impl CommonSettings<'_> {
         let Some(injection) = self.injection else {
             return Ok(());
         };
-        if !(self.local_cluster
-            && self.has_only_loopback_links
-            && self.http.listen.ip().is_loopback())
-        {
-            let reason = "it requires local_cluster = true and loopback addresses only";
-            return Err(ConfigError::describe_setting("injection", reason));
+        for (is_satisfied, reason) in [
+            (
+                InjectionSection::IS_SUPPORTED,
+                "this is a production build, without the `testing` feature",
+            ),
+            (self.local_cluster, "it requires local_cluster = true"),
+            (
+                self.is_loopback_only || injection.has_only_scoring(),
+                "it requires loopback addresses, unless it has only injection.scoring",
+            ),
+        ] {
+            if !is_satisfied {
+                return Err(ConfigError::describe_setting("injection", reason));
+            }
         }
         let LinkDelays {
             rtt_ms: [low_ms, high_ms],

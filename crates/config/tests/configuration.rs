@@ -116,6 +116,24 @@ fn invalid_settings_are_named() {
 }
 
 #[test]
+fn test_cluster_on_other_addresses_may_inject_only_scoring_delays() {
+    let scoring = "scoring = { seed = 1, member = 0, node = 0, median_ms = 3.0, sigma = 0.7, \
+        node_stall_fraction = 0.0, member_stall_fraction = 0.0, stall_ms = [0.0, 0.0] }";
+    let text = format!("local_cluster = true\n{MEMBER}\n[injection]\n{scoring}\n");
+    let NodeConfig::Member(config) = load_text(&text).unwrap() else {
+        panic!("expected a member's configuration");
+    };
+    assert!(config.injection.is_some() && config.get_link_injection().is_none());
+    assert_invalid(&text.replace("local_cluster = true", ""), "injection");
+    for setting in [
+        "capture_file = 'frames.jsonl'",
+        "link_delays = { seed = 1, rtt_ms = [1.0, 2.0], jitter_ms = 0.0 }",
+    ] {
+        assert_invalid(&format!("{text}{setting}"), "injection");
+    }
+}
+
+#[test]
 fn injection_is_accepted_only_in_a_loopback_cluster() {
     let local = format!("local_cluster = true\n{AGGREGATOR}\n[injection]\n");
     load_text(&local).unwrap();

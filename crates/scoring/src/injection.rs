@@ -1,12 +1,11 @@
-//! Injected scoring delays and stalls, for local clusters only.
+//! Injected scoring delays and stalls, for test clusters only.
 
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::ScorerConfigError;
@@ -37,10 +36,10 @@ pub struct ScoringInjection {
     pub stall_ms: [f64; 2],
 }
 
-/// Reads `CLOCK_MONOTONIC`, which all processes of a machine share, in milliseconds.
-pub fn read_machine_clock_ms() -> f64 {
-    let time = clock_gettime(ClockId::Monotonic);
-    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+/// Reads the wall clock, the only one that a member's machines share, so that its nodes stall together.
+fn read_wall_clock_ms() -> f64 {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    time.as_secs_f64() * 1e3
 }
 
 impl ScoringInjection {
@@ -71,7 +70,7 @@ impl ScoringInjection {
     }
 
     /// Returns how long a request that arrives at `clock_ms` waits for stalls to end. A pure
-    /// function of the parameters and `clock_ms` (see [`read_machine_clock_ms`]).
+    /// function of the parameters and `clock_ms`.
     pub fn compute_stall_wait_ms(&self, clock_ms: f64) -> f64 {
         let member_wait_ms =
             self.compute_stream_wait_ms(Stream::MemberStalls, self.member_stall_fraction, clock_ms);
@@ -157,9 +156,7 @@ impl DelaySampler {
             .lock()
             .expect("sampling does not panic")
             .sample(self.distribution);
-        let stall_wait_ms = self
-            .injection
-            .compute_stall_wait_ms(read_machine_clock_ms());
+        let stall_wait_ms = self.injection.compute_stall_wait_ms(read_wall_clock_ms());
         Duration::from_secs_f64(
             (stall_wait_ms + self.injection.median_ms * ratio).min(MAX_DELAY_MS) / 1e3,
         )

@@ -17,7 +17,7 @@ use tokio::time::Sleep;
 
 pub use crate::built_in::{BuiltInScorer, convert_to_unix_day};
 pub use crate::config::{CategoryWeights, ScorerConfig, ScorerConfigError, Thresholds};
-pub use crate::injection::{DelaySampler, ScoringInjection, read_machine_clock_ms};
+pub use crate::injection::{DelaySampler, ScoringInjection};
 pub use crate::level::Level;
 use crate::service::ServiceScorer;
 pub use crate::service::{ScoringError, ServiceConfig, messages};

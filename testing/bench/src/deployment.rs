@@ -50,7 +50,7 @@ pub fn create_cluster_spec(
 }
 
 /// Returns the scoring delays of member 0's node 0.
-pub(crate) fn create_scoring_injection(workload: &Workload) -> ScoringInjection {
+pub fn create_scoring_injection(workload: &Workload) -> ScoringInjection {
     let scoring = &workload.scoring;
     ScoringInjection {
         seed: workload.seed,

@@ -12,6 +12,20 @@ pub enum BenchError {
     /// The cluster could not be prepared or started.
     #[error(transparent)]
     Cluster(#[from] nilhaven_cluster::ClusterError),
+    /// The gateway's configuration could not be changed.
+    #[error(transparent)]
+    Config(#[from] nilhaven_config::ConfigError),
+    /// `gateway.cpus` leaves no CPU for the other processes.
+    #[error("gateway.cpus is {requested}, and must be below the {available} available CPUs")]
+    TooFewCpus {
+        /// The value of `gateway.cpus`.
+        requested: usize,
+        /// Number of CPUs that this process may use.
+        available: usize,
+    },
+    /// The CPU affinity could not be read or set.
+    #[error("cannot apply gateway.cpus")]
+    Affinity(#[source] io::Error),
     /// The history could not be written.
     #[error("cannot load the history")]
     Store(#[from] nilhaven_store::StoreError),

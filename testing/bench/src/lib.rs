@@ -22,7 +22,6 @@ mod monitor;
 mod rate_search;
 mod record;
 mod remote;
-mod scoring_services;
 mod summary;
 pub mod workload;
 
@@ -30,7 +29,7 @@ pub use checker::{Findings, Rules, ViolationKind, check_history};
 pub use client::HttpVersion;
 pub use clock::{QueryIds, RunClock};
 pub use decisions::{Proposal, Value};
-pub use deployment::{Deployment, NodeEndpoint, create_cluster_spec};
+pub use deployment::{Deployment, NodeEndpoint, create_cluster_spec, create_scoring_injection};
 pub use error::BenchError;
 pub use history::{RunContext, RunHistory};
 pub use latency::QueryFigures;
@@ -46,7 +45,6 @@ pub use record::{
     LoadRecord, MemberCounts, Outcome, QueryKey, QueryRecord, ReadBack, ReportRecord, Sums,
 };
 pub use remote::RemoteRun;
-pub use scoring_services::ScoringServices;
 pub use summary::{Measurements, Summary, TimelineEntry};
 
 /// The currency of every synthetic amount.

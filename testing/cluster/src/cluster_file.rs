@@ -122,7 +122,8 @@ impl ClusterFile {
         aggregators.chain(self.members.iter().flat_map(|member| &member.nodes))
     }
 
-    pub(crate) fn iter_nodes_mut(&mut self) -> impl Iterator<Item = &mut NodeInfo> {
+    /// Like [`Self::iter_nodes`], for changing the nodes.
+    pub fn iter_nodes_mut(&mut self) -> impl Iterator<Item = &mut NodeInfo> {
         let aggregators = self
             .aggregators
             .iter_mut()

@@ -10,7 +10,7 @@ use nilhaven_config::{
     StoreSection, TlsFiles,
 };
 use nilhaven_manifest::NodeId;
-use nilhaven_scoring::{ScorerConfig, ScoringInjection, ServiceConfig};
+use nilhaven_scoring::ScoringInjection;
 use nilhaven_transport::Organization;
 use nilhaven_transport::certificates::{CertifiedKey, issue_server_certificate};
 
@@ -64,8 +64,8 @@ pub(crate) fn write_node_config(
             private_key: HTTP_IDENTITY_PATH.into(),
         }),
     };
-    let build_injection = |scoring| {
-        local_cluster.then(|| InjectionSection {
+    let build_injection = |scoring: Option<ScoringInjection>| {
+        (local_cluster || scoring.is_some()).then(|| InjectionSection {
             capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
             link_delays: spec.link_delays,
             scoring,
@@ -91,16 +91,11 @@ pub(crate) fn write_node_config(
                     node: node_number,
                     ..injection
                 });
-            let scorer = match spec.get_scoring_port(member, node_number) {
-                Some(port) => {
-                    ScorerConfig::Grpc(ServiceConfig::new(format!("http://127.0.0.1:{port}")))
-                }
-                None => spec.get_scorer(member.0.into()),
-            };
+            let injection = build_injection(scoring);
             MemberConfig {
-                local_cluster,
-                scorer,
-                injection: build_injection(scoring),
+                local_cluster: injection.is_some(),
+                scorer: spec.get_scorer(member.0.into()),
+                injection,
                 tuning: spec.tuning.clone(),
                 ..MemberConfig::new(member, node_number, data_directory, http, store)
             }

@@ -46,12 +46,12 @@ fn count_member_nodes(spec: &ClusterSpec) -> usize {
     usize::from(spec.members) * usize::from(spec.nodes_per_member)
 }
 
-pub(crate) fn count_nodes(spec: &ClusterSpec) -> usize {
+fn count_nodes(spec: &ClusterSpec) -> usize {
     count_member_nodes(spec) + usize::from(spec.aggregators) * usize::from(spec.committees)
 }
 
 pub(crate) fn count_ports(spec: &ClusterSpec) -> usize {
-    2 * count_nodes(spec) + usize::from(spec.scoring_services) * count_member_nodes(spec)
+    2 * count_nodes(spec)
 }
 
 /// Places the member nodes by member, then the aggregator nodes by committee. `spec` must be valid.

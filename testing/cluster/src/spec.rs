@@ -2,13 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use nilhaven_manifest::MemberId;
 use nilhaven_manifest::Quotas;
 use nilhaven_scoring::{ScorerConfig, ScoringInjection};
 use nilhaven_transport::LinkDelays;
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{count_nodes, count_ports};
+use crate::placement::count_ports;
 use crate::{ClusterError, Hosts};
 
 const MAX_NODES_PER_MEMBER: u8 = 9;
@@ -50,17 +49,13 @@ pub struct ClusterSpec {
     pub hosts: Option<Hosts>,
     /// The injected delay between organizations. Loopback only.
     pub link_delays: LinkDelays,
-    /// The injected scoring delay, whose `member` and `node` are set for each node. Loopback only.
+    /// The injected scoring delay, whose `member` and `node` are set for each node.
     pub scoring_injection: Option<ScoringInjection>,
     /// Whether every node writes its decrypted frames to a file. Loopback only; see
     /// [`nilhaven_transport::Faults::start_capture`] for the cost.
     pub capture_frames: bool,
     /// The scorers of the first members. The others get [`ScorerConfig::create_for_member`].
     pub scorers: Vec<ScorerConfig>,
-    /// Whether each member node calls a gRPC service on [`Self::get_scoring_port`], which the caller runs and which
-    /// implements the member's scorer.
-    #[serde(default)]
-    pub scoring_services: bool,
     /// The `[tuning]` table of every node.
     pub tuning: toml::Table,
 }
@@ -89,16 +84,8 @@ impl ClusterSpec {
             scoring_injection: None,
             capture_frames: false,
             scorers: Vec::new(),
-            scoring_services: false,
             tuning: toml::Table::new(),
         }
-    }
-
-    /// Returns the loopback port of a member node's scoring service, or `None` if it has none or `base_port` is unset.
-    pub fn get_scoring_port(&self, member: MemberId, node: u8) -> Option<u16> {
-        let base_port = self.base_port.filter(|_| self.scoring_services)?;
-        let node_index = member.0 * u16::from(self.nodes_per_member) + u16::from(node);
-        Some(base_port + 2 * count_nodes(self) as u16 + node_index)
     }
 
     pub(crate) fn get_scorer(&self, member_index: usize) -> ScorerConfig {
@@ -142,9 +129,9 @@ impl ClusterSpec {
         let has_link_delay =
             self.link_delays.rtt_ms != [0.0; 2] || self.link_delays.jitter_ms != 0.0;
         require(
-            !has_link_delay && self.scoring_injection.is_none() && !self.capture_frames,
+            !has_link_delay && !self.capture_frames,
             "hosts",
-            "injected delays and frame capture are available on loopback only".into(),
+            "injected link delays and frame capture are available on loopback only".into(),
         )?;
         hosts.validate()
     }

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use nilhaven_bench::RunHistory;
 use nilhaven_cluster::PortReservation;
 use serde_json::Value;
 
@@ -41,6 +42,14 @@ fn read_json(path: &Path) -> Value {
 #[track_caller]
 fn assert_checked_run(summary: &Value) {
     assert_eq!(summary["violations"], 0);
+    for key in ["lost", "lost_by_member"] {
+        let counts = summary[key].as_object().unwrap().values();
+        let total: u64 = counts
+            .chain([&summary["verdicts"]])
+            .flat_map(Value::as_u64)
+            .sum();
+        assert_eq!(summary["queries"], total, "{key}");
+    }
     for key in [
         "queries",
         "checked_answers",
@@ -49,6 +58,9 @@ fn assert_checked_run(summary: &Value) {
         "bytes_per_query",
         "peak_rss_bytes",
         "recall",
+        "mean_members_counted",
+        "wake_ups_per_query",
+        "kernel_cpu_us_per_query",
     ] {
         assert!(
             summary[key].as_f64().unwrap() > 0.0,
@@ -67,6 +79,7 @@ fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
     );
     let summary = read_json(&directory.join("run.json"));
     assert_checked_run(&summary);
+    assert!(summary["packets_per_query"].as_f64().unwrap() >= 2.0);
     assert_eq!(summary["timeline"].as_array().unwrap().len(), 14);
     assert!(summary["hot_queries"]["queries"].as_u64().unwrap() > 100);
     assert!(
@@ -112,6 +125,23 @@ fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
 }
 
 #[test]
+fn gateway_workload_sends_every_query_to_one_node() {
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let overrides = "--set gateway.cpus=1 --set gateway.worker_threads=2";
+    run_in(
+        &directory,
+        &format!(
+            "bench --workload WORKLOAD {SHORT_RUN} {overrides} --json run.json --history run.history"
+        ),
+    );
+    assert_checked_run(&read_json(&directory.join("run.json")));
+    let history = RunHistory::read_file(&directory.join("run.history")).unwrap();
+    for record in (history.load.queries.iter()).filter(|record| record.arrival.stream == 0) {
+        assert_eq!((record.arrival.member, record.first_node), (0, 0));
+    }
+}
+
+#[test]
 fn search_ends_when_its_lowest_rate_has_too_few_responders() {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
     let arguments = format!(
@@ -131,18 +161,20 @@ fn search_ends_when_its_lowest_rate_has_too_few_responders() {
 
 #[test]
 fn shards_drive_a_cluster_that_was_started_separately() {
-    run_separately("--set consortium.committees=2", false);
+    run_separately("--set consortium.committees=2", "");
 }
 
 #[test]
-fn scoring_services_return_the_levels_that_the_checker_expects() {
-    run_separately("--set consortium.committees=1", true);
+fn nodes_on_separate_machines_apply_the_scoring_delays() {
+    let overrides = "--set scoring.median_ms=30 --set scoring.sigma=0";
+    let summary = run_separately(overrides, " --scoring-services");
+    assert!(summary["p50_ms"].as_f64().unwrap() >= 30.0);
 }
 
 /// Runs every step for separate machines on two loopback addresses, with `overrides` applied to the workload.
-fn run_separately(overrides: &str, has_scoring_services: bool) {
+fn run_separately(overrides: &str, prepare_options: &str) -> Value {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
-    let ports = PortReservation::choose_range(3 * 6 * 3 + 2 * 2 * 3).unwrap();
+    let ports = PortReservation::choose_range(2 * 6 * 3 + 2 * 2 * 3).unwrap();
     let hosts = ["127.0.0.1", "127.0.0.2"];
     fs::write(
         directory.join("hosts.toml"),
@@ -154,26 +186,7 @@ fn run_separately(overrides: &str, has_scoring_services: bool) {
         "bench prepare {inputs} --hosts hosts.toml --base-port {}",
         ports.base_port
     );
-    let _services = if has_scoring_services {
-        run_in(&directory, &format!("{prepare} --scoring-services"));
-        assert_eq!(
-            raise_response_times(&directory.join("cluster/nodes")),
-            6 * 3
-        );
-        let start_services = |host| {
-            let arguments = format!("bench score {inputs} --host {host}");
-            BackgroundProcess::spawn(&mut build_in(&directory, &arguments))
-        };
-        Some(hosts.map(start_services))
-    } else {
-        run_in(&directory, &prepare);
-        let error = run_failing(&mut build_in(
-            &directory,
-            &format!("bench score {inputs} --host 127.0.0.1"),
-        ));
-        assert!(error.contains("without --scoring-services"), "{error}");
-        None
-    };
+    run_in(&directory, &(prepare + prepare_options));
     let _launchers = hosts.map(|host| {
         run_in(
             &directory,
@@ -212,20 +225,9 @@ fn run_separately(overrides: &str, has_scoring_services: bool) {
     }
     let log: Vec<String> = log.collect();
     assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
-    assert_checked_run(&read_json(&directory.join("run.json")));
-}
-
-/// Raises `response_time_ms` for a loaded machine. Returns the number of nodes that call a scoring service.
-fn raise_response_times(nodes_directory: &Path) -> usize {
-    let mut node_count = 0;
-    for entry in fs::read_dir(nodes_directory).unwrap() {
-        let path = entry.unwrap().path().join("node.toml");
-        let config = fs::read_to_string(&path).unwrap();
-        let raised = config.replace("response_time_ms = 15", "response_time_ms = 80");
-        node_count += usize::from(raised != config);
-        fs::write(path, raised).unwrap();
-    }
-    node_count
+    let summary = read_json(&directory.join("run.json"));
+    assert_checked_run(&summary);
+    summary
 }
 
 #[test]

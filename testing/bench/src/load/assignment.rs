@@ -1,5 +1,6 @@
 //! Divides a shard's requests among its threads.
 
+use std::ops::Range;
 use std::thread;
 
 use super::LoadOptions;
@@ -7,53 +8,60 @@ use crate::workload::{Arrival, Traffic};
 
 /// Requests per second for one thread. It keeps the thread under half busy, and gives each wake-up ten requests.
 const RATE_PER_THREAD: f64 = 10_000.0;
+/// A member's queries are divided into this many parts, by sequence number.
+const PART_COUNT: u32 = 256;
 
 /// The requests that one thread sends.
 pub(super) struct Assignment {
-    owns_member: Vec<bool>,
-    /// The thread sends one of `part_count` equal parts of those members' queries. Part 0 includes their reports.
-    part_index: usize,
-    part_count: usize,
+    /// By member, the parts of its queries. Part 0 includes its reports.
+    parts: Vec<Range<u32>>,
+    /// The expected number of first attempts.
+    pub(super) query_count: f64,
 }
 
 impl Assignment {
     pub(super) fn includes_query(&self, arrival: &Arrival) -> bool {
-        self.owns_member[usize::from(arrival.member)]
-            && arrival.sequence as usize % self.part_count == self.part_index
+        self.parts[usize::from(arrival.member)].contains(&(arrival.sequence % PART_COUNT))
     }
 
     pub(super) fn includes_reports(&self, member: u16) -> bool {
-        self.owns_member[usize::from(member)] && self.part_index == 0
-    }
-
-    pub(super) fn estimate_query_count(&self, traffic: &Traffic) -> f64 {
-        traffic.estimate_query_count(|member| self.owns_member[usize::from(member)])
-            / self.part_count as f64
+        self.parts[usize::from(member)].contains(&0)
     }
 }
 
 /// Returns the assignment of each thread of this shard.
 ///
-/// Threads get whole members, which minimizes connections. The threads of a shard with one member share its queries.
+/// The members' queries are concatenated and cut into equal ranges, so that few members need connections from
+/// several threads.
 pub(super) fn assign_requests(traffic: &Traffic, options: LoadOptions) -> Vec<Assignment> {
-    let shards = traffic.partition_members(options.shard_count, |_| true);
-    let is_in_shard = |member: u16| shards[usize::from(member)] == Some(options.shard_index);
+    let shards = traffic.partition_members(options.shard_count);
+    let estimate_member_count = |(shard, member): (&Option<usize>, u16)| {
+        if *shard != Some(options.shard_index) {
+            return 0;
+        }
+        // At least 1, so that a member without queries gets a thread for its reports.
+        traffic.estimate_query_count(|other| other == member) as u64 + 1
+    };
+    let counts: Vec<u64> = shards.iter().zip(0..).map(estimate_member_count).collect();
+    let total: u64 = counts.iter().sum();
     let thread_count = options.thread_count.unwrap_or_else(|| {
-        let shard_rate = traffic.estimate_peak_rate() / options.shard_count as f64;
+        let share = (total as f64 / traffic.estimate_query_count(|_| true)).min(1.0);
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        ((shard_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, core_count)
-    });
-    let members = 0..traffic.workload.consortium.members;
-    let has_one_member = members.filter(|&member| is_in_shard(member)).count() == 1;
-    let part_count = if has_one_member { thread_count } else { 1 };
-    let groups = traffic.partition_members(thread_count / part_count, is_in_shard);
-    let create_assignment = |index: usize| Assignment {
-        owns_member: (groups
-            .iter()
-            .map(|&group| group == Some(index / part_count)))
-        .collect(),
-        part_index: index % part_count,
-        part_count,
+        ((share * traffic.estimate_peak_rate() / RATE_PER_THREAD).ceil() as usize)
+            .clamp(1, core_count)
+    }) as u64;
+    let create_assignment = |index: u64| {
+        let mut bounds = [index, index + 1].map(|index| total * index / thread_count);
+        let select_parts = |&count: &u64| {
+            let [start, end] = bounds
+                .map(|bound| (bound.min(count) * u64::from(PART_COUNT) / count.max(1)) as u32);
+            bounds = bounds.map(|bound| bound.saturating_sub(count));
+            start..end
+        };
+        Assignment {
+            parts: counts.iter().map(select_parts).collect(),
+            query_count: total as f64 / thread_count as f64,
+        }
     };
     (0..thread_count).map(create_assignment).collect()
 }
@@ -65,6 +73,35 @@ mod tests {
     use crate::workload::load_workload;
 
     use super::*;
+
+    #[test]
+    fn threads_get_equal_shares_even_if_one_member_exceeds_a_share() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/peak.toml");
+        let overrides = [
+            "events=[]",
+            "warmup_s=0",
+            "duration_s=1",
+            "queries.rate=155000",
+        ];
+        let traffic = Traffic::new(
+            load_workload(&path, &overrides.map(String::from)).unwrap(),
+            0,
+        );
+        let threads = assign_requests(
+            &traffic,
+            LoadOptions {
+                thread_count: Some(16),
+                ..LoadOptions::default()
+            },
+        );
+        for thread in threads {
+            let arrivals = traffic.iter_arrivals(0);
+            let query_count = arrivals
+                .filter(|arrival| thread.includes_query(arrival))
+                .count();
+            assert!((9_000..10_500).contains(&query_count), "{query_count}");
+        }
+    }
 
     #[test]
     fn each_request_has_one_thread_and_each_thread_has_queries() {

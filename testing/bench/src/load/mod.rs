@@ -1,6 +1,6 @@
 //! The open-loop load generator.
 //!
-//! Each thread has its own runtime and its own members, so threads share nothing but the schedule.
+//! Each thread has its own runtime and its own connections, so threads share nothing but the schedule.
 
 mod assignment;
 mod queries;
@@ -109,17 +109,22 @@ fn create_clients(
     version: HttpVersion,
 ) -> Result<Vec<MemberClient>, BenchError> {
     let hedge_delay = Duration::from_secs_f64(traffic.workload.queries.client_hedge_ms / 1e3);
+    let create_client = |(member, nodes): (usize, &Vec<_>)| {
+        let is_gateway = member == 0 && traffic.workload.gateway.is_some();
+        let node_count = if is_gateway { 1 } else { nodes.len() };
+        MemberClient::new(&nodes[..node_count], version, hedge_delay)
+    };
     deployment
         .members
         .iter()
-        .map(|nodes| MemberClient::new(nodes, version, hedge_delay))
+        .enumerate()
+        .map(create_client)
         .collect()
 }
 
 fn run_worker(worker: Arc<Worker>) -> Result<LoadRecord, BenchError> {
     // Growing the records would copy them, which stalls the thread for longer the longer a run is.
-    let query_count = worker.assignment.estimate_query_count(&worker.traffic);
-    let capacity = (query_count * RECORD_CAPACITY_FACTOR) as usize;
+    let capacity = (worker.assignment.query_count * RECORD_CAPACITY_FACTOR) as usize;
     worker.record.lock().queries.reserve(capacity);
     runtime::raise_thread_priority();
     runtime::create_paced_runtime()?.block_on(async {

@@ -3,6 +3,7 @@
 mod directory;
 mod disk;
 mod faults;
+mod gateway;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -50,7 +51,10 @@ impl LocalBench {
     ) -> Result<Self, BenchError> {
         let start = Instant::now();
         let directory = BenchDirectory::open(directory)?;
-        let (prepared, history) = directory.prepare_cluster(workload, executable)?;
+        let (mut prepared, history) = directory.prepare_cluster(workload, executable)?;
+        if let Some(spec) = workload.gateway {
+            gateway::configure_gateway(spec, &mut prepared.file)?;
+        }
         let deployment = Deployment::from_cluster_file(&prepared.file)?;
         let rules = Rules::from_cluster(&prepared, history.reference_unix_day);
         tracing::info!("keys and history are ready after {:.1?}", start.elapsed());

@@ -21,7 +21,8 @@ pub use identifiers::{IdentifierKey, Namespace};
 pub use plan::{EventPlan, Interval, PlannedEvent, Target};
 pub use reports::PlannedReport;
 pub use spec::{
-    ConsortiumSpec, HistorySpec, NetworkSpec, QuerySpec, ReportSpec, ScoringSpec, Workload,
+    ConsortiumSpec, GatewaySpec, HistorySpec, NetworkSpec, QuerySpec, ReportSpec, ScoringSpec,
+    Workload,
 };
 pub use traffic::{Arrival, PlannedQuery, Retry, Stream, StreamKind, Traffic};
 

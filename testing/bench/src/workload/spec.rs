@@ -1,5 +1,7 @@
 //! The tables of a workload file. `docs/workloads.md` is the reference.
 
+use std::num::NonZeroUsize;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Interval, convert_to_us};
@@ -26,6 +28,9 @@ pub struct Workload {
     pub queries: QuerySpec,
     /// Report traffic.
     pub reports: ReportSpec,
+    /// Directs the queries of `[queries]` to one node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<GatewaySpec>,
     /// Bursts and faults.
     #[serde(default)]
     pub events: Vec<Event>,
@@ -139,11 +144,21 @@ pub struct QuerySpec {
     pub retry_after_ms: [f64; 2],
     /// Time without a response after which the client also tries another node.
     pub client_hedge_ms: f64,
-    /// Whether a member's clients send every first attempt to one node, as behind an active/standby
+    /// Whether a member's clients send every first attempt to one node, as behind an active/passive
     /// proxy, instead of to a random one. It lets that gateway amortize its wake-ups and frames. It is
     /// off because random nodes are the harder case (journal/wake-ups.md).
     #[serde(default)]
     pub single_gateway: bool,
+}
+
+/// The `[gateway]` table. The gateway is node 0 of member 0, whose clients then know no other node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewaySpec {
+    /// Number of CPUs that a local run reserves for the gateway, and confines it to.
+    pub cpus: Option<NonZeroUsize>,
+    /// The gateway's `worker_threads` in a local run.
+    pub worker_threads: Option<NonZeroUsize>,
 }
 
 /// The `[reports]` table.

@@ -231,20 +231,15 @@ impl Traffic {
         )
     }
 
-    /// Divides the members for which `is_included` holds into `group_count` groups of similar query volume.
+    /// Divides the members into `group_count` groups of similar query volume.
     /// Returns each member's group index.
-    pub fn partition_members(
-        &self,
-        group_count: usize,
-        is_included: impl Fn(u16) -> bool,
-    ) -> Vec<Option<usize>> {
+    pub fn partition_members(&self, group_count: usize) -> Vec<Option<usize>> {
         let members = (0..self.workload.consortium.members).collect();
         let senders = MemberDistribution::new(members, self.workload.queries.member_skew)
             .expect("consortium.members is validated");
         let mut loads = vec![0.0_f64; group_count];
-        let assign_to_least_loaded = |(member, share)| {
-            let group = (0..group_count).min_by(|&a, &b| loads[a].total_cmp(&loads[b]));
-            let group = group.filter(|_| is_included(member))?;
+        let assign_to_least_loaded = |(_, share)| {
+            let group = (0..group_count).min_by(|&a, &b| loads[a].total_cmp(&loads[b]))?;
             loads[group] += share;
             Some(group)
         };
@@ -331,7 +326,11 @@ fn plan_streams(
         StreamKind::Base,
         workload.queries.rate,
         whole_run,
-        &all,
+        if workload.gateway.is_some() {
+            &all[..1]
+        } else {
+            &all
+        },
         query_skew,
     )];
     let mut reports = vec![create_stream(

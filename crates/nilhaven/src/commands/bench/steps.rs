@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use nilhaven_bench::workload::EventPlan;
 use nilhaven_bench::{
-    HistoryParameters, LoadOptions, RemoteRun, RunHistory, ScoringServices, create_cluster_spec,
-    load_history,
+    HistoryParameters, LoadOptions, RemoteRun, RunHistory, create_cluster_spec,
+    create_scoring_injection, load_history,
 };
 use nilhaven_cluster::{Hosts, PreparedCluster, prepare};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -31,15 +31,16 @@ pub(super) enum Step {
         /// The first of the cluster's consecutive ports
         #[arg(long)]
         base_port: Option<u16>,
-        /// Make member nodes call the services of `bench score`, which have the workload's scoring delays
-        #[arg(long)]
-        scoring_services: bool,
+        /// Make member nodes delay their replies to batches as the workload's [scoring] table specifies
+        #[arg(long, alias = "scoring-services")]
+        scoring_delays: bool,
     },
-    /// Run the scoring services of one machine's member nodes, until SIGINT or SIGTERM
+    /// Wait for SIGINT or SIGTERM; member nodes apply the scoring delays themselves
+    #[command(hide = true)]
     Score {
         #[command(flatten)]
         workload: WorkloadArgs,
-        /// The directory from `bench prepare --scoring-services`
+        /// The directory from `bench prepare`
         #[arg(long)]
         dir: PathBuf,
         /// This machine, as the hosts file names it
@@ -117,7 +118,7 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
             dir,
             hosts,
             base_port,
-            scoring_services,
+            scoring_delays,
         } => {
             let workload = workload.load_workload()?;
             let mut spec = create_cluster_spec(
@@ -127,22 +128,16 @@ pub(super) fn run_step(step: Step) -> anyhow::Result<()> {
                 Some(Hosts::load(&hosts)?),
             );
             spec.base_port = base_port;
-            spec.scoring_services = scoring_services;
+            spec.scoring_injection = scoring_delays.then(|| create_scoring_injection(&workload));
             prepare(&spec)?;
             HistoryParameters::load_or_create(&dir, workload.seed, &workload.history)?;
             Ok(())
         }
-        Step::Score {
-            workload,
-            dir,
-            host,
-        } => {
-            let cluster = open_cluster_for_host(&dir, &host)?;
-            let mut signals = Signals::new([SIGINT, SIGTERM])?;
-            let _services = ScoringServices::start(&workload.load_workload()?, &cluster, |node| {
-                node.host == host
-            })?;
-            signals.forever().next();
+        Step::Score { .. } => {
+            eprintln!(
+                "`bench score` has no effect: member nodes apply the scoring delays themselves"
+            );
+            Signals::new([SIGINT, SIGTERM])?.forever().next();
             Ok(())
         }
         Step::Load { dir, host } => {
