@@ -5,7 +5,6 @@ use std::io;
 
 use perf_event::events::Tracepoint;
 use perf_event::{Builder, Counter};
-use procfs::net::snmp;
 use procfs::{CurrentSI, KernelStats, ticks_per_second};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +34,7 @@ impl MachineSample {
         Ok(Self {
             idle_us: convert_to_us(cpu_ticks.idle + cpu_ticks.iowait.unwrap_or(0)),
             stolen_us: convert_to_us(cpu_ticks.steal.unwrap_or(0)),
-            packets: snmp().map_err(io::Error::other)?.tcp_out_segs,
+            packets: read_sent_segments()?,
             system_calls: system_call_counters
                 .map(|counters| counters.iter_mut().map(Counter::read).sum())
                 .transpose()?,
@@ -51,6 +50,16 @@ impl MachineSample {
                 .map(|(end, start)| end - start),
         }
     }
+}
+
+/// `procfs::net::snmp` is not used: it fails on a kernel without UDP-Lite.
+fn read_sent_segments() -> io::Result<u64> {
+    let text = std::fs::read_to_string("/proc/net/snmp")?;
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix("Tcp: "));
+    let [names, values] = [(); 2].map(|()| rows.next().unwrap_or_default().split(' '));
+    let column = names.zip(values).find(|(name, _)| *name == "OutSegs");
+    let (_, value) = column.ok_or_else(|| io::Error::other("/proc/net/snmp has no OutSegs"))?;
+    value.parse().map_err(io::Error::other)
 }
 
 /// Opens one counter for each core. It needs a mounted tracefs and `CAP_PERFMON`.
