@@ -7,7 +7,7 @@ use std::hint::black_box;
 use nilhaven_crypto::oprf::{Client, CombinedKey, Element, Verification};
 use nilhaven_crypto::sealing::{SealedToken, SealingKey};
 use nilhaven_crypto::sharing::{
-    FieldElement, Lanes, MemberSeeds, Nonce, derive_zero_share, reconstruct,
+    FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, dkg, get_backend_name};
 use rand::RngExt;
@@ -78,7 +78,7 @@ fn time_sharing() {
         let labels: Vec<Label> = (0..count).map(|_| Label(rng.random())).collect();
         let sealed_tokens: Vec<SealedToken> =
             (0..count).map(|_| SealedToken(rng.random())).collect();
-        let mut values = vec![Lanes::default(); count];
+        let mut values = vec![FieldElement::default(); count];
         print_timing(
             &format!("add masks (one member): {count} labels"),
             1,
@@ -91,7 +91,13 @@ fn time_sharing() {
             1,
             || {
                 for seeds in &aggregator_seeds {
-                    seeds.derive_mask_shares(&digest, nonce, &labels, black_box(&mut values));
+                    seeds.derive_mask_shares(
+                        &digest,
+                        nonce,
+                        &labels,
+                        MaskHalf::First,
+                        black_box(&mut values),
+                    );
                 }
             },
         );

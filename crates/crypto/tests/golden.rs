@@ -6,7 +6,9 @@ use common::{create_rng, run_oprf};
 use nilhaven_crypto::envelope::{self, EncryptionSecretKey, Envelope};
 use nilhaven_crypto::oprf::{Client, KeyShare, PublicKeys, Verification};
 use nilhaven_crypto::sealing::SealingKey;
-use nilhaven_crypto::sharing::{AggregatorSeeds, Lanes, MemberSeeds, Nonce, derive_zero_share};
+use nilhaven_crypto::sharing::{
+    AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share,
+};
 use nilhaven_crypto::{Label, Token};
 use serde::{Deserialize, Serialize};
 
@@ -37,10 +39,6 @@ struct Fixture {
 
 fn load_fixture() -> Fixture {
     serde_json::from_str(include_str!("fixtures/v1.json")).unwrap()
-}
-
-fn to_integers(values: [Lanes; 2]) -> [[u32; 2]; 2] {
-    values.map(|lanes| lanes.map(|element| element.value()))
 }
 
 #[test]
@@ -84,14 +82,22 @@ fn masks_and_mask_shares_are_unchanged() {
         mask_shares,
         ..
     } = load_fixture();
-    let mut values = [Lanes::default(); 2];
+    let mut values = [FieldElement::default(); 2];
     keys.member_seeds
         .add_masks(&DIGEST, NONCE, &LABELS, &mut values);
-    assert_eq!(masks, to_integers(values));
+    assert_eq!(
+        [0, 1].map(|index| masks[index][0]),
+        values.map(FieldElement::value)
+    );
     assert_eq!(keys.member_seeds.select_for(3), keys.aggregator_seeds);
-    keys.aggregator_seeds
-        .derive_mask_shares(&DIGEST, NONCE, &LABELS, &mut values);
-    assert_eq!(mask_shares, to_integers(values));
+    for half in [MaskHalf::First, MaskHalf::Second] {
+        keys.aggregator_seeds
+            .derive_mask_shares(&DIGEST, NONCE, &LABELS, half, &mut values);
+        assert_eq!(
+            [0, 1].map(|index| mask_shares[index][half as usize]),
+            values.map(FieldElement::value)
+        );
+    }
 }
 
 #[test]

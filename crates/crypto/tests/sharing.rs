@@ -4,7 +4,7 @@ mod common;
 
 use common::{create_rng, list_subsets};
 use nilhaven_crypto::sharing::{
-    AggregatorSeeds, FieldElement, Lanes, MemberSeeds, Nonce, derive_zero_share, reconstruct,
+    AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, MAX_AGGREGATORS, get_threshold};
 use rand::RngExt;
@@ -16,21 +16,17 @@ const MEMBER_COUNT: usize = 4;
 struct Batch {
     threshold: u8,
     labels: Vec<Label>,
-    expected_sums: Vec<Lanes>,
+    expected_sums: Vec<FieldElement>,
     /// Each aggregator's shares of the sums, before a sharing of zero is added.
-    shares: Vec<Vec<Lanes>>,
+    shares: Vec<Vec<FieldElement>>,
 }
 
-fn combine_lanes(
-    sums: &mut [Lanes],
-    values: &[Lanes],
+fn combine_values(
+    sums: &mut [FieldElement],
+    values: &[FieldElement],
     operation: fn(FieldElement, FieldElement) -> FieldElement,
 ) {
-    for (sum, value) in sums
-        .as_flattened_mut()
-        .iter_mut()
-        .zip(values.as_flattened())
-    {
+    for (sum, value) in sums.iter_mut().zip(values) {
         *sum = operation(*sum, *value);
     }
 }
@@ -38,27 +34,28 @@ fn combine_lanes(
 fn create_batch(aggregator_count: u8, label_count: usize) -> Batch {
     let rng = &mut create_rng(u64::from(aggregator_count));
     let labels: Vec<Label> = (0..label_count).map(|_| Label(rng.random())).collect();
-    let mut expected_sums = vec![Lanes::default(); label_count];
+    let mut expected_sums = vec![FieldElement::default(); label_count];
     let mut shares = vec![expected_sums.clone(); aggregator_count.into()];
     for _ in 0..MEMBER_COUNT {
         let seeds = MemberSeeds::generate(aggregator_count, rng);
         let nonce = Nonce::generate(rng);
-        let mut values: Vec<Lanes> = labels
+        let mut values: Vec<FieldElement> = labels
             .iter()
-            .map(|_| [(); 2].map(|()| FieldElement::new(rng.random_range(0..5))))
+            .map(|_| FieldElement::new(rng.random_range(0..5)))
             .collect();
-        combine_lanes(&mut expected_sums, &values, |sum, value| sum + value);
+        combine_values(&mut expected_sums, &values, |sum, value| sum + value);
         seeds.add_masks(&DIGEST, nonce, &labels, &mut values);
         for (aggregator, sums) in (0..).zip(&mut shares) {
-            let mut mask_shares = vec![[FieldElement::ONE; 2]; label_count];
+            let mut mask_shares = vec![FieldElement::ONE; label_count];
             seeds.select_for(aggregator).derive_mask_shares(
                 &DIGEST,
                 nonce,
                 &labels,
+                MaskHalf::First,
                 &mut mask_shares,
             );
-            combine_lanes(sums, &values, |sum, value| sum + value);
-            combine_lanes(sums, &mask_shares, |sum, value| sum - value);
+            combine_values(sums, &values, |sum, value| sum + value);
+            combine_values(sums, &mask_shares, |sum, value| sum - value);
         }
     }
     Batch {
@@ -72,9 +69,8 @@ fn create_batch(aggregator_count: u8, label_count: usize) -> Batch {
 impl Batch {
     /// Counts the sums that `quorum` opens correctly when each aggregator uses `select_seed(aggregator)`.
     fn count_opened_sums(&self, quorum: &[u8], select_seed: impl Fn(u8) -> [u8; 32]) -> usize {
-        let positions = (0..self.labels.len()).flat_map(|index| [(index, 0), (index, 1)]);
-        positions
-            .filter(|&(index, lane)| {
+        (0..self.labels.len())
+            .filter(|&index| {
                 let shares: Vec<_> = quorum
                     .iter()
                     .map(|&aggregator| {
@@ -86,11 +82,11 @@ impl Batch {
                         );
                         (
                             aggregator,
-                            self.shares[usize::from(aggregator)][index][lane] + zero_share,
+                            self.shares[usize::from(aggregator)][index] + zero_share,
                         )
                     })
                     .collect();
-                reconstruct(&shares) == self.expected_sums[index][lane]
+                reconstruct(&shares) == self.expected_sums[index]
             })
             .count()
     }
@@ -105,7 +101,7 @@ fn any_t_or_more_shares_open_the_sums() {
                 quorum.rotate_left(1);
                 assert_eq!(
                     batch.count_opened_sums(&quorum, |_| [1; 32]),
-                    10,
+                    5,
                     "quorum {quorum:?}"
                 );
             }
@@ -118,7 +114,7 @@ fn sums_open_for_any_label_count() {
     for label_count in (0..70).chain([127, 128, 129, 1000]) {
         assert_eq!(
             create_batch(5, label_count).count_opened_sums(&[0, 2, 3], |_| [1; 32]),
-            2 * label_count
+            label_count
         );
     }
 }
@@ -180,20 +176,20 @@ fn any_t_minus_one_aggregators_lack_exactly_one_seed() {
 }
 
 #[test]
-fn masks_depend_on_digest_nonce_label_and_lane() {
+fn masks_depend_on_digest_nonce_and_label() {
     let seeds = MemberSeeds::generate(5, &mut create_rng(2));
     let mut masks = std::collections::HashSet::new();
     for (digest, nonce, label) in [(0, 0, 0), (1, 0, 0), (0, 1, 0), (0, 0, 1)] {
-        let mut values = [Lanes::default()];
+        let mut values = [FieldElement::default()];
         seeds.add_masks(
             &[digest; 32],
             Nonce([nonce; 8]),
             &[Label([label; 16])],
             &mut values,
         );
-        masks.extend(values[0]);
+        masks.extend(values);
     }
-    assert_eq!(masks.len(), 8);
+    assert_eq!(masks.len(), 4);
 }
 
 #[test]
@@ -279,11 +275,11 @@ fn mask_of_a_label_is_independent_of_its_batch() {
     let (seeds, nonce) = (MemberSeeds::generate(5, rng), Nonce::generate(rng));
     let labels: Vec<Label> = (0..600).map(|_| Label(rng.random())).collect();
     let compute_masks = |labels: &[Label]| {
-        let mut masks = vec![Lanes::default(); labels.len()];
+        let mut masks = vec![FieldElement::default(); labels.len()];
         seeds.add_masks(&DIGEST, nonce, labels, &mut masks);
         masks
     };
-    let expected: Vec<Lanes> = labels.chunks(1).flat_map(compute_masks).collect();
+    let expected: Vec<FieldElement> = labels.chunks(1).flat_map(compute_masks).collect();
     for label_count in [15, 16, 64, 65, 256, 257, 600] {
         assert_eq!(
             compute_masks(&labels[..label_count]),

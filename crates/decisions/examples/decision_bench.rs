@@ -64,6 +64,8 @@ impl Arguments {
                 .collect(),
         };
         let scoring = Scoring {
+            covers: Vec::new(),
+            is_version_1: false,
             digest: [1; 32],
             answered: (0..RESPONDER_COUNT).collect(),
             nonces: vec![Nonce([2; 8]); RESPONDER_COUNT],

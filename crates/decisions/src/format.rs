@@ -9,7 +9,8 @@
 //! frame   = FRAME_MARKER:4 length:u32 crc32:u32 postcard(Record):length
 //! ```
 //!
-//! A frame's checksum covers its log offset too, so a frame is valid only where it was written.
+//! A frame's checksum covers its log offset too, so a frame is valid only where it was written. Its
+//! marker names the version of its record, so that a frame is readable without the header.
 
 use std::borrow::Cow;
 use std::path::{Path, PathBuf};
@@ -19,8 +20,10 @@ use nilhaven_protocol::message::encode_with_prefix;
 use nilhaven_protocol::value::Proposal;
 use serde::{Deserialize, Serialize};
 
-/// Version of the segment format.
-pub const FORMAT_VERSION: u32 = 1;
+use crate::version_1::ProposalV1;
+
+/// Version of the segments that are written. Those of version 1 are read too.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Length of a segment's header.
 pub const HEADER_BYTES: usize = 28;
@@ -28,7 +31,8 @@ pub const HEADER_BYTES: usize = 28;
 const SEGMENT_MAGIC: [u8; 8] = *b"NHDECIS\0";
 const SEGMENT_SUFFIX: &str = ".segment";
 /// Lets the parser find the next frame after a corrupt one.
-const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x9b];
+const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x02];
+const VERSION_1_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x9b];
 const FRAME_HEADER_BYTES: usize = 12;
 
 /// The content of one frame.
@@ -37,6 +41,12 @@ pub enum Record<'a> {
     /// Accepted values.
     Proposal(Cow<'a, Proposal>),
     /// New marks.
+    Marks(Marks),
+}
+
+#[derive(Deserialize)]
+enum RecordV1 {
+    Proposal(ProposalV1),
     Marks(Marks),
 }
 
@@ -101,17 +111,26 @@ pub fn encode_frame(record: &Record<'_>, offset: u64) -> Vec<u8> {
 
 /// Decodes the frame at the start of `bytes`, which is at log offset `offset`.
 pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'static>)> {
-    let (length, rest) = bytes.strip_prefix(&FRAME_MARKER)?.split_first_chunk()?;
+    let (&marker, rest) = bytes.split_first_chunk()?;
+    if ![FRAME_MARKER, VERSION_1_FRAME_MARKER].contains(&marker) {
+        return None;
+    }
+    let (length, rest) = rest.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
     if compute_checksum(offset, body).to_le_bytes() != *checksum {
         return None;
     }
     let length = u32::try_from(FRAME_HEADER_BYTES + body.len()).ok()?;
-    Some((
-        Location { offset, length },
-        postcard::from_bytes_exact(body).ok()?,
-    ))
+    let record = if marker == FRAME_MARKER {
+        postcard::from_bytes_exact(body).ok()?
+    } else {
+        match postcard::from_bytes_exact(body).ok()? {
+            RecordV1::Proposal(proposal) => Record::Proposal(Cow::Owned(proposal.into())),
+            RecordV1::Marks(marks) => Record::Marks(marks),
+        }
+    };
+    Some((Location { offset, length }, record))
 }
 
 fn compute_checksum(offset: u64, body: &[u8]) -> u32 {

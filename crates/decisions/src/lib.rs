@@ -10,6 +10,7 @@ pub mod format;
 mod load;
 mod log;
 mod range_reader;
+mod version_1;
 mod writer;
 
 use std::borrow::Cow;
@@ -66,18 +67,6 @@ pub struct Usage {
     pub memory_bytes: usize,
     /// Size of the records that are not synced yet.
     pub queued_bytes: usize,
-}
-
-/// While this exists the sync thread starts no commit; see [`DiskStore::hold_commits`].
-#[must_use]
-pub struct CommitHold(Arc<Log>);
-
-impl Drop for CommitHold {
-    fn drop(&mut self) {
-        let mut state = self.0.state.lock();
-        state.hold_count -= 1;
-        self.0.notify_writer(state);
-    }
 }
 
 /// A [`DecisionStore`] in one directory. Dropping it blocks until queued writes are synced.
@@ -138,13 +127,6 @@ impl DiskStore {
     /// Returns a handle through which other threads read proposals.
     pub fn create_reader(&self) -> DecisionReader {
         DecisionReader(Arc::clone(&self.log))
-    }
-
-    /// Delays the next commit until the result is dropped, so that the writes made meanwhile share
-    /// one sync. Otherwise a commit starts as soon as a write is queued and the disk is free.
-    pub fn hold_commits(&self) -> CommitHold {
-        self.log.state.lock().hold_count += 1;
-        CommitHold(Arc::clone(&self.log))
     }
 
     /// Measures the store, in time proportional to the number of buckets.

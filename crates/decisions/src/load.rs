@@ -124,7 +124,7 @@ fn scan_segment(
         ..Segment::default()
     };
     match decode_header(&bytes) {
-        Some((FORMAT_VERSION, marks)) => segment.summary.marks = marks,
+        Some((1..=FORMAT_VERSION, marks)) => segment.summary.marks = marks,
         Some((version, _)) => return Err(DecisionError::UnsupportedVersion { path, version }),
         None => {
             tracing::warn!(path = %path.display(), "ignoring the corrupt header of a decision segment")

@@ -92,15 +92,13 @@ pub(crate) struct LogState {
     pub expired_buckets: Vec<BTreeMap<u64, Bucket>>,
     /// The segments of earlier buckets may have been deleted.
     pub first_retained_bucket: u64,
-    /// The number of live [`crate::CommitHold`]s.
-    pub hold_count: usize,
     pub has_failed: bool,
     pub is_closing: bool,
 }
 
 impl LogState {
     pub fn is_commit_due(&self) -> bool {
-        !self.queue.is_empty() && (self.hold_count == 0 || self.is_closing)
+        !self.queue.is_empty()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use nilhaven_crypto::{
     Label,
-    sharing::{Lanes, MemberSeeds, Nonce, reconstruct},
+    sharing::{FieldElement, MaskHalf, MemberSeeds, Nonce, reconstruct},
 };
 use nilhaven_manifest::{
     AggregatorEntry, Blob, Manifest, ManifestError, MemberEntry, MemberId, Policy, Quotas, Role,
@@ -430,7 +430,7 @@ fn masks_cancel_only_under_the_version_of_the_response() {
     let consortium = create_consortium();
     let (genesis, successor) = (&consortium.manifest, consortium.manifest.draft_successor());
     let (digest, nonce, labels) = ([1; 32], Nonce([2; 8]), [Label([3; 16])]);
-    let mut masks = [Lanes::default()];
+    let mut masks = [FieldElement::default()];
     let member_key = &consortium.member_keys[0].encryption;
     let secrets = successor
         .open_member_secrets(MemberId(0), member_key)
@@ -441,14 +441,20 @@ fn masks_cancel_only_under_the_version_of_the_response() {
         let shares = [0, 2, 4].map(|aggregator| {
             let key = &consortium.aggregator_keys[usize::from(aggregator)].encryption;
             let secrets = manifest.open_aggregator_secrets(aggregator, key).unwrap();
-            let mut shares = [Lanes::default()];
-            secrets.seeds[0].derive_mask_shares(&digest, nonce, &labels, &mut shares);
-            (aggregator, shares[0][0])
+            let mut shares = [FieldElement::default()];
+            secrets.seeds[0].derive_mask_shares(
+                &digest,
+                nonce,
+                &labels,
+                MaskHalf::First,
+                &mut shares,
+            );
+            (aggregator, shares[0])
         });
         reconstruct(&shares)
     };
-    assert_eq!(reconstruct_mask(&successor), masks[0][0]);
-    assert_ne!(reconstruct_mask(genesis), masks[0][0]);
+    assert_eq!(reconstruct_mask(&successor), masks[0]);
+    assert_ne!(reconstruct_mask(genesis), masks[0]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use nilhaven_manifest::{Manifest, MemberId};
+use nilhaven_manifest::{Holders, Manifest, MemberId};
 
 use crate::time::{Micros, SECOND};
 
@@ -24,6 +24,8 @@ pub struct Consortium {
     pub cohorts: Vec<Vec<usize>>,
     /// The cohort index of each member index.
     pub cohort_indices: Vec<usize>,
+    /// The holders of each member index.
+    pub holders: Vec<Holders>,
     member_indices: HashMap<MemberId, usize>,
 }
 
@@ -45,6 +47,7 @@ impl Consortium {
         }
         Self {
             hash: manifest.hash(),
+            holders: manifest.assign_holders(),
             manifest,
             cohorts,
             cohort_indices,

@@ -1,6 +1,8 @@
 //! Packs a level and its flag into one field element, so that one sum adds both.
 
 use nilhaven_crypto::sharing::FieldElement;
+pub use nilhaven_standby::encode_level;
+use serde::{Deserialize, Serialize};
 
 /// The highest level: confirmed fraud.
 pub const MAX_LEVEL: u8 = 4;
@@ -8,14 +10,8 @@ pub const MAX_LEVEL: u8 = 4;
 /// The bits that hold the sum of levels: room for 16,383 members.
 const SCORE_BITS: u32 = 16;
 
-/// Returns a member's contribution for `level`, without branching on it.
-pub fn encode_level(level: u8) -> FieldElement {
-    let level = u32::from(level.min(MAX_LEVEL));
-    FieldElement::new(level | (level.min(1) << SCORE_BITS))
-}
-
 /// The opened sum for one identifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// The sum of the levels.
     pub score_sum: u32,

@@ -1,4 +1,4 @@
-//! Time as the state machines see it, and the constants that divide the query deadline.
+//! Time as the state machines see it.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,23 +9,6 @@ pub type Micros = u64;
 pub const MILLISECOND: Micros = 1_000;
 /// One second.
 pub const SECOND: Micros = 1_000_000;
-
-/// The time within which a client gets its response.
-pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
-/// When a gateway stops waiting. The rest of the deadline covers the HTTP exchange and scheduling.
-pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - 9 * MILLISECOND;
-
-/// How often a member node pings each aggregator node.
-pub const PING_INTERVAL: Micros = 500 * MILLISECOND;
-/// The silence after which either end treats a member-to-aggregator link as down: two lost pings.
-pub const LINK_TIMEOUT: Micros = 2 * PING_INTERVAL + 300 * MILLISECOND;
-
-/// The absence after which a member is in an outage, which opens its neighbours' fresh lane.
-pub const OUTAGE_THRESHOLD: Micros = 2 * SECOND;
-/// The time within which an acknowledged report shows in verdicts.
-pub const REPORT_VISIBILITY: Micros = 5 * SECOND;
-
-const _: () = assert!(OUTAGE_THRESHOLD + LINK_TIMEOUT + 2 * PING_INTERVAL < REPORT_VISIBILITY);
 
 /// A reading of both of a node's clocks. Only availability may depend on `unix_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +22,6 @@ pub struct Now {
 /// Returns `time` in milliseconds, modulo 2^16.
 pub(crate) fn wrap_milliseconds(time: Micros) -> u16 {
     (time / MILLISECOND) as u16
-}
-
-/// Returns the moving average `average` after the sample `wait`. One long pause fades in a few samples.
-pub fn smooth_queue_time(average: Micros, wait: Micros) -> Micros {
-    (3 * average + wait.min(QUERY_DEADLINE / 2)) / 4
 }
 
 /// Returns the `rank`-th smallest of `values`, counting from 1.

@@ -26,10 +26,35 @@ pub struct Ballot {
 pub struct Scoring {
     /// The digest of the batch that the members scored.
     pub digest: [u8; 32],
-    /// The members that answered. Each query's responder set follows from it by the cohort rule.
+    /// The live members. Each query's responder set follows from them and `covers` by the cohort rule.
     pub answered: MemberSet,
     /// The nonce of each member in `answered`, in ascending member order.
     pub nonces: Vec<Nonce>,
+    /// The covered members, in ascending order. None of them is in `answered`.
+    pub covers: Vec<Cover>,
+    /// Whether the value was first stored in a version 1 segment. Its sums then hold a second masked
+    /// value of each member that answered and does not count.
+    pub is_version_1: bool,
+}
+
+/// An absent member whose holders answered for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// The absent member's index.
+    pub owner_index: u16,
+    /// The index of the key holder whose masks are on the owner's value.
+    pub key_holder_index: u16,
+    /// The nonce of those masks.
+    pub nonce: Nonce,
+}
+
+/// The size of a responder set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberCounts {
+    /// The members in the sums that answered for themselves: at least k.
+    pub live: u16,
+    /// All members in the sums, live or covered.
+    pub counted: u16,
 }
 
 /// The part of a value that all queries of one proposal share.

@@ -12,6 +12,7 @@ use nilhaven_http::ManifestError;
 use nilhaven_manifest::{Manifest, NodeId, SignedManifest};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::message::ManifestMessage;
+use nilhaven_protocol::node::ManifestEvent;
 use nilhaven_protocol::time::Micros;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -171,8 +172,16 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         Ok(ManifestReceipt { version, installed })
     }
 
+    /// Fetches, serves or installs a version for a peer.
+    pub fn handle_event(self: &Arc<Self>, network: &Network, event: ManifestEvent) {
+        match event {
+            ManifestEvent::Offered(peer, version) => self.observe_version(network, peer, version),
+            ManifestEvent::Received(peer, message) => self.handle_message(network, peer, message),
+        }
+    }
+
     /// Asks `peer` for the next version if it holds a newer one than this node.
-    pub fn observe_version(&self, network: &Network, peer: NodeId, peer_version: u32) {
+    fn observe_version(&self, network: &Network, peer: NodeId, peer_version: u32) {
         let latest_version = self.latest_version.load(Ordering::Relaxed);
         if peer_version > latest_version && self.relay.lock().try_fetch(peer, read_monotonic()) {
             network.send_message(
@@ -185,12 +194,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     }
 
     /// Serves or installs a version for `peer`.
-    pub fn handle_message(
-        self: &Arc<Self>,
-        network: &Network,
-        peer: NodeId,
-        message: ManifestMessage,
-    ) {
+    fn handle_message(self: &Arc<Self>, network: &Network, peer: NodeId, message: ManifestMessage) {
         match message {
             ManifestMessage::Fetch { version } => {
                 let index = (version as usize).wrapping_sub(1);

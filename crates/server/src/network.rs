@@ -1,4 +1,4 @@
-//! A node's links to other organizations.
+//! A node's links of the query protocol.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -9,7 +9,7 @@ use nilhaven_api::Injection;
 use nilhaven_config::{InjectionSection, TlsIdentity};
 use nilhaven_http::InjectionDisabled;
 use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, MemberId, NodeId};
-use nilhaven_protocol::message::{Message, Outbox, WIRE_PROTOCOL};
+use nilhaven_protocol::message::{Message, MessageError, WIRE_PROTOCOL};
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
 use parking_lot::Mutex;
 
@@ -18,11 +18,14 @@ use parking_lot::Mutex;
 struct Dialling {
     /// Every aggregator node of the newest manifest.
     addresses: Vec<(NodeId, String)>,
+    /// A member node's siblings.
+    siblings: Vec<(NodeId, String)>,
     is_in_handover: bool,
 }
 
 impl Dialling {
-    /// A member node dials every aggregator node. An aggregator node dials those of its committee
+    /// A member node dials every aggregator node, and its siblings that sort before it. An aggregator node
+    /// dials those of its committee
     /// that sort before it and, during a handover, those of older committees.
     fn list_targets(&self, local: NodeId) -> Vec<(NodeId, String)> {
         let mut targets = self.addresses.clone();
@@ -32,13 +35,21 @@ impl Dialling {
             }
             _ => true,
         });
+        targets.extend(
+            self.siblings
+                .iter()
+                .filter(|sibling| sibling.0 < local)
+                .cloned(),
+        );
         targets
     }
 }
 
 fn may_connect(local: NodeId, peer: NodeId) -> bool {
     match (local, peer) {
-        (NodeId::Member { .. }, NodeId::Member { .. }) => false,
+        (NodeId::Member { member: own, .. }, NodeId::Member { member, .. }) => {
+            member == own && peer != local
+        }
         (_, NodeId::Member { node, .. }) => node < MAX_MEMBER_NODES,
         _ => peer != local,
     }
@@ -135,28 +146,22 @@ impl Network {
             .set_dial_targets(dialling.list_targets(self.local));
     }
 
-    /// Sends the frames of `outbox`, dropping those whose link is down or full.
-    pub fn send_frames(&self, outbox: Outbox) {
-        for frame in outbox.frames {
-            self.get_endpoint().send(frame.destination, frame.bytes);
-        }
+    /// Sets the addresses of a member's nodes, before [`Self::apply_manifest`].
+    pub fn set_siblings(&self, siblings: Vec<(NodeId, String)>) {
+        self.dialling.lock().siblings = siblings;
     }
 
     /// Sends one message, or drops it if the link is down or full.
     pub fn send_message(&self, destination: NodeId, message: impl Into<Message>) {
         self.get_endpoint()
-            .send(destination, message.into().encode());
+            .send(destination, message.into().encode().into());
     }
 
-    /// Decodes a frame of `sender`. An invalid frame closes its connection.
-    pub fn decode_frame(&self, sender: NodeId, frame: &[u8]) -> Option<Message> {
-        Message::decode(sender, self.local, frame)
-            .inspect_err(|error| {
-                tracing::warn!(peer = %sender, %error, "closing the connection after an invalid frame");
-                metrics::counter!("nilhaven_invalid_frames_total").increment(1);
-                self.get_endpoint().disconnect(sender);
-            })
-            .ok()
+    /// Closes the connection of a peer that has sent an invalid frame.
+    pub fn reject_frame(&self, sender: NodeId, error: &MessageError) {
+        tracing::warn!(peer = %sender, %error, "closing the connection after an invalid frame");
+        metrics::counter!("nilhaven_invalid_frames_total").increment(1);
+        self.get_endpoint().disconnect(sender);
     }
 
     /// Applies the link faults of `injection`.
@@ -176,7 +181,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn member_connects_only_to_aggregators_and_with_few_nodes() {
+    fn member_connects_only_to_aggregators_and_siblings_and_with_few_nodes() {
         let create_member = |node| NodeId::Member {
             member: MemberId(0),
             node,

@@ -9,30 +9,24 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
-/// once per `wake_interval_us` while busy.
-pub fn build_runtime(
-    worker_threads: usize,
-    wake_interval_us: u16,
-    tuning: &Tuning,
-) -> anyhow::Result<Runtime> {
+/// once per wake interval while busy.
+pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
     let mut builder = match worker_threads {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    crate::wake_pacing::pace_wakes(
-        &mut builder,
-        wake_interval_us.into(),
-        tuning.adaptive_intervals,
-    );
+    crate::wake_pacing::pace_wakes(&mut builder);
     let runtime = builder.worker_threads(worker_threads).enable_all().build();
     runtime.context("cannot start the runtime")
 }
 
-/// Parses a configuration's `[tuning]` table.
+/// Parses and checks a configuration's `[tuning]` table.
 pub fn parse_tuning(table: &toml::Table) -> anyhow::Result<Tuning> {
-    table.clone().try_into().context("invalid [tuning] table")
+    let tuning: Tuning = table.clone().try_into().context("invalid [tuning] table")?;
+    tuning.validate()?;
+    Ok(tuning)
 }
 
 /// Binds the HTTP address, and returns the other arguments of the HTTP server.

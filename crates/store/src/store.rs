@@ -364,6 +364,11 @@ impl Store {
         self.inner.node.links.set_trust(trust);
     }
 
+    /// Passes the connections to `listen` that ask for the protocol of `secondary` on to it.
+    pub fn share_listener(&self, secondary: &nilhaven_transport::Endpoint) {
+        self.inner.node.links.endpoint.share_listener(secondary);
+    }
+
     /// Replaces the clock that decides expiry, which by default is the system's.
     pub fn set_unix_clock(&self, clock: UnixClock) {
         *self.inner.node.unix_clock.write() = clock;

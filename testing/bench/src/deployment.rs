@@ -98,7 +98,7 @@ impl Rules {
             key_holders: (manifest.assign_holders().iter())
                 .map(|holders| holders.key.iter().map(|&index| index as u16).collect())
                 .collect(),
-            has_fresh_lane: true,
+            has_fresh_lane: false,
         }
     }
 }

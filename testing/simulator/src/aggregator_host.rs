@@ -6,7 +6,7 @@ use nilhaven_manifest::{AggregatorSecrets, NodeId};
 use nilhaven_protocol::aggregator::{Acceptor, Coordinator, Position, Proposer};
 use nilhaven_protocol::consortium::Versions;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Sequence};
-use nilhaven_protocol::member::AggregatorNode;
+use nilhaven_protocol::member::AggregatorAddress;
 use nilhaven_protocol::message::{
     AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, Message, Outbox,
 };
@@ -165,7 +165,7 @@ impl Process {
                     }
                     (Front::Proposer(_), _) => {}
                 }
-                let sender = AggregatorNode {
+                let sender = AggregatorAddress {
                     committee,
                     aggregator,
                 };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools as _;
 use nilhaven_crypto::sharing::{FieldElement, Nonce, reconstruct};
 use nilhaven_manifest::{Manifest, MemberId};
-use nilhaven_protocol::member::{AggregatorNode, Outcome};
+use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::member_set::MemberSet;
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
@@ -230,7 +230,7 @@ impl Checker {
     /// Records shares that `acceptor` sent to a node of `member`.
     pub fn observe_vote(
         &mut self,
-        acceptor: AggregatorNode,
+        acceptor: AggregatorAddress,
         member: MemberId,
         shares: &QueryShares,
     ) -> Result<(), Violation> {

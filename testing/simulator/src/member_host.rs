@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nilhaven_manifest::{MemberId, MemberSecrets};
 use nilhaven_protocol::consortium::Versions;
 use nilhaven_protocol::member::{
-    AggregatorNode, Completion, Gateway, OpenedBatch, Outcome, Query, Ticket,
+    AggregatorAddress, Completion, Gateway, OpenedBatch, Outcome, Query, Ticket,
 };
 use nilhaven_protocol::message::{AggregatorMessage, Allowance, Batch, MemberMessage, Outbox};
 use nilhaven_protocol::time::{GATEWAY_TIMEOUT, Micros, Now};
@@ -93,7 +93,7 @@ impl MemberHost {
 
     pub fn handle_message(
         &mut self,
-        sender: AggregatorNode,
+        sender: AggregatorAddress,
         message: AggregatorMessage,
         now: Now,
         checker: &mut Checker,

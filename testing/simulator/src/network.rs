@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::decision_store::Sequence;
-use nilhaven_protocol::member::{AggregatorNode, Ticket};
+use nilhaven_protocol::member::{AggregatorAddress, Ticket};
 use nilhaven_protocol::message::{AcceptorMessage, Message};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::{RngExt as _, SeedableRng as _};
@@ -59,7 +59,7 @@ pub(crate) enum Event {
     Frame(Box<Frame>),
     Tick { run: u32 },
     Synced { run: u32, sequence: Sequence },
-    Connected(AggregatorNode),
+    Connected(AggregatorAddress),
     Timeout(Ticket),
 }
 

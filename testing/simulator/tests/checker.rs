@@ -1,7 +1,7 @@
 //! Hand-built histories that break each promise, to show that the checker reports it.
 
 use nilhaven_crypto::sharing::{FieldElement, Lanes};
-use nilhaven_protocol::member::{AggregatorNode, Outcome};
+use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::PerIdentifier;
 use nilhaven_protocol::value::{Ballot, Proposal};
@@ -89,7 +89,7 @@ impl History {
             shares,
         };
         voters.iter().try_for_each(|&aggregator| {
-            let acceptor = AggregatorNode {
+            let acceptor = AggregatorAddress {
                 committee: 0,
                 aggregator,
             };

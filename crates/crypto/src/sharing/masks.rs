@@ -3,8 +3,8 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use super::FieldElement;
 use super::shamir::evaluate_vanishing_polynomial;
-use super::{FieldElement, Lanes};
 use crate::block_cipher::AesKey;
 use crate::{Label, MAX_AGGREGATORS, get_threshold};
 
@@ -22,6 +22,15 @@ impl Nonce {
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self(rng.next_u64().to_le_bytes())
     }
+}
+
+/// The half of a seed's 128-bit output that a mask is made from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaskHalf {
+    /// Masks every response.
+    First,
+    /// Needed only to open the values of version 1 decision segments, which hold masks of both halves.
+    Second,
 }
 
 /// Serialized seeds do not fit the committee that they name.
@@ -131,10 +140,10 @@ impl MemberSeeds {
         digest: &[u8; 32],
         nonce: Nonce,
         labels: &[Label],
-        values: &mut [Lanes],
+        values: &mut [FieldElement],
     ) {
         let terms = self.seeds.iter().map(|seed| (seed, FieldElement::ONE));
-        add_weighted_outputs(terms, digest, nonce, labels, values);
+        add_weighted_outputs(terms, digest, nonce, labels, MaskHalf::First, values);
     }
 }
 
@@ -165,11 +174,12 @@ impl AggregatorSeeds {
         digest: &[u8; 32],
         nonce: Nonce,
         labels: &[Label],
-        output: &mut [Lanes],
+        half: MaskHalf,
+        output: &mut [FieldElement],
     ) {
-        output.fill(Lanes::default());
+        output.fill(FieldElement::ZERO);
         let terms = self.seeds.iter().zip(self.weights.iter().copied());
-        add_weighted_outputs(terms, digest, nonce, labels, output);
+        add_weighted_outputs(terms, digest, nonce, labels, half, output);
     }
 }
 
@@ -258,14 +268,14 @@ fn compute_weights(aggregator_count: u8, aggregator: u8) -> Vec<FieldElement> {
 
 /// Adds to `sums` the PRF outputs of each seed in `terms`, multiplied by that seed's weight.
 ///
-/// The PRF is AES-CBC-MAC of two blocks: a hash of `digest` and `nonce`, then the label. Each half
-/// of its output is one lane.
+/// The PRF is AES-CBC-MAC of two blocks: a hash of `digest` and `nonce`, then the label.
 fn add_weighted_outputs<'a>(
     terms: impl Iterator<Item = (&'a AesKey, FieldElement)> + Clone,
     digest: &[u8; 32],
     nonce: Nonce,
     labels: &[Label],
-    sums: &mut [Lanes],
+    half: MaskHalf,
+    sums: &mut [FieldElement],
 ) {
     assert_eq!(
         labels.len(),
@@ -289,12 +299,8 @@ fn add_weighted_outputs<'a>(
                 }
             });
         }
-        for (sum, wide_sum) in sums
-            .as_flattened_mut()
-            .iter_mut()
-            .zip(wide_sums.as_flattened())
-        {
-            *sum += FieldElement::from_u64(*wide_sum);
+        for (sum, halves) in sums.iter_mut().zip(&wide_sums) {
+            *sum += FieldElement::from_u64(halves[half as usize]);
         }
     }
 }

@@ -9,8 +9,5 @@ mod masks;
 mod shamir;
 
 pub use field::FieldElement;
-pub use masks::{AggregatorSeeds, InvalidSeeds, MemberSeeds, Nonce};
+pub use masks::{AggregatorSeeds, InvalidSeeds, MaskHalf, MemberSeeds, Nonce};
 pub use shamir::{derive_zero_share, reconstruct};
-
-/// The two values of one position of a response: the cohort lane and the fresh lane.
-pub type Lanes = [FieldElement; 2];

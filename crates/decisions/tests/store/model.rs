@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
 use nilhaven_protocol::query::QueryKey;
 use proptest::prelude::*;
@@ -127,25 +126,4 @@ fn sealed_buckets_with_retries_match_the_reference() {
         reference.append(&proposal).unwrap();
     }
     assert_stores_equal(&disk.store, &reference, &keys);
-}
-
-#[test]
-fn writes_under_a_hold_are_readable_and_share_one_commit() {
-    let directory = tempfile::tempdir().unwrap();
-    let (sender, commits) = std::sync::mpsc::channel();
-    let on_sync = move |result: std::io::Result<_>| sender.send(result.unwrap()).unwrap();
-    let mut store = DiskStore::open(directory.path(), DiskOptions::default(), on_sync).unwrap();
-    let hold = store.hold_commits();
-    for round in 1..=100 {
-        let key = create_key(0, round);
-        store.append(&create_proposal(round, [key])).unwrap();
-        assert_eq!(store.get(&key).unwrap().unwrap().ballot.round, round);
-    }
-    drop(hold);
-    assert_eq!(commits.recv(), Ok(100));
-
-    let _hold = store.hold_commits();
-    store.write_marks(Marks::default()).unwrap();
-    drop(store);
-    assert_eq!(commits.recv(), Ok(101), "closing must override a hold");
 }

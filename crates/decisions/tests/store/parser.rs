@@ -58,15 +58,24 @@ fn version_1_fixture_is_readable() {
         create_key(1_800_000_000_000, 0),
         create_key(1_800_000_001_000, 3),
     ];
+    let create_version_1 = |round, keys: &[_]| {
+        let mut proposal = create_proposal(round, keys.iter().copied());
+        let basis = std::sync::Arc::make_mut(&mut proposal.basis);
+        basis
+            .scoring
+            .iter_mut()
+            .for_each(|scoring| scoring.is_version_1 = true);
+        proposal
+    };
     let mut expected = MemoryStore::default();
-    expected.append(&create_proposal(3, keys)).unwrap();
+    expected.append(&create_version_1(3, &keys)).unwrap();
     expected
         .write_marks(Marks {
             epoch: 2,
             watermark_ms: 1_799_999_000_000,
         })
         .unwrap();
-    expected.append(&create_proposal(4, [keys[1]])).unwrap();
+    expected.append(&create_version_1(4, &keys[1..])).unwrap();
     assert_stores_equal(
         &TestStore::open(directory.path(), 4096).store,
         &expected,
@@ -78,7 +87,7 @@ fn version_1_fixture_is_readable() {
 fn unknown_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let mut header = FIXTURE[..HEADER_BYTES - 4].to_vec();
-    header[8] = 2;
+    header[8] = 3;
     header.extend(crc32fast::hash(&header).to_le_bytes());
     fs::write(directory.path().join(FIRST_SEGMENT_NAME), header).unwrap();
     let error = DiskStore::open(directory.path(), DiskOptions::default(), drop)

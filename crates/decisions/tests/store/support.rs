@@ -58,6 +58,8 @@ pub fn create_key(timestamp_ms: u64, number: u64) -> QueryKey {
 pub fn create_proposal(round: u64, keys: impl IntoIterator<Item = QueryKey>) -> Proposal {
     let is_refusal = round.is_multiple_of(4);
     let scoring = Scoring {
+        covers: Vec::new(),
+        is_version_1: false,
         digest: [round as u8; 32],
         answered: [0, 1, 9].into_iter().collect(),
         nonces: vec![Nonce(round.to_le_bytes()); 3],

@@ -164,21 +164,23 @@ fn invalid_peers_are_logged_and_refused() {
     cluster.wait_for_log("m00-0", "member-5-node-2");
 
     let dialer = dial_as_member(WIRE_PROTOCOL, aggregator());
-    let aggregator_message = Message::from(AggregatorMessage::Shares(Vec::new())).encode();
+    let aggregator_message = Message::from(AggregatorMessage::Evaluated {
+        request_id: 0,
+        result: Ok(Vec::new()),
+        queue_time: 0,
+    })
+    .encode();
     for (frame, expected_log) in [
         (
             aggregator_message,
             "the role of member-5-node-2 does not permit this message",
         ),
-        (
-            vec![0xff; 40].into(),
-            "frame is not a nilhaven-query/2 message",
-        ),
+        (vec![0xff; 40], "frame is not a nilhaven-query/3 message"),
     ] {
         let log_path = &cluster.file.find_node("a0").unwrap().log;
         wait_until(expected_log, || {
             // The aggregator may disconnect after an invalid frame, which can lose the next one.
-            dialer.endpoint.send(AGGREGATOR, frame.clone());
+            dialer.endpoint.send(AGGREGATOR, frame.clone().into());
             let log = std::fs::read_to_string(log_path).unwrap();
             log.contains(expected_log).then_some(()).ok_or(log)
         });

@@ -15,10 +15,10 @@ use super::shares::CheckedAccept;
 use super::sync_timer::SyncTimer;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
-use crate::member::AggregatorNode;
+use crate::member::AggregatorAddress;
 use crate::message::{
-    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Outbox, QueryShares,
-    RecoveryRequest, Urgency, list_nodes,
+    Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Outbox, RecoveryRequest,
+    list_nodes,
 };
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -101,11 +101,11 @@ impl<S: DecisionStore> Acceptor<S> {
         self.versions = versions;
     }
 
-    /// Handles a message that has passed [`crate::message::Message::decode`]. A request for values gives a page
+    /// Handles a message that has passed [`crate::message::Message::decode_frame`]. A request for values gives a page
     /// that the caller must read and send.
     pub fn handle_message(
         &mut self,
-        sender: AggregatorNode,
+        sender: AggregatorAddress,
         message: AcceptorMessage,
         now: Micros,
         outbox: &mut Outbox,
@@ -122,7 +122,7 @@ impl<S: DecisionStore> Acceptor<S> {
                 self.select_outbox(self.registers.epoch_sequence, outbox)
                     .send(sender_node, promise);
             }
-            AcceptorMessage::Accept(accept) => self.handle_accept(&accept, outbox)?,
+            AcceptorMessage::Accept(accept) => self.handle_accept(&accept, now, outbox)?,
             AcceptorMessage::RecoveryRequest {
                 request_id,
                 request,
@@ -180,7 +180,12 @@ impl<S: DecisionStore> Acceptor<S> {
         Ok(None)
     }
 
-    fn handle_accept(&mut self, accept: &Accept, outbox: &mut Outbox) -> io::Result<()> {
+    fn handle_accept(
+        &mut self,
+        accept: &Accept,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
         let Some(version) = self.versions.get(accept.proposal.basis.manifest_version) else {
             return Ok(());
         };
@@ -199,24 +204,18 @@ impl<S: DecisionStore> Acceptor<S> {
         let aggregator = self.position.aggregator;
         let indices: Vec<usize> = (0..entries.len()).filter(|&index| votes[index]).collect();
         let all_shares = checked.compute_shares(aggregator, &indices);
-        let mut deliveries: Vec<(NodeId, Urgency, &QueryShares)> =
-            Vec::with_capacity(indices.len());
+        let outbox = self.select_outbox(self.registers.last_sequence, outbox);
         for (&index, shares) in indices.iter().zip(&all_shares) {
             let member = entries[index].key.member;
-            let nodes = list_nodes(accept.gateways[index]);
-            let urgency = match accept.share_senders[index] & (1 << aggregator) {
-                0 => Urgency::Spare,
-                _ => Urgency::Paced,
-            };
-            deliveries.extend(nodes.map(|node| (NodeId::Member { member, node }, urgency, shares)));
-        }
-        deliveries.sort_by_key(|&(gateway, urgency, _)| (gateway, urgency));
-        let outbox = self.select_outbox(self.registers.last_sequence, outbox);
-        for group in deliveries.chunk_by(|left, right| left.0 == right.0) {
-            let (gateway, urgency, _) = group[0];
-            let shares = group.iter().map(|(.., shares)| (*shares).clone());
-            let message = AggregatorMessage::Shares(shares.collect());
-            outbox.send_with_urgency(gateway, message, urgency);
+            let slack =
+                Micros::from(accept.share_slacks[index][usize::from(aggregator)]) * MILLISECOND;
+            for node in list_nodes(accept.gateways[index]) {
+                outbox.send_by(
+                    NodeId::Member { member, node },
+                    AggregatorMessage::Shares(shares.clone()),
+                    now + slack,
+                );
+            }
         }
         Ok(())
     }
@@ -240,11 +239,11 @@ impl<S: DecisionStore> Acceptor<S> {
         while let Some(replies) = self.unsynced_replies.first_entry()
             && *replies.key() <= self.synced_sequence
         {
-            outbox.frames.append(&mut replies.remove().frames);
+            outbox.append(replies.remove());
         }
     }
 
-    /// Drives recovery and the watermark. Call it about every 20 ms. `committee_unix_ms` is the
+    /// Drives recovery and the watermark.  `committee_unix_ms` is the
     /// median of a quorum's wall clocks, if known.
     pub fn handle_tick(
         &mut self,

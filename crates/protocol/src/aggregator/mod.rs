@@ -1,12 +1,15 @@
-//! The state machines of an aggregator node.
+//! The state machine of an aggregator node: its OPRF server, coordinator and acceptor.
 //!
-//! A [`Coordinator`] and an [`Acceptor`] share no state, so a slow disk never delays batches. They
-//! talk through the same messages as they use with other nodes.
+//! The [`Acceptor`] shares no state with the other parts and runs as a job, so a slow disk never
+//! delays batches. It talks to the local coordinator through the same messages as to the others.
 
-mod absences;
 mod acceptor;
+mod acceptor_queue;
 mod collection;
 mod coordinator;
+mod handoffs;
+mod node;
+mod oprf_server;
 mod peers;
 mod position;
 mod proposer;
@@ -17,11 +20,11 @@ mod registers;
 mod replay;
 mod responders;
 mod shares;
-mod standby;
 mod sync_timer;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use coordinator::{Coordinator, MemberHealth};
+pub use node::{AggregatorEvent, AggregatorJobOutput, AggregatorNode};
 pub use position::Position;
 pub use proposer::Proposer;
 pub use quotas::{Quotas, Resource, Usage};

@@ -2,24 +2,20 @@
 
 use super::acceptor::AcceptorState;
 use super::position::Position;
-use crate::message::{Heartbeat, NodeBits};
+use crate::message::{Heartbeat, NodeBits, Reach};
 use crate::time::{
-    LINK_TIMEOUT, MILLISECOND, Micros, Now, RoundTripEstimator, SECOND, select_median_clock,
-    select_smallest,
+    MILLISECOND, Micros, Now, RoundTripEstimator, select_median_clock, select_smallest,
 };
+use crate::timing::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT, PING_INTERVAL};
 
-/// How often a node sends a heartbeat to each peer. A query survives its coordinator's failure only
-/// if the failure is noticed within a few tens of milliseconds.
-pub(super) const HEARTBEAT_INTERVAL: Micros = 5 * MILLISECOND;
-/// The same while the committee has no queries to lose.
-pub(super) const IDLE_HEARTBEAT_INTERVAL: Micros = 100 * MILLISECOND;
 /// The bounds of the silence after which a peer is suspected. Within them the timeout is a little over the
 /// longest recent gap, so a loaded machine or a jittery link causes few false alarms.
-const SUSPICION_TIMEOUTS: (Micros, Micros) = (2 * HEARTBEAT_INTERVAL, 250 * MILLISECOND);
+const SUSPICION_TIMEOUTS: (Micros, Micros) =
+    (2 * HEARTBEAT_INTERVAL, 5 * IDLE_HEARTBEAT_INTERVAL / 2);
 /// The silence of a quorum after which the node assumes that it has lost its member links too.
-const ISOLATION_TIMEOUT: Micros = 400 * MILLISECOND;
+const ISOLATION_TIMEOUT: Micros = 4 * IDLE_HEARTBEAT_INTERVAL;
 /// How long members take to reconnect and ping after a start or an isolation.
-const WARM_UP_TIME: Micros = SECOND;
+const WARM_UP_TIME: Micros = 2 * PING_INTERVAL;
 
 #[derive(Default)]
 struct Peer {
@@ -36,6 +32,7 @@ struct Peer {
     is_voting: bool,
     is_idle: bool,
     is_isolated: bool,
+    reach: Reach,
 }
 
 impl Peer {
@@ -115,6 +112,7 @@ impl Peers {
         peer.is_voting = heartbeat.is_voting;
         peer.is_idle = heartbeat.is_idle;
         peer.is_isolated = heartbeat.is_isolated;
+        peer.reach = heartbeat.reach;
     }
 
     pub fn handle_disconnect(&mut self, aggregator: u8) {
@@ -160,7 +158,15 @@ impl Peers {
             .then(|| self.select_peers(|peer| !is_on_time(peer)))
     }
 
-    /// Returns the peers that say they hear no quorum.
+    /// Lists how many members each peer reaches, for the peers that are heard and not cut off.
+    pub fn list_reaches(&self, now: Micros) -> impl Iterator<Item = Reach> + Clone {
+        let peers = self.list_others().map(|(_, peer)| peer);
+        peers
+            .filter(move |peer| !peer.is_isolated && peer.is_heard_within(ISOLATION_TIMEOUT, now))
+            .map(|peer| peer.reach)
+    }
+
+    /// Returns the peers that say that they are cut off.
     pub fn get_isolated(&self) -> NodeBits {
         self.select_peers(|peer| peer.is_isolated)
     }

@@ -8,19 +8,16 @@ use nilhaven_manifest::{MemberId, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng as _, RngExt as _};
 
-use super::collection::ValueGroup;
 use super::position::Position;
 use super::replay::RecentAccepts;
 use crate::message::{
-    Accept, AcceptorMessage, AggregatorMessage, Message, NodeBits, Outbox, Prepare, Promise,
-    PromiseException, Rejection, Submit, list_nodes,
+    Accept, AcceptorMessage, AggregatorMessage, NodeBits, Outbox, Prepare, Promise,
+    PromiseException, Rejection, ShareSlacks, Submit, list_nodes,
 };
 use crate::query::QueryKey;
-use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE, wrap_milliseconds};
+use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
+use crate::timing::{MIN_MARGIN, QUERY_LIFETIME, STALL_TIMEOUT};
 use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
-
-/// How long a coordinator works on a query. A value that is chosen late still serves a retry.
-pub(super) const QUERY_LIFETIME: Micros = 3 * QUERY_DEADLINE;
 
 /// Phase 1 of one query, in its current ballot.
 struct Preparation {
@@ -33,7 +30,8 @@ struct Preparation {
 
 struct Query {
     gateways: NodeBits,
-    share_senders: NodeBits,
+    share_slacks: ShareSlacks,
+    cut_off: Micros,
     started_at: Micros,
     /// How many more prepares may override another coordinator. Two that both preempt soon stop.
     preemption_count: u8,
@@ -42,8 +40,8 @@ struct Query {
     /// The earlier coordinators that the query's gateways consider failed.
     failed_coordinators: NodeBits,
     preparation: Option<Preparation>,
-    /// The value from the members' responses, proposed if phase 1 finds no other.
-    value: Option<(Arc<Basis>, Entry)>,
+    /// The value from the members' responses, or why there is none. It applies if phase 1 finds no other.
+    value: Option<Result<(Arc<Basis>, Entry), Rejection>>,
 }
 
 /// One prepare message that awaits promises.
@@ -129,7 +127,7 @@ impl Proposer {
             return false;
         };
         query.gateways |= 1 << node;
-        query.share_senders |= submit.share_senders;
+        query.share_slacks = ShareSlacks::default();
         if submit.failed_coordinators & !query.failed_coordinators != 0 {
             // The gateway has tried another coordinator meanwhile, which may hold the promises.
             query.failed_coordinators |= submit.failed_coordinators;
@@ -152,7 +150,8 @@ impl Proposer {
     ) {
         let query = Query {
             gateways: 1 << node,
-            share_senders: submit.share_senders,
+            share_slacks: submit.share_slacks,
+            cut_off: submit.cut_off,
             started_at: now,
             preemption_count: 2,
             is_tied: false,
@@ -300,17 +299,33 @@ impl Proposer {
     /// Takes the values of closed queries.
     pub fn handle_values(
         &mut self,
-        (basis, entries): ValueGroup,
+        (basis, entries): (Arc<Basis>, Vec<Entry>),
         now: Micros,
         outbox: &mut Outbox,
     ) {
         let keys: Vec<QueryKey> = entries.iter().map(|entry| entry.key).collect();
         for entry in entries {
             if let Some(query) = self.queries.get_mut(&entry.key) {
-                query.value = Some((basis.clone(), entry));
+                query.value = Some(Ok((basis.clone(), entry)));
             }
         }
         self.propose_ready(&keys, now, outbox);
+    }
+
+    /// Rejects queries that have too few responses, unless phase 1 finds that they have a value.
+    pub(super) fn handle_shortfall(
+        &mut self,
+        keys: &[QueryKey],
+        rejection: Rejection,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        for key in keys {
+            if let Some(query) = self.queries.get_mut(key) {
+                query.value = Some(Err(rejection));
+            }
+        }
+        self.propose_ready(keys, now, outbox);
     }
 
     /// Proposes for each of `keys` that has a quorum of promises and a value. The query is removed,
@@ -327,18 +342,23 @@ impl Proposer {
             else {
                 continue;
             };
-            let (ballot, is_new) = (preparation.ballot, preparation.prior.is_none());
+            let ballot = preparation.ballot;
             let prior = preparation
                 .prior
                 .take()
-                .map(|prior| (prior.basis, prior.entry));
-            let Some((basis, entry)) = prior.or_else(|| query.value.take()) else {
-                continue;
+                .map(|prior| Ok((prior.basis, prior.entry)));
+            let (basis, entry) = match prior.or_else(|| query.value.take()) {
+                Some(Ok(value)) => value,
+                Some(Err(rejection)) => {
+                    self.reject_query(key, rejection, outbox);
+                    continue;
+                }
+                None => continue,
             };
-            let share_senders = match query.share_senders & self.failed_peers {
-                0 => query.share_senders,
-                _ => NodeBits::MAX,
-            };
+            // Shares wait only as long as the query would still open in time if it needed them.
+            let spare_ms = u8::try_from(query.cut_off.saturating_sub(now) / (2 * MILLISECOND))
+                .unwrap_or(u8::MAX);
+            let share_slacks = query.share_slacks.map(|slack_ms| slack_ms.min(spare_ms));
             let gateways = query.gateways;
             self.remove_query(key);
             let index = accepts.iter().rposition(|accept| {
@@ -352,26 +372,23 @@ impl Proposer {
                         entries: Vec::new(),
                     },
                     gateways: Vec::new(),
-                    share_senders: Vec::new(),
+                    share_slacks: Vec::new(),
                     zero_seed: self.rng.random(),
-                    is_new,
+
                     proposed_at_ms: wrap_milliseconds(now),
                 });
                 accepts.len() - 1
             });
             accepts[index].proposal.entries.push(entry);
             accepts[index].gateways.push(gateways);
-            accepts[index].share_senders.push(share_senders);
+            accepts[index].share_slacks.push(share_slacks);
         }
-        for accept in accepts {
-            let message = Message::from(AcceptorMessage::Accept(accept));
-            let frame = message.encode();
-            for node in self.position.list_nodes() {
-                outbox.send_encoded(node, frame.clone());
-            }
-            if let Message::Acceptor(AcceptorMessage::Accept(accept)) = message {
-                self.recent_accepts.add_accept(accept, now);
-            }
+        for accept in accepts.into_iter().map(Arc::new) {
+            outbox.send_to_all(
+                self.position.list_nodes(),
+                AcceptorMessage::Accept(Arc::clone(&accept)),
+            );
+            self.recent_accepts.add_accept(accept, now);
         }
     }
 
@@ -395,7 +412,11 @@ impl Proposer {
         self.unprepared.extend(due.map(|(_, key)| key));
         let threshold = self.position.get_threshold();
         self.attempts.retain(|&ballot, attempt| {
-            let slack = if attempt.is_blocked { 10 } else { 100 } * MILLISECOND;
+            let slack = if attempt.is_blocked {
+                MIN_MARGIN
+            } else {
+                STALL_TIMEOUT
+            };
             if now < attempt.sent_at + round_trip + slack {
                 return true;
             }

@@ -18,11 +18,12 @@ use rand::rngs::StdRng;
 use super::position::Position;
 use super::registers::Registers;
 use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
-use crate::member::AggregatorNode;
+use crate::member::AggregatorAddress;
 use crate::message::{
     AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState, list_nodes,
 };
-use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::timing::QUERY_DEADLINE;
 
 /// How often the first round is sent again, while peers start and connect.
 const DISCOVERY_INTERVAL: Micros = 100 * MILLISECOND;
@@ -104,7 +105,7 @@ impl Recovery {
     }
 
     /// Returns whether a reply from `sender` to `request_id` belongs to the current round.
-    pub fn is_expected(&self, sender: AggregatorNode, request_id: u64) -> bool {
+    pub fn is_expected(&self, sender: AggregatorAddress, request_id: u64) -> bool {
         self.final_sequence.is_none()
             && request_id == self.round.request_id
             && sender.committee == self.committee
@@ -129,7 +130,7 @@ impl Recovery {
             let committee = self.committee;
             outbox.send_to_all(
                 list_nodes(round.awaited).map(|aggregator| {
-                    AggregatorNode {
+                    AggregatorAddress {
                         committee,
                         aggregator,
                     }

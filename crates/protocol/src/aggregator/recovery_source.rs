@@ -204,6 +204,8 @@ mod tests {
                 scoring: Some(Scoring {
                     digest: [0; 32],
                     answered: (0..1_000).collect(),
+                    covers: Vec::new(),
+                    is_version_1: false,
                     nonces: vec![Nonce::default(); 1_000],
                 }),
             }),
@@ -232,7 +234,7 @@ mod tests {
             };
             let mut outbox = Outbox::default();
             page.read_and_send(&mut outbox).unwrap();
-            let frame = &outbox.frames[0].bytes;
+            let frame = &outbox.into_frames()[0].bytes;
             assert!(frame.len() < 2 * MAX_PAGE_BYTES, "{} bytes", frame.len());
             let Ok(Message::Acceptor(AcceptorMessage::RecoveryReply {
                 reply:
@@ -241,7 +243,7 @@ mod tests {
                         resume_from,
                     },
                 ..
-            })) = Message::decode(NODE, NODE, frame)
+            })) = Message::decode_frame(NODE, NODE, frame).next().unwrap()
             else {
                 panic!("expected a page of values");
             };

@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use crate::decision_store::{DecisionStore, Marks, Sequence};
 use crate::message::{Prepare, Promise, PromiseException};
 use crate::query::QueryKey;
-use crate::time::{Micros, QUERY_DEADLINE, SECOND};
+use crate::time::{Micros, SECOND};
+use crate::timing::QUERY_DEADLINE;
 use crate::value::{Ballot, Proposal};
 
 /// How long a promise keeps other coordinators out, unless they preempt.

@@ -5,17 +5,19 @@
 //! saves the retry hop 3 and a round of phase 1, whichever coordinator the retry goes to.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use nilhaven_manifest::MemberId;
 
 use crate::message::{Accept, NodeBits};
-use crate::time::{MILLISECOND, Micros};
+use crate::time::Micros;
+use crate::timing::QUERY_DEADLINE;
 use crate::value::Proposal;
 
 /// How long an accept is repeated: hops 6 and 7, and then the OPRF of the retry.
-const ACCEPT_LIFETIME: Micros = 100 * MILLISECOND;
+const ACCEPT_LIFETIME: Micros = QUERY_DEADLINE / 2;
 /// The time between two repetitions. A node ignores shares that arrive before it has its tokens.
-const REPLAY_INTERVAL: Micros = 20 * MILLISECOND;
+const REPLAY_INTERVAL: Micros = ACCEPT_LIFETIME / 5;
 /// The repetitions after one failure, which outlast the queries that were in flight.
 const REPLAY_COUNT: u8 = 6;
 
@@ -33,18 +35,18 @@ struct FailedGateways {
 #[derive(Default)]
 pub(super) struct RecentAccepts {
     /// Each with the time of sending, oldest first.
-    accepts: VecDeque<(Micros, Accept)>,
+    accepts: VecDeque<(Micros, Arc<Accept>)>,
     failed_gateways: BTreeMap<MemberId, FailedGateways>,
 }
 
 impl RecentAccepts {
-    pub fn add_accept(&mut self, accept: Accept, now: Micros) {
+    pub fn add_accept(&mut self, accept: Arc<Accept>, now: Micros) {
         self.remove_expired(now);
         self.accepts.push_back((now, accept));
     }
 
     fn remove_expired(&mut self, now: Micros) {
-        let is_expired = |entry: &mut (Micros, Accept)| now >= entry.0 + ACCEPT_LIFETIME;
+        let is_expired = |entry: &mut (Micros, Arc<Accept>)| now >= entry.0 + ACCEPT_LIFETIME;
         while self.accepts.pop_front_if(is_expired).is_some() {}
     }
 
@@ -99,13 +101,13 @@ impl FailedGateways {
             .collect();
         (!entries.is_empty()).then(|| Accept {
             gateways: vec![self.siblings; entries.len()],
-            share_senders: vec![NodeBits::MAX; entries.len()],
+            share_slacks: vec![Default::default(); entries.len()],
             proposal: Proposal {
                 ballot: accept.proposal.ballot,
                 basis: accept.proposal.basis.clone(),
                 entries,
             },
-            is_new: false,
+
             ..*accept
         })
     }
@@ -139,9 +141,9 @@ mod tests {
                 entries: [0, 1].map(create_entry).into(),
             },
             gateways: vec![NodeBits::MAX; 2],
-            share_senders: vec![1; 2],
+            share_slacks: vec![Default::default(); 2],
             zero_seed: [3; 32],
-            is_new: true,
+
             proposed_at_ms: 0,
         }
     }
@@ -149,7 +151,7 @@ mod tests {
     #[test]
     fn reconnecting_nodes_get_one_replay_per_interval_of_their_own_entries() {
         let (accept, mut recent) = (create_accept(), RecentAccepts::default());
-        recent.add_accept(accept.clone(), 0);
+        recent.add_accept(accept.clone().into(), 0);
         let mut replays = Vec::new();
         for now in (0..2 * ACCEPT_LIFETIME).step_by(REPLAY_INTERVAL as usize / 2) {
             replays.extend(recent.poll_replays(now));
@@ -160,7 +162,7 @@ mod tests {
         assert_eq!(replays.len() as u64, ACCEPT_LIFETIME / REPLAY_INTERVAL);
         for replay in replays {
             assert_eq!(replay.proposal.entries, accept.proposal.entries[..1]);
-            assert_eq!((replay.gateways, replay.is_new), (vec![0b1], false));
+            assert_eq!(replay.gateways, [0b1]);
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Turns an accepted proposal into this aggregator's shares of its sums.
 
-use nilhaven_crypto::sharing::{FieldElement, Lanes, derive_zero_share};
+use nilhaven_crypto::sharing::{FieldElement, MaskHalf, derive_zero_share};
 use nilhaven_manifest::AggregatorSecrets;
 
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
 use crate::consortium::Version;
-use crate::message::{Accept, QueryShares};
+use crate::message::{Accept, QueryShares, derive_standby_digest};
 use crate::query::MAX_IDENTIFIERS;
-use crate::value::{Entry, Scoring};
+use crate::value::{Cover, Entry, Scoring};
 
 /// An accept with the responder set of each entry.
 pub(super) struct CheckedAccept<'a> {
@@ -23,12 +23,21 @@ impl<'a> CheckedAccept<'a> {
     pub fn new(version: &'a Version<AggregatorSecrets>, accept: &'a Accept) -> Self {
         let consortium = &version.consortium;
         let scoring = accept.proposal.basis.scoring.as_ref();
-        let scoring =
-            scoring.map(|scoring| (scoring, WholeCohorts::new(consortium, &scoring.answered)));
+        let scoring = scoring.map(|scoring| {
+            let covered = scoring.covers.iter().map(|cover| cover.owner_index.into());
+            (
+                scoring,
+                WholeCohorts::new(consortium, &scoring.answered, covered),
+            )
+        });
         let has_seeds = |member_index| member_index < version.secrets.seeds.len();
-        let valid_scoring = scoring
-            .as_ref()
-            .filter(|(scoring, _)| scoring.answered.iter().all(has_seeds));
+        let is_by_key_holder = |cover: &Cover| {
+            let holders = consortium.holders.get(usize::from(cover.owner_index));
+            holders.is_some_and(|holders| holders.key.contains(&cover.key_holder_index.into()))
+        };
+        let valid_scoring = scoring.as_ref().filter(|(scoring, _)| {
+            scoring.answered.iter().all(has_seeds) && scoring.covers.iter().all(is_by_key_holder)
+        });
         let select_set = |entry: &Entry| {
             let (_, cohorts) = valid_scoring?;
             cohorts.select_set(consortium.get_member_index(entry.key.member)?)
@@ -42,7 +51,8 @@ impl<'a> CheckedAccept<'a> {
     }
 
     /// Returns whether entry `index` may get a vote: it is a refusal, or its member and its
-    /// responders are in the manifest version and its responder set has at least k members.
+    /// responders are in the manifest version, each cover is by a key holder of its owner, and its
+    /// responder set has at least k live members.
     pub fn is_valid(&self, index: usize) -> bool {
         self.scoring.is_none() || self.sets[index].is_some()
     }
@@ -58,7 +68,7 @@ impl<'a> CheckedAccept<'a> {
                 ballot: proposal.ballot,
                 fingerprint: entry.fingerprint,
                 manifest_version,
-                responder_count: self.sets[index].map(|set| set.responder_count as u16),
+                counts: self.sets[index].map(|set| set.counts),
                 proposed_at_ms: self.accept.proposed_at_ms,
                 shares: entry.masked_sums.clone(),
             }
@@ -82,10 +92,40 @@ impl<'a> CheckedAccept<'a> {
 
         let seeds = &self.version.secrets.seeds;
         let mut mask_sums = vec![FieldElement::default(); labels.len()];
-        let mut masks = vec![Lanes::default(); labels.len()];
+        let mut masks = mask_sums.clone();
         for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
-            seeds[member_index].derive_mask_shares(&scoring.digest, nonce, &labels, &mut masks);
+            let derive_masks = |half, masks: &mut [_]| {
+                seeds[member_index].derive_mask_shares(&scoring.digest, nonce, &labels, half, masks)
+            };
+            derive_masks(MaskHalf::First, &mut masks);
             cohorts.add_member(member_index, masks.iter().copied(), &sets, &mut mask_sums);
+            if scoring.is_version_1 {
+                // Adds the second mask to every sum, and takes it out of those in which the member counts.
+                derive_masks(MaskHalf::Second, &mut masks);
+                mask_sums
+                    .iter_mut()
+                    .zip(&masks)
+                    .for_each(|(sum, mask)| *sum += *mask);
+                cohorts.add_member(
+                    member_index,
+                    masks.iter().map(|mask| -*mask),
+                    &sets,
+                    &mut mask_sums,
+                );
+            }
+        }
+        for cover in &scoring.covers {
+            let owner_index = usize::from(cover.owner_index);
+            let owner = self.version.consortium.manifest.members[owner_index].id;
+            let digest = derive_standby_digest(&scoring.digest, owner);
+            seeds[usize::from(cover.key_holder_index)].derive_mask_shares(
+                &digest,
+                cover.nonce,
+                &labels,
+                MaskHalf::First,
+                &mut masks,
+            );
+            cohorts.add_member(owner_index, masks.iter().copied(), &sets, &mut mask_sums);
         }
 
         let (accept, threshold) = (self.accept, self.version.consortium.manifest.threshold());

@@ -1,34 +1,31 @@
 //! What a member node knows of the aggregator nodes, and which of them it prefers.
 //!
 //! Every query reads this state, and only a status changes it. Whatever follows from several links
-//! is therefore computed when a status arrives.
+//! is therefore computed once after a status arrives.
 
 use std::collections::VecDeque;
 
 use nilhaven_manifest::NodeId;
 use smallvec::SmallVec;
 
-use super::committee_view::CommitteeView;
+use super::committee_clock::CommitteeClock;
 use super::margin::Margin;
 use super::routes::{Route, rank_routes};
 use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Status};
-use crate::time::{LINK_TIMEOUT, MILLISECOND, Micros, RoundTripEstimator, select_smallest};
-use crate::tuning::Tuning;
-
-/// How long routes ignore the queueing times that OPRF replies report.
-const ROUTE_LIFETIME: Micros = 100 * MILLISECOND;
+use crate::time::{Micros, RoundTripEstimator, select_smallest};
+use crate::timing::{Budget, LINK_TIMEOUT, REFRESH_INTERVAL};
 
 /// The address of an aggregator node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct AggregatorNode {
+pub struct AggregatorAddress {
     /// The committee's number.
     pub committee: u8,
     /// The organization's number.
     pub aggregator: u8,
 }
 
-impl AggregatorNode {
+impl AggregatorAddress {
     /// Returns the address of `node`, if it is an aggregator node.
     pub fn from_node_id(node: NodeId) -> Option<Self> {
         match node {
@@ -44,12 +41,12 @@ impl AggregatorNode {
     }
 }
 
-impl From<AggregatorNode> for NodeId {
+impl From<AggregatorAddress> for NodeId {
     fn from(
-        AggregatorNode {
+        AggregatorAddress {
             committee,
             aggregator,
-        }: AggregatorNode,
+        }: AggregatorAddress,
     ) -> Self {
         Self::Aggregator {
             aggregator,
@@ -93,10 +90,12 @@ struct LinkHistory {
 
 /// One connected aggregator node.
 pub(super) struct Link {
-    pub node: AggregatorNode,
+    pub node: AggregatorAddress,
     pub key_state: KeyState,
-    /// Whether a request is overdue and nothing has arrived since.
-    pub is_lagging: bool,
+    /// Whether a reply is overdue, and nothing at all has arrived since it was expected.
+    pub is_silent: bool,
+    /// When the last frame arrived.
+    heard_at: Micros,
     /// Whether the node has failed, in its own view or in that of enough of its peers.
     is_suspected: bool,
     /// The node's last [`Status::queue_time`].
@@ -113,11 +112,12 @@ pub(super) struct Link {
 impl Link {
     const CLOCK_SAMPLE_COUNT: usize = 8;
 
-    fn new(node: AggregatorNode) -> Self {
+    fn new(node: AggregatorAddress) -> Self {
         Self {
             node,
             key_state: KeyState::Unverified,
-            is_lagging: false,
+            is_silent: false,
+            heard_at: 0,
             is_suspected: false,
             queue_time: 0,
             round_trip: 0,
@@ -131,12 +131,12 @@ impl Link {
         self.history.round_trip.get()
     }
 
-    fn is_live(&self, now: Micros) -> bool {
+    pub fn is_live(&self, now: Micros) -> bool {
         now < self.live_until
     }
 
     pub fn is_suspect(&self, now: Micros) -> bool {
-        self.is_suspected || !self.is_live(now)
+        self.is_suspected || self.is_silent || !self.is_live(now)
     }
 
     /// Returns the last status and the time of its arrival, unless it has expired.
@@ -193,9 +193,10 @@ pub(super) struct Links {
     links: Vec<Link>,
     /// For each committee, its coordinators in order of preference.
     routes: Vec<Vec<Route>>,
-    routes_expire_at: Micros,
-    view: CommitteeView,
-    pub tuning: Tuning,
+    refresh_at: Micros,
+    pub clock: CommitteeClock,
+    /// Whether a node may have become suspect since the gateway last hedged its queries.
+    pub has_new_suspect: bool,
     /// The size of a quorum.
     pub threshold: usize,
     pub hedge_budget: HedgeBudget,
@@ -206,40 +207,86 @@ pub(super) struct Links {
 }
 
 impl Links {
+    pub fn new(threshold: usize) -> Self {
+        Self {
+            threshold,
+            ..Self::default()
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Link> {
         self.links.iter()
     }
 
-    pub fn get(&self, node: AggregatorNode) -> Option<&Link> {
+    pub fn get(&self, node: AggregatorAddress) -> Option<&Link> {
         self.links.iter().find(|link| link.node == node)
     }
 
-    pub fn get_mut(&mut self, node: AggregatorNode) -> Option<&mut Link> {
+    pub fn get_mut(&mut self, node: AggregatorAddress) -> Option<&mut Link> {
         self.links.iter_mut().find(|link| link.node == node)
     }
 
     /// Replaces any link to `node` with a new one.
-    pub fn insert(&mut self, node: AggregatorNode, now: Micros) {
-        self.remove(node, now);
+    pub fn insert(&mut self, node: AggregatorAddress) {
+        self.remove(node);
         let index = self.links.partition_point(|link| link.node < node);
         self.links.insert(index, Link::new(node));
     }
 
-    pub fn remove(&mut self, node: AggregatorNode, now: Micros) {
+    pub fn remove(&mut self, node: AggregatorAddress) {
         self.links.retain(|link| link.node != node);
-        self.refresh(now);
+        (self.refresh_at, self.has_new_suspect) = (0, true);
     }
 
-    pub fn handle_status(&mut self, sender: AggregatorNode, status: Status, now: Micros) {
+    pub fn observe_frame(&mut self, sender: AggregatorAddress, now: Micros) {
         if let Some(link) = self.get_mut(sender) {
-            link.handle_status(status, now);
-            self.refresh(now);
+            link.heard_at = now;
+            if std::mem::take(&mut link.is_silent) {
+                self.refresh_at = 0;
+            }
         }
     }
 
-    /// Recomputes suspicions, routes and the committee view.
-    fn refresh(&mut self, now: Micros) {
-        self.view = CommitteeView::new(&self.links, self.threshold, now);
+    /// Suspects `node` if it has sent nothing in the `margin` by which one of its replies is overdue.
+    pub fn observe_overdue_reply(&mut self, node: AggregatorAddress, margin: Micros, now: Micros) {
+        if let Some(link) = self.get_mut(node)
+            && now >= link.heard_at + margin
+            && !std::mem::replace(&mut link.is_silent, true)
+        {
+            (self.refresh_at, self.has_new_suspect) = (0, true);
+        }
+    }
+
+    pub fn handle_status(&mut self, sender: AggregatorAddress, status: Status, now: Micros) {
+        self.has_new_suspect |= status.suspected != 0;
+        self.refresh_at = 0;
+        if let Some(link) = self.get_mut(sender) {
+            link.handle_status(status, now);
+        }
+    }
+
+    /// Recomputes suspicions, routes and the committee's clock if a link has changed or they are old.
+    /// Returns the new budget, if there is one.
+    pub fn refresh_if_due(&mut self, now: Micros) -> Option<Budget> {
+        if now < self.refresh_at {
+            return None;
+        }
+        self.refresh_at = now + REFRESH_INTERVAL;
+        self.clock = CommitteeClock::new(&self.links, self.threshold, now);
+        self.refresh_suspicions(now);
+        self.refresh_routes(now);
+        let live_links = self.links.iter().filter(|link| link.is_live(now));
+        let round_trips = list_organization_maxima(live_links.map(|link| (link, link.round_trip)));
+        let route = self.routes.iter().flatten().next()?;
+        Some(Budget {
+            evaluation: select_smallest(round_trips.into_iter(), self.threshold)?,
+            submission: route.submission_time,
+            scoring: route.scoring_time,
+            opening: route.opening_time,
+        })
+    }
+
+    fn refresh_suspicions(&mut self, now: Micros) {
         // One peer alone may only have lost its own link to the node.
         let min_report_count = self.threshold.saturating_sub(1).clamp(1, 2);
         for index in 0..self.links.len() {
@@ -252,16 +299,9 @@ impl Links {
             self.links[index].is_suspected = reporters.clone().any(|link| link.node == node)
                 || reporters.count() >= min_report_count;
         }
-        self.routes_expire_at = 0;
-        self.refresh_routes(now);
     }
 
-    /// Ranks the routes again if they are older than [`ROUTE_LIFETIME`].
-    pub fn refresh_routes(&mut self, now: Micros) {
-        if now < self.routes_expire_at {
-            return;
-        }
-        self.routes_expire_at = now + ROUTE_LIFETIME;
+    fn refresh_routes(&mut self, now: Micros) {
         self.routes.iter_mut().for_each(Vec::clear);
         let is_same_committee =
             |left: &Link, right: &Link| left.node.committee == right.node.committee;
@@ -270,12 +310,12 @@ impl Links {
             if self.routes.len() <= committee {
                 self.routes.resize_with(committee + 1, Vec::new);
             }
-            self.routes[committee] = rank_routes(links, &self.tuning, self.threshold, now);
+            self.routes[committee] = rank_routes(links, self.threshold, now);
         }
     }
 
     /// Returns whether `node` is disconnected, silent or reported as failed.
-    pub fn is_suspect(&self, node: AggregatorNode, now: Micros) -> bool {
+    pub fn is_suspect(&self, node: AggregatorAddress, now: Micros) -> bool {
         self.get(node).is_none_or(|link| link.is_suspect(now))
     }
 
@@ -291,7 +331,7 @@ impl Links {
         });
         servers.min_by_key(|link| {
             (
-                link.is_lagging || link.is_suspected,
+                link.is_suspect(now),
                 link.node.committee != first_committee,
                 link.round_trip + link.queue_time,
             )
@@ -323,13 +363,15 @@ impl Links {
         select_smallest(queue_times.into_iter(), self.threshold).unwrap_or_default()
     }
 
-    /// Returns what a majority of organizations says at `now`.
-    pub fn get_view(&self, now: Micros) -> CommitteeView {
-        if now < self.view.expires_at {
-            self.view
-        } else {
-            CommitteeView::new(&self.links, self.threshold, now)
-        }
+    /// Returns whether t organizations have a verified OPRF server for which `is_usable` holds.
+    pub fn has_oprf_quorum(&self, is_usable: impl Fn(&Link) -> bool) -> bool {
+        let servers = self
+            .links
+            .iter()
+            .filter(|link| link.key_state == KeyState::Verified && is_usable(link));
+        let organizations =
+            servers.fold(0, |bits: NodeBits, link| bits | 1 << link.node.aggregator);
+        organizations.count_ones() as usize >= self.threshold
     }
 }
 
@@ -352,10 +394,7 @@ mod tests {
 
     #[test]
     fn acceptors_with_slow_disks_are_the_last_to_be_asked_for_shares() {
-        let mut links = Links {
-            threshold: 3,
-            ..Links::default()
-        };
+        let mut links = Links::new(3);
         for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
                 echo: Some(0),
@@ -371,24 +410,19 @@ mod tests {
                 scoring_time: 0,
                 quorum_scoring_time: 0,
                 queue_time: 0,
-                query_rate: Default::default(),
+                reaches_fewer_members: false,
                 sync_time,
-                neighbour_outage: None,
-                has_unseen_neighbour: false,
             };
-            let node = AggregatorNode {
+            let node = AggregatorAddress {
                 committee: 0,
                 aggregator,
             };
-            links.insert(node, 0);
+            links.insert(node);
             links.handle_status(node, status, 10_000);
         }
-        for (spare_count, expected_senders) in [(0, 0b11100), (1, 0b11110)] {
-            links.tuning.spare_share_senders = spare_count;
-            links.refresh(10_000);
-            let route = links.list_routes(0, 0, 1, 10_000).next().unwrap().0;
-            assert_eq!(route.share_senders, expected_senders);
-            assert_eq!(route.opening_time, 10_000);
-        }
+        links.refresh_if_due(10_000);
+        let route = links.list_routes(0, 0, 1, 10_000).next().unwrap().0;
+        assert_eq!(route.share_slacks[..5], [25, 25, 0, 0, 0]);
+        assert_eq!(route.opening_time, 10_000);
     }
 }

@@ -1,21 +1,19 @@
-//! The state machines of a member node: the [`Gateway`] asks, and the responder answers.
+//! The state machine of a member node. Its gateway asks, and its responder answers.
 
-mod admission;
-mod committee_view;
-mod evaluation;
+mod committee_clock;
 mod gateway;
-mod key_check;
 mod links;
 mod margin;
+mod node;
 mod responder;
 mod routes;
+mod siblings;
 mod submission;
-mod surge;
+mod tokenizer;
 
-pub use admission::Admission;
-pub use evaluation::Partials;
-pub use gateway::{Completion, Gateway, Query, Ticket};
-pub use key_check::KeyChecks;
-pub use links::{AggregatorNode, KeyState, LinkHealth};
-pub use responder::{BatchError, FreshWindow, OpenedBatch};
+pub use gateway::{Query, Ticket};
+pub use links::{AggregatorAddress, KeyState, LinkHealth};
+pub use node::{MemberEvent, MemberNode};
+pub use responder::{DeclineCause, LevelSource};
 pub use submission::Outcome;
+pub use tokenizer::{Identifier, TokenizerOutput};

@@ -1,168 +1,190 @@
-//! The responder: unseals a batch, and masks the member's levels for it.
+//! The responder: answers a batch for its own member, and for the absent members that it holds for.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use nilhaven_crypto::sharing::{Lanes, Nonce};
-use nilhaven_crypto::{Label, Token};
-use nilhaven_manifest::MemberSecrets;
-use rand::CryptoRng;
+use nilhaven_crypto::Token;
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_manifest::{MemberSecrets, NodeId};
+use nilhaven_standby::{HolderKind, Holdings};
+use rand::rngs::StdRng;
 
-use super::gateway::Gateway;
-use crate::cohort_rule::{FRESH_LANE, HISTORY_LANE};
-use crate::consortium::Version;
-use crate::message::{Batch, Scores};
+use super::node::{Context, MemberEvent};
+use crate::message::{
+    Batch, BatchReply, BatchRequest, MaskedValues, MemberMessage, Outbox, Part, StandbyReply,
+    StandbyRequest, Words, derive_standby_digest,
+};
 use crate::tally::encode_level;
-use crate::time::{Micros, Now, REPORT_VISIBILITY, SECOND};
+use crate::time::{Micros, Now};
 
 /// How far a batch's timestamp may be from the committee's clock. It limits replay.
 const MAX_BATCH_SKEW_MS: u64 = 30_000;
+/// The most replies that an injected delay holds: over a second of every coordinator's batches.
+const MAX_DELAYED_REPLIES: usize = 2_048;
 
-/// The reports whose tokens count in the fresh lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FreshWindow {
-    /// Reports younger than this many seconds are fresh; 0 while no neighbour is in an outage.
-    age_limit_s: u32,
-    /// Above `age_limit_s` if the aggregators have restarted, and so may not know an outage's start.
-    max_age_limit_s: u32,
-}
+/// The member's own levels.
+pub trait LevelSource: Send {
+    /// Returns whether the node may answer batches.
+    fn is_ready(&self) -> bool;
 
-impl FreshWindow {
-    pub(super) fn from_outage(bounds: [Micros; 2]) -> Self {
-        let [age_limit_s, max_age_limit_s] = bounds.map(|outage| {
-            // Store time counts whole seconds, so round up.
-            let age_limit = outage.saturating_add(REPORT_VISIBILITY).div_ceil(SECOND) + 1;
-            if outage == 0 {
-                0
-            } else {
-                age_limit.try_into().unwrap_or(u32::MAX)
-            }
-        });
-        Self {
-            age_limit_s,
-            max_age_limit_s,
-        }
-    }
+    /// Writes the level of each of `tokens` to `levels`. Returns false if they may be out of date.
+    fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool;
 
-    /// Widens the window back to `start_s`, which the member recorded earlier, as far as the
-    /// aggregators cannot rule that out. Both arguments are store times.
-    pub fn extend_to(self, start_s: Option<u32>, store_time_s: u32) -> Self {
-        let recorded_limit_s =
-            start_s.map_or(0, |start_s| store_time_s.saturating_sub(start_s) + 1);
-        Self {
-            age_limit_s: self
-                .age_limit_s
-                .max(recorded_limit_s.min(self.max_age_limit_s)),
-            ..self
-        }
-    }
-
-    /// Returns the store time of the oldest fresh report, or `None` if the window is closed.
-    pub fn get_start_s(self, store_time_s: u32) -> Option<u32> {
-        Some(store_time_s.saturating_sub(self.age_limit_s.checked_sub(1)?))
-    }
-
-    /// Returns whether a token whose latest report was saved `age_s` seconds ago is fresh.
-    pub fn contains(self, age_s: u32) -> bool {
-        age_s < self.age_limit_s
+    /// Returns how long the reply to a batch that arrives at `now` is held. Only tests delay replies.
+    fn sample_reply_delay(&mut self, _now: Micros) -> Micros {
+        0
     }
 }
 
-/// Why a node declines a batch.
+/// Why a node declines a batch. Its member is then covered or left out, never counted as 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BatchError {
+pub enum DeclineCause {
     /// The node lacks the manifest version, or has long had a newer one.
     #[error("manifest version {0} is unknown or superseded")]
     ManifestVersion(u32),
     /// The batch may be a replay.
     #[error("the batch's timestamp is more than {MAX_BATCH_SKEW_MS} ms from the committee's clock")]
     Timestamp,
-    /// The fresh window is unknown.
+    /// The committee's clock is unknown.
     #[error("no majority of aggregators is reachable")]
     NoMajority,
+    /// The node's levels may be out of date.
+    #[error("the report store has not confirmed that it is up to date")]
+    StaleStore,
 }
 
-/// A checked batch that waits for its levels.
-pub struct OpenedBatch {
-    batch_id: u64,
-    version: Arc<Version<MemberSecrets>>,
-    digest: [u8; 32],
-    labels: Vec<Label>,
-    /// Which reports go into the fresh lane.
-    pub fresh_window: FreshWindow,
-    /// The batch's timestamp, which scorers use as the current time.
-    pub unix_ms: u64,
-    /// The tokens to score.
-    pub tokens: Vec<Token>,
+pub(super) struct Responder {
+    pub levels: Box<dyn LevelSource>,
+    pub holdings: Holdings,
+    /// Replies by the time at which their injected delay ends.
+    delayed: BTreeMap<Micros, Outbox>,
 }
 
-impl OpenedBatch {
-    /// Checks and unseals `batch`, with the manifest versions and committee state of `gateway`.
-    pub fn open(batch: Batch, gateway: &Gateway, now: Now) -> Result<Self, BatchError> {
-        let version = gateway
-            .get_versions()
-            .get_current(batch.manifest_version, now.monotonic);
-        let version = version.ok_or(BatchError::ManifestVersion(batch.manifest_version))?;
-        let fresh_window = gateway
-            .get_fresh_window(now.monotonic)
-            .ok_or(BatchError::NoMajority)?;
-        if batch.unix_ms.abs_diff(gateway.get_committee_unix_ms(now)) > MAX_BATCH_SKEW_MS {
-            return Err(BatchError::Timestamp);
+impl Responder {
+    pub fn new(levels: Box<dyn LevelSource>) -> Self {
+        Self {
+            levels,
+            holdings: Holdings::default(),
+            delayed: BTreeMap::new(),
         }
-        Ok(Self {
-            batch_id: batch.batch_id,
+    }
+
+    pub fn handle_batch(
+        &mut self,
+        coordinator: NodeId,
+        request: &BatchRequest,
+        context: &mut Context,
+        now: Now,
+    ) {
+        let replies = self
+            .answer_batch(request, context, now)
+            .unwrap_or_else(|cause| {
+                context
+                    .events
+                    .push_back(MemberEvent::BatchDeclined(coordinator, cause));
+                vec![BatchReply::Decline]
+            });
+        let outbox = match self.levels.sample_reply_delay(now.monotonic) {
+            0 => &mut context.outbox,
+            _ if self.delayed.len() >= MAX_DELAYED_REPLIES => return,
+            delay => self.delayed.entry(now.monotonic + delay).or_default(),
+        };
+        let batch_id = request.batch.batch_id;
+        for reply in replies {
+            outbox.send(coordinator, MemberMessage::BatchReply { batch_id, reply });
+        }
+    }
+
+    fn answer_batch(
+        &self,
+        request: &BatchRequest,
+        context: &mut Context,
+        now: Now,
+    ) -> Result<Vec<BatchReply>, DeclineCause> {
+        let batch = &*request.batch;
+        let version = context
+            .versions
+            .get_current(batch.manifest_version, now.monotonic);
+        let version = version.ok_or(DeclineCause::ManifestVersion(batch.manifest_version))?;
+        let clock = &context.links.clock;
+        if !clock.is_known() {
+            return Err(DeclineCause::NoMajority);
+        }
+        if batch.unix_ms.abs_diff(clock.get_unix_ms(now)) > MAX_BATCH_SKEW_MS {
+            return Err(DeclineCause::Timestamp);
+        }
+        let secrets = &version.secrets;
+        let mut opened = OpenedBatch {
+            batch,
+            secrets,
             digest: batch.compute_digest(&version.consortium.hash),
-            tokens: version
-                .secrets
+            tokens: secrets
                 .sealing_key
                 .unseal_all(&batch.labels, &batch.sealed_tokens),
-            version: version.clone(),
-            labels: batch.labels,
-            fresh_window,
-            unix_ms: batch.unix_ms,
-        })
+            rng: &mut context.rng,
+        };
+        let mut replies = Vec::with_capacity(1 + request.standby_requests.len());
+        if request.needs_scores {
+            let mut levels = vec![0; opened.tokens.len()];
+            if !self.levels.look_up_levels(&opened.tokens, &mut levels) {
+                return Err(DeclineCause::StaleStore);
+            }
+            let values = levels.into_iter().map(encode_level).collect();
+            replies.push(BatchReply::Scores(
+                opened.mask_values(opened.digest, values),
+            ));
+        }
+        for standby_request in &request.standby_requests {
+            let reply = opened.answer_for_owner(standby_request, &self.holdings);
+            replies.push(BatchReply::Standby(standby_request.owner, reply));
+        }
+        Ok(replies)
     }
 
-    /// Masks the response under a fresh nonce. `scores` gives, for each token, its level and the age
-    /// in seconds of its latest report (`u32::MAX` without one).
-    pub fn create_scores(
-        &self,
-        scores: impl Iterator<Item = (u8, u32)>,
-        rng: &mut impl CryptoRng,
-    ) -> Scores {
-        let mut masked_values = vec![Lanes::default(); self.labels.len()];
-        for (lanes, (level, age_s)) in masked_values.iter_mut().zip(scores) {
-            lanes[HISTORY_LANE] = encode_level(level);
-            lanes[FRESH_LANE] = encode_level(level * u8::from(self.fresh_window.contains(age_s)));
+    /// Sends the replies whose injected delay has ended.
+    pub fn handle_timeout(&mut self, outbox: &mut Outbox, now: Micros) {
+        for (_, replies) in self.delayed.extract_if(..=now, |_, _| true) {
+            outbox.append(replies);
         }
-        let nonce = Nonce::generate(rng);
-        let seeds = &self.version.secrets.seeds;
-        seeds.add_masks(&self.digest, nonce, &self.labels, &mut masked_values);
-        Scores {
-            batch_id: self.batch_id,
-            nonce,
-            masked_values,
-        }
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        self.delayed.keys().next().copied().unwrap_or(Micros::MAX)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// A checked batch with its tokens.
+struct OpenedBatch<'a> {
+    batch: &'a Batch,
+    secrets: &'a MemberSecrets,
+    /// Computed locally: the words of two token lists under one digest would reveal levels.
+    digest: [u8; 32],
+    tokens: Vec<Token>,
+    rng: &'a mut StdRng,
+}
 
-    #[test]
-    fn recorded_start_applies_only_while_the_aggregators_lack_it() {
-        let get_start_s = |bounds, recorded_s| {
-            let window = FreshWindow::from_outage(bounds);
-            window.extend_to(recorded_s, 1_000).get_start_s(1_000)
+impl OpenedBatch<'_> {
+    fn mask_values(&mut self, digest: [u8; 32], mut values: Vec<FieldElement>) -> MaskedValues {
+        let nonce = Nonce::generate(self.rng);
+        self.secrets
+            .seeds
+            .add_masks(&digest, nonce, &self.batch.labels, &mut values);
+        MaskedValues { nonce, values }
+    }
+
+    fn answer_for_owner(&mut self, request: &StandbyRequest, holdings: &Holdings) -> StandbyReply {
+        let Some(version) = holdings.get(request.owner, request.version_id) else {
+            return StandbyReply::UnknownVersion;
         };
-        assert_eq!(get_start_s([0, 0], Some(100)), None);
-        assert_eq!(get_start_s([10 * SECOND; 2], Some(100)), Some(985));
-        assert_eq!(get_start_s([0, Micros::MAX], None), None);
-        assert_eq!(get_start_s([0, Micros::MAX], Some(100)), Some(100));
-        assert_eq!(get_start_s([10 * SECOND, Micros::MAX], None), Some(985));
-        assert_eq!(
-            get_start_s([10 * SECOND, Micros::MAX], Some(100)),
-            Some(100)
-        );
+        let encoded = version.encode_words(&self.digest, &self.tokens);
+        match request.part {
+            Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.words).into()),
+            Part::Words => StandbyReply::Words(Words {
+                bytes: encoded.words,
+                negated_blinds: (version.kind() == HolderKind::Key).then(|| {
+                    let digest = derive_standby_digest(&self.digest, request.owner);
+                    self.mask_values(digest, encoded.negated_blinds)
+                }),
+            }),
+        }
     }
 }

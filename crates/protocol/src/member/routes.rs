@@ -2,44 +2,37 @@
 
 use smallvec::SmallVec;
 
-use super::links::{AggregatorNode, Link};
-use crate::message::{MAX_SUCCESSORS, NodeBits, Status, Successors};
+use super::links::{AggregatorAddress, Link};
+use crate::message::{MAX_SUCCESSORS, ShareSlacks, Status, Successors};
 use crate::time::{MILLISECOND, Micros};
-use crate::tuning::Tuning;
-
-/// The longest expected time for hops 3 to 7 at which a preferred coordinator is used although
-/// another is faster. With the OPRF and the slowest member, it still leaves time for a hedge.
-const PREFERENCE_LIMIT: Micros = 105 * MILLISECOND;
+use crate::timing::MAX_SLACK;
 
 /// A coordinator, with the times that a query through it is expected to take.
 pub(super) struct Route {
-    pub coordinator: AggregatorNode,
+    pub coordinator: AggregatorAddress,
     pub is_suspect: bool,
+    reaches_fewer_members: bool,
     /// The coordinator's newest manifest version.
     pub manifest_version: u32,
-    /// Hops 3 to 5.
+    /// Hop 3.
+    pub submission_time: Micros,
+    /// Hops 4 and 5.
     pub scoring_time: Micros,
-    /// The same until k members count.
+    /// Hops 3 to 5, until k members count.
     pub quorum_scoring_time: Micros,
     /// Hops 6 and 7.
     pub opening_time: Micros,
-    /// The acceptors whose shares arrive first.
-    pub share_senders: NodeBits,
+    pub share_slacks: ShareSlacks,
     pub successors: Successors,
 }
 
 /// Returns the routes through `links`, which belong to one committee, in order of preference.
-pub(super) fn rank_routes(
-    links: &[Link],
-    tuning: &Tuning,
-    threshold: usize,
-    now: Micros,
-) -> Vec<Route> {
+pub(super) fn rank_routes(links: &[Link], threshold: usize, now: Micros) -> Vec<Route> {
     let nodes: SmallVec<[(&Link, &Status); 8]> = links
         .iter()
         .filter_map(|link| Some((link, link.get_live_status(now)?)))
         .collect();
-    let create_route = |&(link, status): &(&Link, &Status), failed: Option<AggregatorNode>| {
+    let create_route = |&(link, status): &(&Link, &Status), failed: Option<AggregatorAddress>| {
         let voters = nodes
             .iter()
             .filter(|(link, status)| status.is_voting && Some(link.node) != failed);
@@ -60,19 +53,24 @@ pub(super) fn rank_routes(
             })
             .collect();
         acceptors.sort_unstable();
-        let quorum_times = acceptors.get(..threshold)?.iter().map(|vote| vote.1);
-        let senders = acceptors
-            .iter()
-            .take(threshold + usize::from(tuning.spare_share_senders));
+        let quorum = acceptors.get(..threshold)?;
+        let quorum_time = quorum.iter().map(|vote| vote.1).max()?;
+        let mut share_slacks = [(MAX_SLACK / MILLISECOND) as u8; _];
+        for &(_, time, aggregator) in quorum {
+            share_slacks[usize::from(aggregator)] =
+                ((quorum_time - time).min(MAX_SLACK) / MILLISECOND) as u8;
+        }
         Some(Route {
             coordinator: link.node,
             is_suspect: link.is_suspect(now),
             manifest_version: status.manifest_version,
-            scoring_time: link.round_trip / 2 + Micros::from(status.scoring_time),
+            reaches_fewer_members: status.reaches_fewer_members,
+            submission_time: link.round_trip / 2,
+            scoring_time: status.scoring_time.into(),
             quorum_scoring_time: link.round_trip / 2 + Micros::from(status.quorum_scoring_time),
             successors: Successors::new(),
-            opening_time: quorum_times.max()? + link.queue_time,
-            share_senders: senders.map(|acceptor| 1 << acceptor.2).sum(),
+            opening_time: quorum_time + link.queue_time,
+            share_slacks,
         })
     };
     let coordinators = nodes.iter().filter(|(_, status)| status.is_coordinating);
@@ -100,17 +98,12 @@ pub(super) fn rank_routes(
             })
             .collect();
         successors.sort_unstable();
-        successors.truncate(MAX_SUCCESSORS.min(tuning.successor_count.into()));
+        successors.truncate(MAX_SUCCESSORS);
         route.successors = successors.iter().map(|successor| successor.1).collect();
     }
-    // Every gateway prefers the same coordinators: the first healthy ones.
-    let healthy = routes.iter().filter(|route| !route.is_suspect);
-    let preferred = healthy.take(tuning.preferred_coordinator_count.unwrap_or(u8::MAX).into());
-    let last_preferred = preferred.last().map(|route| route.coordinator);
     routes.sort_by_key(|route| {
-        let time = route.scoring_time + route.opening_time;
-        let is_preferred = time <= PREFERENCE_LIMIT && Some(route.coordinator) <= last_preferred;
-        (route.is_suspect, !is_preferred, time)
+        let time = route.submission_time + route.scoring_time + route.opening_time;
+        (route.is_suspect, route.reaches_fewer_members, time)
     });
     routes
 }

@@ -1,30 +1,37 @@
 //! One query after its tokens are known: picks a coordinator, hedges, and opens the shares.
 
+use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::{FieldElement, reconstruct};
 use nilhaven_manifest::{MemberSecrets, Verdict};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::links::{AggregatorNode, Links};
-use crate::consortium::Versions;
-use crate::message::{MemberMessage, NodeBits, Outbox, QueryShares, Rejection, Submit};
-use crate::query::PerIdentifier;
-use crate::tally::Tally;
-use crate::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, wrap_milliseconds};
+use super::links::{AggregatorAddress, Links};
 
-/// The bounds of the time that a cut-off leaves beyond the calculated opening. More costs responders.
-pub(super) const OPENING_MARGINS: (Micros, Micros) = (8 * MILLISECOND, 50 * MILLISECOND);
+use crate::consortium::Versions;
+use crate::message::{
+    MemberMessage, NodeBits, Outbox, QueryShares, Rejection, ShareSlacks, Submit, Successors,
+};
+use crate::query::{Fingerprint, PerIdentifier, QueryKey};
+use crate::tally::Tally;
+use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
+use crate::timing::GATEWAY_TIMEOUT;
+use crate::value::MemberCounts;
+
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
 const MAX_BALLOTS_PER_ACCEPTOR: usize = 16;
 
 /// How a query ended at a gateway.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Final: the sums over a responder set of at least k.
     Verdict {
         /// The sum and its verdict for each identifier.
         identifiers: PerIdentifier<(Tally, Verdict)>,
         /// The size of the responder set.
-        responder_count: u16,
+        counts: MemberCounts,
+        /// The number of members in the manifest version of the value.
+        member_count: u16,
         /// k, in the manifest version of the value.
         min_responders: u16,
     },
@@ -45,18 +52,57 @@ pub enum Outcome {
 
 pub(super) struct Submission {
     /// Its times are set for each coordinator.
-    pub message: Submit,
-    pub committee: u8,
-    pub received_at: Micros,
-    pub timeout_at: Micros,
-    pub coordinator: Option<AggregatorNode>,
-    pub tried: NodeBits,
+    message: Submit,
+    committee: u8,
+    /// When the answer must be open.
+    deadline: Micros,
+    pub coordinator: Option<AggregatorAddress>,
+    tried: NodeBits,
     /// The calculated time of hops 6 and 7 through `coordinator`.
-    pub opening_time: Micros,
-    pub shares: Vec<(u8, QueryShares)>,
+    opening_time: Micros,
+    shares: SmallVec<[(u8, QueryShares); 3]>,
 }
 
 impl Submission {
+    /// Seals `tokens` under the active manifest version.
+    pub fn new(
+        key: QueryKey,
+        fingerprint: Fingerprint,
+        tokens: &[Token],
+        deadline: Micros,
+        versions: &Versions<MemberSecrets>,
+        now: Micros,
+    ) -> Self {
+        let version = versions.get_active(now);
+        let manifest_version = version.consortium.manifest.version;
+
+        let labels = key.derive_labels(&fingerprint, manifest_version, tokens.len());
+        let seal_token = |(label, token)| version.secrets.sealing_key.seal(label, token);
+        Self {
+            message: Submit {
+                query_id: key.query_id,
+                fingerprint,
+                manifest_version,
+                sealed_tokens: labels.iter().zip(tokens).map(seal_token).collect(),
+                cut_off: 0,
+                expires_at: 0,
+                failed_coordinators: 0,
+                successors: Successors::new(),
+                share_slacks: ShareSlacks::default(),
+            },
+            committee: key.select_committee(&versions.get_newest().manifest),
+            deadline,
+            coordinator: None,
+            tried: 0,
+            opening_time: 0,
+            shares: SmallVec::new(),
+        }
+    }
+
+    pub fn has_shares(&self) -> bool {
+        !self.shares.is_empty()
+    }
+
     /// Sends the query to a coordinator if it has none, or if its coordinator has become suspect and
     /// another can still finish in time. Returns false if no coordinator has the query.
     pub fn update_coordinator(&mut self, links: &Links, now: Micros, outbox: &mut Outbox) -> bool {
@@ -69,25 +115,17 @@ impl Submission {
         }
         let manifest_version = self.message.manifest_version;
         let routes = links.list_routes(self.committee, self.tried, manifest_version, now);
-        let opening_target = self.received_at + GATEWAY_TIMEOUT
-            - links
-                .opening_margin
-                .get()
-                .clamp(OPENING_MARGINS.0, OPENING_MARGINS.1);
-        let route = routes.min_by_key(|(route, link)| {
+        let opening_target = self.deadline.saturating_sub(links.opening_margin.get());
+        let route = routes.min_by_key(|(route, _)| {
             // A hedge joins the takeover of the first successor that works.
             let mut successors = self.message.successors.iter();
             let rank = successors.position(|&successor| successor == route.coordinator.aggregator);
-            (
-                route.is_suspect,
-                rank.unwrap_or(usize::MAX),
-                link.is_lagging,
-            )
+            (route.is_suspect, rank.unwrap_or(usize::MAX))
         });
         let route = route.filter(|(route, _)| {
             // A hedge overrides the first coordinator, which may only be slow.
             let finish_at = now + route.quorum_scoring_time + route.opening_time;
-            self.coordinator.is_none() || (!route.is_suspect && finish_at < self.timeout_at)
+            self.coordinator.is_none() || (!route.is_suspect && finish_at < self.deadline)
         });
         let Some((route, link)) = route else {
             return self.coordinator.is_some();
@@ -95,9 +133,9 @@ impl Submission {
 
         let cut_off = opening_target.saturating_sub(route.opening_time);
         self.opening_time = route.opening_time;
-        self.message.share_senders = route.share_senders;
+        self.message.share_slacks = route.share_slacks;
         self.message.cut_off = link.convert_time(cut_off);
-        self.message.expires_at = link.convert_time(self.received_at + GATEWAY_TIMEOUT);
+        self.message.expires_at = link.convert_time(self.deadline);
         self.message.failed_coordinators = self.tried;
         self.message.successors = route.successors.clone();
         self.message
@@ -113,9 +151,9 @@ impl Submission {
     }
 
     /// Returns whether the first working successor suspects `coordinator`. It may lack the query.
-    fn is_taken_over(&self, coordinator: AggregatorNode, links: &Links, now: Micros) -> bool {
+    fn is_taken_over(&self, coordinator: AggregatorAddress, links: &Links, now: Micros) -> bool {
         let mut successors = self.message.successors.iter().filter_map(|&aggregator| {
-            links.get(AggregatorNode {
+            links.get(AggregatorAddress {
                 aggregator,
                 ..coordinator
             })
@@ -143,18 +181,14 @@ impl Submission {
         // Another coordinator's accept has another clock.
         let elapsed =
             Some(Micros::from(elapsed_ms) * MILLISECOND).filter(|&time| time < GATEWAY_TIMEOUT)?;
-        Some(
-            elapsed
-                .saturating_sub(self.opening_time)
-                .min(OPENING_MARGINS.1),
-        )
+        Some(elapsed.saturating_sub(self.opening_time))
     }
 
     /// Takes one acceptor's shares. Returns the outcome once a quorum has voted in one ballot, which
     /// is exactly when the value is chosen.
     pub fn add_shares(
         &mut self,
-        acceptor: AggregatorNode,
+        acceptor: AggregatorAddress,
         shares: &QueryShares,
         versions: &Versions<MemberSecrets>,
     ) -> Option<Outcome> {
@@ -181,7 +215,7 @@ impl Submission {
             vote.ballot == shares.ballot
                 && vote.fingerprint == shares.fingerprint
                 && vote.manifest_version == shares.manifest_version
-                && vote.responder_count == shares.responder_count
+                && vote.counts == shares.counts
                 && vote.shares.len() == shares.shares.len()
         });
         if votes.clone().count() < consortium.get_threshold() {
@@ -192,7 +226,7 @@ impl Submission {
         }
         let manifest = &consortium.manifest;
         let min_responders = manifest.min_responders;
-        let Some(responder_count) = shares.responder_count else {
+        let Some(counts) = shares.counts else {
             return Some(Outcome::TooFewResponders { min_responders });
         };
         let open_sum = |position: usize| {
@@ -209,13 +243,13 @@ impl Submission {
         let identifiers: Option<PerIdentifier<_>> =
             (0..shares.shares.len()).map(open_sum).collect();
         let identifiers = identifiers.filter(|identifiers| {
-            responder_count >= min_responders
-                && identifiers.len() == self.message.sealed_tokens.len()
+            counts.live >= min_responders && identifiers.len() == self.message.sealed_tokens.len()
         });
         Some(
             identifiers.map_or(Outcome::InvalidValue, |identifiers| Outcome::Verdict {
                 identifiers,
-                responder_count,
+                counts,
+                member_count: manifest.members.len() as u16,
                 min_responders,
             }),
         )
@@ -240,26 +274,15 @@ mod tests {
             installed_at: None,
         });
         let (query_id, fingerprint) = (QueryId([1; 16]), Fingerprint([2; 16]));
-        let mut submission = Submission {
-            message: Submit {
-                query_id,
-                fingerprint,
-                manifest_version: 1,
-                sealed_tokens: PerIdentifier::new(),
-                cut_off: 0,
-                expires_at: 0,
-                failed_coordinators: 0,
-                successors: Default::default(),
-                share_senders: 0,
-            },
-            committee: 0,
-            received_at: 0,
-            timeout_at: 0,
-            coordinator: None,
-            tried: 0,
-            opening_time: 0,
-            shares: Vec::new(),
-        };
+        let member = nilhaven_manifest::MemberId(0);
+        let mut submission = Submission::new(
+            QueryKey { query_id, member },
+            fingerprint,
+            &[],
+            0,
+            &versions,
+            0,
+        );
         let mut add_refusal = |aggregator, round| {
             let shares = QueryShares {
                 query_id,
@@ -269,12 +292,12 @@ mod tests {
                 },
                 fingerprint,
                 manifest_version: 1,
-                responder_count: None,
+                counts: None,
                 proposed_at_ms: 0,
                 shares: PerIdentifier::new(),
             };
             submission.add_shares(
-                AggregatorNode {
+                AggregatorAddress {
                     committee: 0,
                     aggregator,
                 },

@@ -1,29 +1,29 @@
 //! Messages between a member node and an aggregator node.
 
+use nilhaven_crypto::MAX_AGGREGATORS;
 use nilhaven_crypto::oprf::Element;
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_crypto::sharing::{FieldElement, Lanes, Nonce};
-use nilhaven_crypto::{Label, MAX_AGGREGATORS};
+use nilhaven_crypto::sharing::FieldElement;
 use serde::{Deserialize, Serialize};
 
-use super::{MessageError, packed, require};
-use crate::load::QueryRate;
+use super::{BatchReply, BatchRequest, MessageError, packed, require};
 use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
-use crate::value::Ballot;
+use crate::value::{Ballot, MemberCounts};
 
 /// The most blinded elements in one OPRF request.
 pub const MAX_ELEMENTS: usize = 512;
-/// The most elements in a request that merges concurrent queries.
-pub const MAX_MERGED_ELEMENTS: usize = 32;
-/// The most tokens in one batch.
-pub const MAX_BATCH_TOKENS: usize = 8_192;
+/// The most elements in a request that merges concurrent queries. A larger request yields to these.
+pub const MAX_MERGED_ELEMENTS: usize = 64;
 
 /// The most successors of a query.
 pub const MAX_SUCCESSORS: usize = 2;
 
 /// The aggregator numbers that take a query over if its coordinator fails, in order.
 pub type Successors = smallvec::SmallVec<[u8; MAX_SUCCESSORS]>;
+
+/// For each acceptor, how many milliseconds its shares may wait for another frame to their gateway.
+pub type ShareSlacks = [u8; MAX_AGGREGATORS as usize];
 
 /// A bitmap of the nodes of one member, or of the aggregators of one committee.
 pub type NodeBits = u16;
@@ -43,11 +43,11 @@ pub enum MemberMessage {
     /// Hop 3.
     Submit(Submit),
     /// Hop 5.
-    Scores(Scores),
-    /// The node cannot score the batch. Another node of its member may.
-    Decline {
-        /// See [`Batch::batch_id`].
+    BatchReply {
+        /// See [`super::Batch::batch_id`].
         batch_id: u64,
+        /// One part of the answer.
+        reply: BatchReply,
     },
 }
 
@@ -67,9 +67,9 @@ pub enum AggregatorMessage {
         queue_time: u32,
     },
     /// Hop 4.
-    Batch(Batch),
+    Batch(BatchRequest),
     /// Hop 7.
-    Shares(Vec<QueryShares>),
+    Shares(QueryShares),
     /// The coordinator will not work on the query.
     Rejected {
         /// The query.
@@ -94,6 +94,9 @@ pub enum Rejection {
     /// The query ID is older than an acceptor's watermark.
     #[error("the query ID is older than the retention period")]
     Expired,
+    /// Fewer than k members answered, although a majority of aggregators may still reach k.
+    #[error("too few members answered")]
+    TooFewResponders,
 }
 
 /// A member node's heartbeat.
@@ -122,7 +125,9 @@ pub struct Status {
     pub is_voting: bool,
     /// Whether the sender hears a quorum of voting acceptors, and so can coordinate.
     pub is_coordinating: bool,
-    /// The peers whose heartbeats the sender has stopped hearing.
+    /// Whether the sender can count fewer members than most of its peers can.
+    pub reaches_fewer_members: bool,
+    /// The aggregators that are silent, or say that they are cut off. It may name the sender.
     pub suspected: NodeBits,
     /// The sender's round-trip time to each aggregator of its committee.
     pub peer_round_trips: Vec<Option<u32>>,
@@ -132,15 +137,8 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
-    /// The recent query rate of the sender's committee; see [`QueryRate::round_for_members`].
-    pub query_rate: QueryRate,
     /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
     pub sync_time: u32,
-    /// The age of the longest ongoing outage among the receiver's neighbours.
-    pub neighbour_outage: Option<Micros>,
-    /// Whether a neighbour has been absent since the sender started, so that its outage may be
-    /// older than `neighbour_outage`.
-    pub has_unseen_neighbour: bool,
 }
 
 /// The quota that pays for an OPRF request.
@@ -161,9 +159,18 @@ pub struct Evaluate {
     pub allowance: Allowance,
     /// When the gateway stops waiting, on the receiver's monotonic clock.
     pub expires_at: Micros,
+    /// How long the reply may wait for another frame, because a farther server is needed too.
+    pub reply_slack: u32,
     /// The blinded identifiers.
     #[serde(with = "packed")]
     pub elements: Vec<Element>,
+}
+
+impl Evaluate {
+    /// Returns whether the request yields to those of queries.
+    pub fn is_bulk(&self) -> bool {
+        self.allowance == Allowance::Import || self.elements.len() > MAX_MERGED_ELEMENTS
+    }
 }
 
 /// Asks a coordinator to decide a query.
@@ -185,51 +192,8 @@ pub struct Submit {
     pub failed_coordinators: NodeBits,
     /// Who gets a copy from the receiver.
     pub successors: Successors,
-    /// The acceptors that are to send their shares promptly.
-    pub share_senders: NodeBits,
-}
-
-/// The tokens of several queries, for a member to score.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
-    /// Chosen by the coordinator.
-    pub batch_id: u64,
-    /// The manifest version whose keys and seeds apply.
-    pub manifest_version: u32,
-    /// The committee's clock when the batch was made.
-    pub unix_ms: u64,
-    /// Strictly ascending, which shuffles the tokens and gives no two of them the same mask.
-    #[serde(with = "packed")]
-    pub labels: Vec<Label>,
-    /// The sealed token for each label.
-    #[serde(with = "packed")]
-    pub sealed_tokens: Vec<SealedToken>,
-}
-
-impl Batch {
-    /// Computes the digest that keys the masks. Members that were sent different batches compute
-    /// different digests, and their masks do not cancel.
-    pub fn compute_digest(&self, manifest_hash: &[u8; 32]) -> [u8; 32] {
-        let mut input = Vec::with_capacity(8 + 32 * self.labels.len());
-        input.extend(self.unix_ms.to_le_bytes());
-        for (label, sealed_token) in self.labels.iter().zip(&self.sealed_tokens) {
-            input.extend_from_slice(&label.0);
-            input.extend_from_slice(&sealed_token.0);
-        }
-        blake3::keyed_hash(manifest_hash, &input).into()
-    }
-}
-
-/// A member's masked contributions to one batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scores {
-    /// See [`Batch::batch_id`].
-    pub batch_id: u64,
-    /// Fresh for each response.
-    pub nonce: Nonce,
-    /// Both lanes for every token of the batch, in batch order.
-    #[serde(with = "packed::lanes")]
-    pub masked_values: Vec<Lanes>,
+    /// The slack that a farther acceptor leaves to each of the others.
+    pub share_slacks: ShareSlacks,
 }
 
 /// One acceptor's part of a query's answer, sent once the value is on its disk.
@@ -244,7 +208,7 @@ pub struct QueryShares {
     /// The manifest version whose policy applies.
     pub manifest_version: u32,
     /// The size of the responder set, or `None` in a refusal.
-    pub responder_count: Option<u16>,
+    pub counts: Option<MemberCounts>,
     /// See [`super::Accept::proposed_at_ms`]. The gateway learns from it how long hops 6 and 7 take.
     pub proposed_at_ms: u16,
     /// A Shamir share of each identifier's sum; empty in a refusal.
@@ -276,7 +240,7 @@ impl MemberMessage {
                 "an OPRF request needs 1 to 512 elements",
             ),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::Scores(_) | Self::Decline { .. } => Ok(()),
+            Self::Ping(_) | Self::BatchReply { .. } => Ok(()),
         }
     }
 }
@@ -288,23 +252,11 @@ impl AggregatorMessage {
                 status.peer_round_trips.len() <= MAX_AGGREGATORS.into(),
                 "a status has more than 9 round trips",
             ),
-            Self::Shares(all_shares) => require(
-                all_shares
-                    .iter()
-                    .all(|query| query.shares.len() <= MAX_IDENTIFIERS),
+            Self::Shares(query) => require(
+                query.shares.len() <= MAX_IDENTIFIERS,
                 "a query has more than 8 shares",
             ),
-            Self::Batch(batch) => {
-                require(
-                    batch.labels.len() == batch.sealed_tokens.len()
-                        && batch.labels.len() <= MAX_BATCH_TOKENS,
-                    "a batch needs one label for each of at most 8192 tokens",
-                )?;
-                require(
-                    batch.labels.is_sorted_by(|left, right| left < right),
-                    "a batch's labels must be strictly ascending",
-                )
-            }
+            Self::Batch(request) => request.validate(),
             Self::Evaluated { .. } | Self::Rejected { .. } => Ok(()),
         }
     }

@@ -1,27 +1,33 @@
-//! The wire format between organizations: one postcard-encoded [`Message`] in each frame.
+//! The wire format of the query protocol: each frame is a sequence of postcard-encoded [`Message`]s.
 
+mod batch;
 mod member_link;
 mod outbox;
 mod packed;
 mod peer_link;
+mod sibling_link;
 
-use bytes::Bytes;
 use nilhaven_manifest::{MAX_MEMBER_NODES, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use batch::*;
 pub use member_link::*;
 pub use outbox::*;
 pub use peer_link::*;
+pub use sibling_link::*;
 
 /// The ALPN name of this wire format. Nodes with different names do not connect.
-pub const WIRE_PROTOCOL: &str = "nilhaven-query/2";
+pub const WIRE_PROTOCOL: &str = "nilhaven-query/3";
 
-/// The longest frame to or from a member node, other than a manifest. It holds the shares of the
-/// largest accept, at under 100 bytes for each query. Decoding can take 50 times a frame's size.
-const MAX_MEMBER_LINK_BYTES: usize = 128 * MAX_BATCH_TOKENS;
+/// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
+/// message's size.
+const MAX_MEMBER_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of an encoded [`Message::Manifest`].
 const MANIFEST_TAG: u8 = 4;
 
+const _: () = assert!(
+    (nilhaven_standby::WORD_BYTES_PER_TOKEN + 5) * MAX_BATCH_TOKENS < MAX_MEMBER_MESSAGE_BYTES
+);
 const _: () = assert!(MAX_MEMBER_NODES as u32 <= NodeBits::BITS);
 
 /// Any message, grouped by the roles that may send and receive it.
@@ -37,6 +43,8 @@ pub enum Message {
     Acceptor(AcceptorMessage),
     /// Between any two linked nodes.
     Manifest(ManifestMessage),
+    /// Between two nodes of one member.
+    Sibling(SiblingMessage),
 }
 
 /// Spreads signed manifests.
@@ -48,7 +56,7 @@ pub enum ManifestMessage {
         version: u32,
     },
     /// A signed manifest file.
-    Signed(Bytes),
+    Signed(bytes::Bytes),
 }
 
 /// Why a peer's frame was refused.
@@ -71,22 +79,50 @@ pub enum MessageError {
 }
 
 impl Message {
-    /// Encodes the message as one frame.
-    pub fn encode(&self) -> Bytes {
-        // `Bytes` takes over a vector without spare capacity with no further allocation.
-        encode_with_prefix(self, 0).into()
+    /// Encodes the message as a frame of its own.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_with_prefix(self, 0)
     }
 
-    /// Decodes `frame`, and checks its limits and that `sender` may send it to `receiver`.
-    pub fn decode(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Result<Self, MessageError> {
+    fn append_to(&self, frame: &mut Vec<u8>) {
+        frame.reserve(postcard::serialized_size(self).expect("a message is serializable"));
+        postcard::to_extend(self, frame).expect("a message is serializable");
+    }
+
+    /// Decodes the messages of `frame`, and checks their limits and that `sender` may send them to
+    /// `receiver`. An error is the last item.
+    pub fn decode_frame(
+        sender: NodeId,
+        receiver: NodeId,
+        mut frame: &[u8],
+    ) -> impl Iterator<Item = Result<Self, MessageError>> {
+        std::iter::from_fn(move || {
+            let bytes = Some(std::mem::take(&mut frame)).filter(|bytes| !bytes.is_empty())?;
+            Some(
+                Self::decode_first(sender, receiver, bytes).map(|(message, length)| {
+                    frame = &bytes[length..];
+                    message
+                }),
+            )
+        })
+    }
+
+    /// Returns the first message of `bytes` with its length.
+    fn decode_first(
+        sender: NodeId,
+        receiver: NodeId,
+        bytes: &[u8],
+    ) -> Result<(Self, usize), MessageError> {
         let is_member_link = [sender, receiver]
             .iter()
             .any(|node| matches!(node, NodeId::Member { .. }));
-        require(
-            !is_member_link || frame.len() <= MAX_MEMBER_LINK_BYTES || frame[0] == MANIFEST_TAG,
-            "a frame to or from a member node exceeds 1 MiB",
-        )?;
-        let message: Self = postcard::from_bytes_exact(frame)
+        if is_member_link && bytes[0] != MANIFEST_TAG {
+            require(
+                bytes.len() <= FULL_FRAME_BYTES + MAX_MEMBER_MESSAGE_BYTES,
+                "a frame to or from a member node exceeds 1152 KiB",
+            )?;
+        }
+        let (message, rest): (Self, _) = postcard::take_from_bytes(bytes)
             .map_err(|error| MessageError::Malformed(error.to_string()))?;
         if !message.is_permitted(sender, receiver) {
             return Err(MessageError::WrongRole { sender, receiver });
@@ -97,8 +133,9 @@ impl Message {
             Self::Coordinator(message) => message.validate(),
             Self::Acceptor(message) => message.validate(),
             Self::Manifest(_) => Ok(()),
+            Self::Sibling(message) => message.validate(),
         }?;
-        Ok(message)
+        Ok((message, bytes.len() - rest.len()))
     }
 
     fn is_permitted(&self, sender: NodeId, receiver: NodeId) -> bool {
@@ -107,6 +144,9 @@ impl Message {
             (Self::Member(_), Member { node, .. }, Aggregator { .. }) => node < MAX_MEMBER_NODES,
             (Self::Aggregator(_), Aggregator { .. }, Member { .. }) | (Self::Manifest(_), ..) => {
                 true
+            }
+            (Self::Sibling(_), Member { member, .. }, Member { member: local, .. }) => {
+                member == local
             }
             (
                 _,
@@ -153,5 +193,6 @@ wrap_messages!(
     Aggregator(AggregatorMessage),
     Coordinator(CoordinatorMessage),
     Acceptor(AcceptorMessage),
-    Manifest(ManifestMessage)
+    Manifest(ManifestMessage),
+    Sibling(SiblingMessage)
 );

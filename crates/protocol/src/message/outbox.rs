@@ -1,69 +1,51 @@
-//! The output of a state machine.
+//! Gathers the messages for each link into one frame.
 
-use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+
 use nilhaven_manifest::NodeId;
 
 use super::Message;
+use crate::time::Micros;
 
-/// How long a frame may wait for others on its link, so that they share one packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    /// Not at all.
-    Immediate,
-    /// For the node's write interval, which is 0 unless the node is busy.
-    Paced,
-    /// For several write intervals: the receiver needs it only if another sender is late.
-    Spare,
-}
+/// The size from which a frame takes no more messages.
+pub(super) const FULL_FRAME_BYTES: usize = 128 << 10;
 
-impl Urgency {
-    /// Returns how many write intervals a frame may wait.
-    pub fn get_interval_count(self) -> u64 {
-        match self {
-            Self::Immediate => 0,
-            Self::Paced => 1,
-            Self::Spare => 5,
-        }
-    }
-}
-
-/// One encoded message.
+/// One or more encoded messages.
 #[derive(Debug)]
-pub struct OutgoingFrame {
-    /// It may be the local node.
+pub struct Frame {
+    /// The receiver.
     pub destination: NodeId,
-    /// See [`Message::encode`].
-    pub bytes: Bytes,
-    /// How long the frame may wait.
-    pub urgency: Urgency,
+    /// See [`Message::decode_frame`].
+    pub bytes: Vec<u8>,
 }
 
-/// The frames that a state machine wants sent.
-///
-/// Links may lose, delay, reorder and duplicate frames without affecting safety.
+#[derive(Debug)]
+struct OpenFrame {
+    bytes: Vec<u8>,
+    /// The earliest time by which one of the messages must leave.
+    send_by: Micros,
+}
+
+/// The messages that a node has yet to send. A message with slack waits for the link's next frame,
+/// so that the two share a packet.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    /// In sending order.
-    pub frames: Vec<OutgoingFrame>,
+    open: BTreeMap<NodeId, OpenFrame>,
+    closed: VecDeque<Frame>,
+    /// See [`Self::release_frames`].
+    release_time: Option<Micros>,
 }
 
 impl Outbox {
-    /// Queues `message` for `destination`.
+    /// Queues `message` for the current step's frame to `destination`.
     pub fn send(&mut self, destination: NodeId, message: impl Into<Message>) {
-        self.send_with_urgency(destination, message, Urgency::Immediate);
+        self.send_by(destination, message, 0);
     }
 
-    /// Queues `message`, which may wait as `urgency` says.
-    pub fn send_with_urgency(
-        &mut self,
-        destination: NodeId,
-        message: impl Into<Message>,
-        urgency: Urgency,
-    ) {
-        self.frames.push(OutgoingFrame {
-            destination,
-            bytes: message.into().encode(),
-            urgency,
+    /// Queues `message`, which may wait until the monotonic time `send_by`.
+    pub fn send_by(&mut self, destination: NodeId, message: impl Into<Message>, send_by: Micros) {
+        self.extend_frame(destination, send_by, |bytes| {
+            message.into().append_to(bytes)
         });
     }
 
@@ -73,18 +55,114 @@ impl Outbox {
         destinations: impl IntoIterator<Item = NodeId>,
         message: impl Into<Message>,
     ) {
-        let bytes = message.into().encode();
+        let encoded = message.into().encode();
         for destination in destinations {
-            self.send_encoded(destination, bytes.clone());
+            self.extend_frame(destination, 0, |bytes| bytes.extend_from_slice(&encoded));
         }
     }
 
-    /// Queues the result of [`Message::encode`] for `destination`.
-    pub fn send_encoded(&mut self, destination: NodeId, bytes: Bytes) {
-        self.frames.push(OutgoingFrame {
-            destination,
-            bytes,
-            urgency: Urgency::Immediate,
+    /// Takes over the messages of `other`.
+    pub fn append(&mut self, mut other: Self) {
+        self.closed.append(&mut other.closed);
+        for (destination, frame) in other.open {
+            self.extend_frame(destination, frame.send_by, |bytes| {
+                if bytes.is_empty() {
+                    *bytes = frame.bytes;
+                } else {
+                    bytes.extend_from_slice(&frame.bytes);
+                }
+            });
+        }
+    }
+
+    fn extend_frame(
+        &mut self,
+        destination: NodeId,
+        send_by: Micros,
+        extend: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let frame = self.open.entry(destination).or_insert(OpenFrame {
+            bytes: Vec::new(),
+            send_by,
         });
+        if frame.bytes.len() >= FULL_FRAME_BYTES {
+            let bytes = std::mem::take(&mut frame.bytes);
+            self.closed.push_back(Frame { destination, bytes });
+        }
+        frame.send_by = frame.send_by.min(send_by);
+        extend(&mut frame.bytes);
+    }
+
+    /// Lets [`Self::pop_frame`] return the frames that must leave by `time`. Until it is next called, they
+    /// still take messages.
+    pub fn release_frames(&mut self, time: Micros) {
+        self.release_time = Some(time);
+    }
+
+    fn close_due_frames(&mut self, time: Micros) {
+        let due = self.open.extract_if(.., |_, frame| frame.send_by <= time);
+        self.closed
+            .extend(due.map(|(destination, OpenFrame { bytes, .. })| Frame { destination, bytes }));
+    }
+
+    /// Removes the next full or released frame.
+    pub fn pop_frame(&mut self) -> Option<Frame> {
+        if let Some(time) = self.release_time.take() {
+            self.close_due_frames(time);
+        }
+        self.closed.pop_front()
+    }
+
+    /// Removes the oldest frame for `destination`, due or not.
+    pub fn pop_frame_for(&mut self, destination: NodeId) -> Option<Vec<u8>> {
+        match self
+            .closed
+            .iter()
+            .position(|frame| frame.destination == destination)
+        {
+            Some(index) => self.closed.remove(index).map(|frame| frame.bytes),
+            None => self.open.remove(&destination).map(|frame| frame.bytes),
+        }
+    }
+
+    /// Returns every frame, due or not.
+    pub fn into_frames(mut self) -> Vec<Frame> {
+        self.close_due_frames(Micros::MAX);
+        self.closed.into()
+    }
+
+    /// Returns when the next open frame is due.
+    pub fn get_timeout(&self) -> Micros {
+        let times = self.open.values().map(|frame| frame.send_by);
+        times.min().unwrap_or(Micros::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::ManifestMessage;
+
+    #[test]
+    fn a_message_with_slack_leaves_with_the_next_frame_or_when_it_is_due() {
+        let [first, second] = [0, 1].map(|aggregator| NodeId::Aggregator {
+            aggregator,
+            committee: 0,
+        });
+        let message = Message::from(ManifestMessage::Fetch { version: 7 });
+        let mut outbox = Outbox::default();
+        outbox.send_by(first, message.clone(), 50);
+        outbox.send_by(second, message.clone(), 60);
+        outbox.send(first, message.clone());
+        outbox.release_frames(10);
+        let frame = outbox.pop_frame().unwrap();
+        assert_eq!(
+            (frame.destination, frame.bytes),
+            (first, message.encode().repeat(2))
+        );
+        assert!(outbox.pop_frame().is_none());
+        assert_eq!(outbox.get_timeout(), 60);
+        outbox.release_frames(60);
+        assert_eq!(outbox.pop_frame().unwrap().destination, second);
     }
 }

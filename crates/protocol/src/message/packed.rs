@@ -1,7 +1,7 @@
 //! Serializes a vector of fixed-width values as one byte string, which is copied in bulk. Serde's
 //! default visits every byte of an array separately.
 
-use nilhaven_crypto::sharing::{FieldElement, Lanes};
+use nilhaven_crypto::sharing::FieldElement;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
@@ -25,22 +25,22 @@ fn cast_bytes<T: FromBytes + Immutable + Unaligned, E: de::Error>(bytes: &[u8]) 
     })
 }
 
-/// For lanes, whose field elements are range-checked.
-pub mod lanes {
+/// For field elements, which are range-checked.
+pub mod field_elements {
     use super::*;
 
     pub use super::serialize;
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Lanes>, D::Error> {
-        let encoded: &[[[u8; 4]; 2]] = cast_bytes(Deserialize::deserialize(deserializer)?)?;
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<FieldElement>, D::Error> {
+        let encoded: &[[u8; 4]] = cast_bytes(Deserialize::deserialize(deserializer)?)?;
         // Neither loop exits early, so both are vectorized.
-        let values = encoded.as_flattened().iter();
-        if values.map(|bytes| u32::from_le_bytes(*bytes)).max() >= Some(FieldElement::MODULUS) {
+        let values = encoded.iter().map(|bytes| u32::from_le_bytes(*bytes));
+        if values.clone().max() >= Some(FieldElement::MODULUS) {
             return Err(de::Error::custom("field element is not below 2^31 - 1"));
         }
-        let decode = |bytes| FieldElement::new(u32::from_le_bytes(bytes));
-        let decode_lanes = |&[first, second]: &[_; 2]| [decode(first), decode(second)];
-        Ok(encoded.iter().map(decode_lanes).collect())
+        Ok(values.map(FieldElement::new).collect())
     }
 }
 
@@ -81,29 +81,28 @@ mod tests {
     #[derive(Debug, PartialEq, Deserialize)]
     struct Vectors(
         #[serde(with = "super")] Vec<Label>,
-        #[serde(with = "lanes")] Vec<Lanes>,
+        #[serde(with = "field_elements")] Vec<FieldElement>,
     );
 
     fn decode_vectors(label_bytes: usize, values: &[u32]) -> Option<Vectors> {
-        let lanes: Vec<u8> = values
+        let elements: Vec<u8> = values
             .iter()
             .flat_map(|value| value.to_le_bytes())
             .collect();
-        let frame = postcard::to_vec(&(vec![7_u8; label_bytes], lanes)).unwrap();
+        let frame = postcard::to_vec(&(vec![7_u8; label_bytes], elements)).unwrap();
         postcard::from_bytes_exact(&frame).ok()
     }
 
     #[test]
     fn partial_values_and_unreduced_field_elements_are_rejected() {
         let largest = FieldElement::MODULUS - 1;
-        let lanes = [1, largest].map(FieldElement::new);
+        let elements = [1, largest].map(FieldElement::new);
         assert_eq!(
             decode_vectors(16, &[1, largest]),
-            Some(Vectors(vec![Label([7; 16])], vec![lanes]))
+            Some(Vectors(vec![Label([7; 16])], elements.into()))
         );
         assert_eq!(decode_vectors(0, &[]), Some(Vectors(vec![], vec![])));
         assert_eq!(decode_vectors(17, &[1, 2]), None);
-        assert_eq!(decode_vectors(16, &[1, 2, 3]), None);
         assert_eq!(decode_vectors(16, &[1, 2, largest + 1, 3]), None);
         assert_eq!(decode_vectors(16, &[1, u32::MAX]), None);
     }

@@ -1,9 +1,11 @@
 //! Messages between aggregator nodes. Only those of a handover cross between committees.
 
+use std::sync::Arc;
+
 use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, Submit, require};
+use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, ShareSlacks, Submit, require};
 use crate::decision_store::BucketDigest;
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
@@ -26,7 +28,7 @@ pub enum AcceptorMessage {
     /// Paxos phase 1a.
     Prepare(Prepare),
     /// Paxos phase 2a; hop 6.
-    Accept(Accept),
+    Accept(Arc<Accept>),
     /// One round of the sender's recovery.
     RecoveryRequest {
         /// Random for each request, so that no earlier reply can answer it.
@@ -56,14 +58,25 @@ pub struct Heartbeat {
     pub manifest_version: u32,
     /// Whether the sender's acceptor votes.
     pub is_voting: bool,
-    /// Whether the sender hears no quorum, and so cannot finish the queries that it has prepared.
+    /// Whether the sender is cut off from a quorum or from many members, and so cannot finish its queries.
     pub is_isolated: bool,
     /// Whether the sender has seen no recent query, and so sends fewer heartbeats.
     pub is_idle: bool,
     /// The highest epoch that the sender knows to be synced on a quorum.
     pub usable_epoch: u32,
-    /// How long each absent member has been absent, for a peer that started more recently.
-    pub absences: Vec<(MemberId, Micros)>,
+    /// How many members the sender reaches.
+    pub reach: Reach,
+}
+
+/// How many members an aggregator node reaches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The members with a connected node that is ready.
+    pub linked_count: u16,
+    /// Those among them that answer batches as promptly as the others.
+    pub responsive_count: u16,
+    /// The members that are linked, or whose holders can answer for them.
+    pub countable_count: u16,
 }
 
 /// Queries that the receiver takes over if the sender fails.
@@ -135,13 +148,11 @@ pub struct Accept {
     pub proposal: Proposal,
     /// For each entry, the nodes of its member that wait for shares.
     pub gateways: Vec<NodeBits>,
-    /// For each entry, the acceptors that send them shares promptly. The others' may wait.
-    pub share_senders: Vec<NodeBits>,
+    /// For each entry, how long its shares may wait.
+    pub share_slacks: Vec<ShareSlacks>,
     /// Seeds the sharing of zero that keeps this ballot's shares from combining with another's.
     /// It never reaches a gateway or a disk.
     pub zero_seed: [u8; 32],
-    /// Whether the members have only just answered, so that the set says who is absent now.
-    pub is_new: bool,
     /// The sender's monotonic clock in milliseconds, modulo 2^16.
     pub proposed_at_ms: u16,
 }
@@ -213,6 +224,15 @@ fn validate_value(basis: &Basis, entries: &[Entry]) -> Result<(), MessageError> 
                 scoring.answered.iter().count() == scoring.nonces.len(),
                 "a value needs one nonce for each member that answered",
             )?;
+            let mut owners = scoring
+                .covers
+                .iter()
+                .map(|cover| usize::from(cover.owner_index));
+            require(
+                owners.clone().is_sorted_by(|left, right| left < right)
+                    && !owners.any(|owner| scoring.answered.contains(owner)),
+                "a value must not count a member twice",
+            )?;
             1..=MAX_IDENTIFIERS
         }
     };
@@ -283,13 +303,13 @@ impl AcceptorMessage {
         match self {
             Self::Accept(accept) => {
                 require(
-                    [accept.gateways.len(), accept.share_senders.len()]
+                    [accept.gateways.len(), accept.share_slacks.len()]
                         == [accept.proposal.entries.len(); 2],
-                    "an accept needs the gateways and share senders of each entry",
+                    "an accept needs the gateways and share slacks of each entry",
                 )?;
                 require(
                     accept.proposal.entries.len() <= MAX_BATCH_TOKENS,
-                    "an accept has more than 8192 entries",
+                    "an accept has more than 2048 entries",
                 )?;
                 validate_proposal(&accept.proposal)
             }

@@ -128,8 +128,7 @@ impl AuditLog {
     }
 
     fn add_usage(&mut self, node: &Node, manifest: &Manifest) {
-        let mut all_usage = node.coordinator.lock().quotas.take_usage();
-        all_usage.extend(node.oprf_server.take_usage());
+        let all_usage = node.driver.lock_node().take_usage();
         for (member_id, resource, usage) in all_usage {
             let member = manifest
                 .get_member(member_id)

@@ -30,18 +30,28 @@ impl Node {
             .position
             .find_routing_entry(&versions.get_newest().manifest)
             .is_some();
-        let acceptor = *self.acceptor.state.lock();
-        if let Some(error) = &*self.acceptor.disk_error.lock() {
+        let acceptor = self
+            .driver
+            .lock_node()
+            .get_coordinator()
+            .get_acceptor_state();
+        if let Some(error) = &self.disk.lock().error {
             reasons.push(format!("the decision store failed: {error}"));
         } else if acceptor.is_in_handover {
             reasons.push("the acceptor waits for the handover from older committees".to_owned());
         } else if is_routed && !acceptor.is_voting {
             reasons.push("the acceptor is recovering from its peers".to_owned());
         }
-        if is_routed && !self.coordinator.lock().is_coordinating(read_monotonic()) {
+        if is_routed
+            && !self
+                .driver
+                .lock_node()
+                .get_coordinator()
+                .is_coordinating(read_monotonic())
+        {
             reasons.push("no quorum of voting aggregators is reachable".to_owned());
         }
-        if !self.oprf_server.is_key_share_correct {
+        if !self.is_key_share_correct {
             reasons.push("the OPRF key share does not match the manifest".to_owned());
         }
         reasons
@@ -53,10 +63,11 @@ impl Node {
             .filter(|(aggregator, _)| *aggregator != self.position.aggregator)
             .map(|(aggregator, entry)| {
                 let peer = self
-                    .coordinator
-                    .lock()
+                    .driver
+                    .lock_node()
+                    .get_coordinator()
                     .get_peer_health(aggregator, read_monotonic());
-                let endpoint = self.network.get_endpoint();
+                let endpoint = self.driver.network.get_endpoint();
                 let node = self.position.get_node(aggregator);
                 AggregatorLink {
                     name: entry.name.clone(),
@@ -79,7 +90,8 @@ impl Node {
             .zip(&consortium.cohort_indices);
         members
             .map(|(member, &cohort_index)| {
-                let coordinator = self.coordinator.lock();
+                let state = self.driver.lock_node();
+                let coordinator = state.get_coordinator();
                 let health = coordinator.get_member_health(member.id, read_monotonic());
                 MemberHealth {
                     id: member.id.0,
@@ -116,7 +128,7 @@ impl NodeBackend for Node {
             members: self.list_member_health(consortium),
             ..self
                 .manifests
-                .create_status(&self.network, self.list_not_ready_reasons())
+                .create_status(&self.driver.network, self.list_not_ready_reasons())
         }
     }
 
@@ -129,7 +141,7 @@ impl NodeBackend for Node {
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
-        self.network.set_injection(&injection)
+        self.driver.network.set_injection(&injection)
     }
 }
 
@@ -140,7 +152,7 @@ impl AggregatorBackend for Node {
         to_ms: u64,
     ) -> impl Stream<Item = Result<DecisionRecord, Unavailable>> + Send + 'static {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(EXPORT_QUEUE_CAPACITY);
-        let reader = self.acceptor.reader.lock().clone();
+        let reader = self.disk.lock().reader.clone();
         let versions = self.manifests.get_versions();
         tokio::task::spawn_blocking(move || {
             let Some(reader) = reader else {
@@ -178,6 +190,8 @@ fn create_record(
         .scoring
         .iter()
         .flat_map(|scoring| scoring.answered.iter());
+    let covers = basis.scoring.iter().flat_map(|scoring| &scoring.covers);
+    let get_id = |index: u16| Some(members.get(usize::from(index))?.id.0);
     Ok(DecisionRecord {
         ballot: [ballot.epoch.into(), ballot.round, ballot.incarnation],
         manifest_version,
@@ -188,7 +202,14 @@ fn create_record(
         answered: answered
             .filter_map(|index| Some(members.get(index)?.id.0))
             .collect(),
-        covered: Vec::new(),
+        covered: covers
+            .filter_map(|cover| {
+                Some(nilhaven_api::Cover {
+                    owner: get_id(cover.owner_index)?,
+                    key_holder: get_id(cover.key_holder_index)?,
+                })
+            })
+            .collect(),
         queries: entries
             .iter()
             .map(|entry| (entry.key.member.0, Uuid::from_bytes(entry.key.query_id.0)))

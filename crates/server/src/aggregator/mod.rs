@@ -1,10 +1,9 @@
-//! The aggregator node: connects the OPRF server, coordinator and acceptor to sockets and a disk.
+//! The aggregator node: connects its state machine to sockets and a disk.
 
-mod acceptor_thread;
 mod audit;
 mod backend;
+mod decision_disk;
 mod node;
-mod oprf_server;
 
 use std::sync::Arc;
 
@@ -17,15 +16,10 @@ use crate::aggregator::node::Node;
 /// Runs an aggregator node until SIGTERM or SIGINT.
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(
-        config.get_worker_threads(),
-        tuning.aggregator_wake_interval_us,
-        &tuning,
-    )?
-    .block_on(async {
+    build_runtime(config.get_worker_threads())?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;
-        let node = Node::start(&config, tuning)?;
+        let node = Node::start(&config, &tuning)?;
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "aggregator node started");
         AuditLog::new(config.data_dir.join("audit"))

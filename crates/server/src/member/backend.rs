@@ -1,32 +1,30 @@
 //! The member node as its HTTP server sees it.
 
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
 use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
-    AggregatorLink, Injection, ManifestReceipt, NodeStatus, ReportOutcome, StoreState, ValidReport,
+    AggregatorLink, Injection, ManifestReceipt, NodeStatus, RefusalCause, ReportOutcome,
+    StoreState, ValidReport,
 };
 use nilhaven_http::{
     InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
     ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::member::{AggregatorNode, Gateway, KeyState};
+use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
+use nilhaven_protocol::time::MILLISECOND;
 
 use crate::member::node::Node;
 use crate::member::reports::convert_record;
 
 impl Node {
     fn list_not_ready_reasons(&self) -> Vec<String> {
-        let (has_quorums, is_announced) = self.exchange.read_gateway(|gateway| {
-            (
-                gateway.has_quorums(read_clocks()),
-                gateway.is_responder_ready(),
-            )
-        });
+        let has_quorums = self.driver.lock_node().has_quorums(read_clocks());
+        let is_announced = self.driver.lock_node().is_responder_ready();
         let mut reasons = Vec::new();
         if !has_quorums {
             reasons.push(
@@ -57,13 +55,12 @@ impl Node {
     }
 }
 
-fn list_aggregator_links(gateway: &Gateway, network: &Network) -> Vec<AggregatorLink> {
+fn list_aggregator_links(state: &MemberNode, network: &Network) -> Vec<AggregatorLink> {
     let mut links = Vec::new();
-    for (aggregator, entry) in (0..).zip(&gateway.get_versions().get_newest().manifest.aggregators)
-    {
+    for (aggregator, entry) in (0..).zip(&state.get_versions().get_newest().manifest.aggregators) {
         for committee in 0..entry.addresses.len() as u8 {
-            let health = gateway.get_link_health(
-                AggregatorNode {
+            let health = state.get_link_health(
+                AggregatorAddress {
                     committee,
                     aggregator,
                 },
@@ -96,17 +93,16 @@ impl NodeBackend for Node {
     async fn get_status(&self) -> NodeStatus {
         let versions = self.manifests.get_versions();
         let entry = versions.get_newest().manifest.get_member(self.member);
+        let aggregators = list_aggregator_links(&self.driver.lock_node(), &self.driver.network);
         NodeStatus {
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
-            aggregators: self
-                .exchange
-                .read_gateway(|gateway| list_aggregator_links(gateway, &self.exchange.network)),
-            decline_cause: self.responder.get_decline_cause(),
+            aggregators,
+            decline_cause: self.declines.lock().get_recent_cause(read_monotonic()),
             store: Some(self.get_store_state()),
             ..self
                 .manifests
-                .create_status(&self.exchange.network, self.list_not_ready_reasons())
+                .create_status(&self.driver.network, self.list_not_ready_reasons())
         }
     }
 
@@ -119,21 +115,25 @@ impl NodeBackend for Node {
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
-        self.exchange.network.set_injection(&injection)?;
-        let scoring_delay = Duration::from_millis(injection.scoring_delay_ms.into());
-        self.responder.scorer.set_extra_delay(scoring_delay);
+        self.driver.network.set_injection(&injection)?;
+        let delay = u64::from(injection.scoring_delay_ms) * MILLISECOND;
+        self.responder.extra_delay.store(delay, Ordering::Relaxed);
         Ok(())
     }
 }
 
 impl MemberBackend for Node {
     fn get_unix_ms(&self) -> u64 {
-        self.exchange
-            .read_gateway(|gateway| gateway.get_committee_unix_ms(read_clocks()))
+        self.driver.lock_node().get_committee_unix_ms(read_clocks())
     }
 
     fn get_member_secret(&self) -> [u8; 32] {
         *self.fingerprint_key.as_bytes()
+    }
+
+    fn check_admission(&self) -> Option<QueryOutcome> {
+        let is_admitted = self.driver.update_node(MemberNode::admit_query);
+        (!is_admitted).then(|| self.create_refusal(RefusalCause::Overloaded))
     }
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {

@@ -1,16 +1,12 @@
-//! The member node: connects the gateway and the responder to sockets, the store and the scorer.
+//! The member node: connects its state machine to sockets and the store.
 
-mod admission;
 mod backend;
-mod exchange;
-mod fresh_start;
+mod declines;
+mod levels;
 mod node;
-mod oprf_client;
 mod query;
 mod reports;
-mod responder;
-mod token_cache;
-mod tokenizer;
+mod waiters;
 
 use std::sync::Arc;
 
@@ -22,15 +18,10 @@ use crate::member::node::Node;
 /// Runs a member node until SIGTERM or SIGINT, and then drains it.
 pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
-    build_runtime(
-        config.worker_threads,
-        tuning.member_wake_interval_us,
-        &tuning,
-    )?
-    .block_on(async {
+    build_runtime(config.worker_threads)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         nilhaven_identifier::warm_up();
-        let node = Node::start(&config, tuning)?;
+        let node = Node::start(&config, &tuning)?;
         node.wait_for_start().await;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;

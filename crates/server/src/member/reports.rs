@@ -1,17 +1,13 @@
 //! Tokenizes reports and passes them to the replicated store.
 
-use crate::clock::read_monotonic;
 use nilhaven_api::{ReportOutcome, ValidReport};
 use nilhaven_http::{ReportError, SavedReport};
-use nilhaven_identifier::NormalizedIdentifier;
+
 use nilhaven_protocol::message::{Allowance, Rejection};
-use nilhaven_protocol::time::{Micros, SECOND};
+
 use nilhaven_store::{ReportRecord, StoredReport};
 
 use crate::member::node::Node;
-
-/// How long the tokenization of one batch of reports may take.
-const TOKENIZATION_TIMEOUT: Micros = 8 * SECOND;
 
 impl Node {
     /// Saves `reports`, and returns once three nodes hold them durably.
@@ -20,14 +16,9 @@ impl Node {
         reports: Vec<ValidReport>,
         allowance: Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let timeout_at = read_monotonic() + TOKENIZATION_TIMEOUT;
-        let identifiers: Vec<NormalizedIdentifier> = reports
-            .iter()
-            .flat_map(|report| report.identifiers.iter().cloned())
-            .collect();
+        let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
         let tokens = self
-            .tokenizer
-            .get_report_tokens(&identifiers, allowance, timeout_at)
+            .tokenize_identifiers(identifiers, allowance)
             .await
             .map_err(|rejection| match rejection {
                 Rejection::QuotaExceeded => ReportError::QuotaExceeded,

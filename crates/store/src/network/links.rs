@@ -112,7 +112,7 @@ impl Drop for PendingCall<'_> {
 /// This node's links to the other nodes of its member.
 pub(crate) struct Links {
     local: u8,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     router: Arc<Router>,
     next_call_id: AtomicU64,
 }

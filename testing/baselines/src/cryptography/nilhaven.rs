@@ -4,7 +4,7 @@ use anyhow::ensure;
 use nilhaven_crypto::oprf::{Client, CombinedKey, KeyShare, Verification};
 use nilhaven_crypto::sealing::SealingKey;
 use nilhaven_crypto::sharing::{
-    AggregatorSeeds, FieldElement, Lanes, MemberSeeds, Nonce, derive_zero_share, reconstruct,
+    AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, Token, dkg};
 use rand::RngExt;
@@ -79,27 +79,33 @@ impl Nilhaven {
                 "unsealing returned a wrong token"
             );
             let nonce = Nonce::generate(rng);
-            let mut lanes: Vec<Lanes> = member_values
+            let mut masked_values: Vec<FieldElement> = member_values
                 .iter()
-                .map(|&value| [FieldElement::new(value), FieldElement::ZERO])
+                .map(|&value| FieldElement::new(value))
                 .collect();
-            seeds.add_masks(&digest, nonce, &labels, &mut lanes);
+            seeds.add_masks(&digest, nonce, &labels, &mut masked_values);
             masked_sums
                 .iter_mut()
-                .zip(lanes)
-                .for_each(|(sum, lanes)| *sum += lanes[0]);
+                .zip(masked_values)
+                .for_each(|(sum, value)| *sum += value);
             nonces.push(nonce);
         }
 
         let mut shares = vec![Vec::new(); tokens.len()];
-        let mut mask_shares = vec![Lanes::default(); tokens.len()];
+        let mut mask_shares = vec![FieldElement::default(); tokens.len()];
         for (aggregator, all_seeds) in (0..).zip(&self.aggregator_seeds) {
             let mut sums = masked_sums.clone();
             for (seeds, &nonce) in all_seeds.iter().zip(&nonces) {
-                seeds.derive_mask_shares(&digest, nonce, &labels, &mut mask_shares);
+                seeds.derive_mask_shares(
+                    &digest,
+                    nonce,
+                    &labels,
+                    MaskHalf::First,
+                    &mut mask_shares,
+                );
                 sums.iter_mut()
                     .zip(&mask_shares)
-                    .for_each(|(sum, lanes)| *sum -= lanes[0]);
+                    .for_each(|(sum, mask)| *sum -= *mask);
             }
             for ((shares, sum), label) in shares.iter_mut().zip(sums).zip(&labels) {
                 shares.push((

@@ -34,7 +34,8 @@ pub fn run_node(config_path: &Path, topology_path: &Path) -> anyhow::Result<()> 
     let (connector, acceptor) = tls::create_tls_endpoints(config.load_identity()?.tls, manifest)?;
     let responder = Arc::new(Responder::new(&config, &topology)?);
 
-    build_runtime(1, topology.options.wake_interval_us, &Default::default())?.block_on(async {
+    nilhaven_server::set_wake_interval(topology.options.wake_interval_us.into());
+    build_runtime(1)?.block_on(async {
         let grpc_listener = TcpListener::bind(config.store.listen).await?;
         let http_listener = TcpListener::bind(config.http.listen).await?;
         let gateway = Gateway::start(&config, &topology, manifest, &connector);

@@ -3,7 +3,7 @@
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
-use nilhaven_protocol::member::AggregatorNode;
+use nilhaven_protocol::member::AggregatorAddress;
 use nilhaven_protocol::message::{NodeBits, Outbox, Submit};
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::time::Micros;
@@ -136,7 +136,7 @@ impl Cluster {
     }
 
     /// Lists the links of `node` between a running member node and a running aggregator node.
-    fn list_member_links(&self, node: NodeId) -> Vec<(NodeId, AggregatorNode)> {
+    fn list_member_links(&self, node: NodeId) -> Vec<(NodeId, AggregatorAddress)> {
         let aggregators = self
             .aggregators
             .keys()
@@ -144,7 +144,7 @@ impl Cluster {
         itertools::iproduct!(self.members.keys(), aggregators)
             .filter(|&(member, aggregator)| *member == node || *aggregator == node)
             .filter_map(|(&member, &aggregator)| {
-                Some((member, AggregatorNode::from_node_id(aggregator)?))
+                Some((member, AggregatorAddress::from_node_id(aggregator)?))
             })
             .collect()
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::aggregator::Position;
-use nilhaven_protocol::member::{AggregatorNode, KeyState, Outcome};
+use nilhaven_protocol::member::{AggregatorAddress, KeyState, Outcome};
 use nilhaven_protocol::message::{
     AcceptorMessage, AggregatorMessage, MemberMessage, Message, Outbox,
 };
@@ -291,7 +291,7 @@ impl Cluster {
         match event {
             Event::Frame(frame) => {
                 if let (Some(sender), Message::Aggregator(message)) =
-                    (AggregatorNode::from_node_id(frame.sender), frame.message)
+                    (AggregatorAddress::from_node_id(frame.sender), frame.message)
                 {
                     host.handle_message(sender, message, now, &mut self.checker, &mut outbox);
                 }
@@ -373,7 +373,7 @@ impl Cluster {
             Message::Member(MemberMessage::Evaluate(_)) => statistics.oprf_request_count += 1,
             _ => {}
         }
-        let sender = AggregatorNode::from_node_id(frame.sender);
+        let sender = AggregatorAddress::from_node_id(frame.sender);
         let Some(sender) = sender.filter(|_| self.corruption_probability == 0.0) else {
             return Ok(());
         };

@@ -8,7 +8,8 @@ use nilhaven_cluster::{ClusterFile, NodeInfo};
 use nilhaven_crypto::oprf::Element;
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::message::{
-    AggregatorMessage, Batch, MemberMessage, Message, Submit, WIRE_PROTOCOL,
+    AggregatorMessage, Batch, BatchReply, BatchRequest, MemberMessage, Message, Submit,
+    WIRE_PROTOCOL,
 };
 use nilhaven_transport::Organization;
 use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
@@ -29,15 +30,13 @@ fn read_messages(node: &NodeInfo, direction: Direction) -> anyhow::Result<Vec<(N
             Direction::Sent => (node.node_id, frame.peer),
             Direction::Received => (frame.peer, node.node_id),
         };
-        Ok((
-            frame.peer,
-            Message::decode(sender, receiver, &frame.payload)?,
-        ))
+        let messages = Message::decode_frame(sender, receiver, &frame.payload);
+        Vec::from_iter(messages.map(|message| Ok((frame.peer, message?))))
     };
     let frames = read_frames(node, direction)?.into_iter();
     frames
         .filter(|frame| frame.protocol == WIRE_PROTOCOL)
-        .map(decode_frame)
+        .flat_map(decode_frame)
         .collect()
 }
 
@@ -86,12 +85,15 @@ pub async fn print_views(
         .context("the batch lacks the token")?;
     let mut masked_scores = BTreeMap::new();
     for (sender, message) in &messages {
-        if let Message::Member(MemberMessage::Scores(scores)) = message
-            && scores.batch_id == batch.batch_id
+        if let Message::Member(MemberMessage::BatchReply {
+            batch_id,
+            reply: BatchReply::Scores(scores),
+        }) = message
+            && *batch_id == batch.batch_id
         {
             masked_scores.insert(
                 get_organization_name(file, *sender),
-                scores.masked_values[position][0].value(),
+                scores.values[position].value(),
             );
         }
     }
@@ -146,11 +148,12 @@ fn find_batch(
     let (reporter_index, ..) = super::REPORTS[0];
     for node in &file.members[reporter_index].nodes {
         for (sender, message) in read_messages(node, Direction::Received)? {
-            if let Message::Aggregator(AggregatorMessage::Batch(batch)) = message
+            if let Message::Aggregator(AggregatorMessage::Batch(BatchRequest { batch, .. })) =
+                message
                 && sender == coordinator
                 && batch.sealed_tokens.contains(&submit.sealed_tokens[0])
             {
-                return Ok(Some((node.node_id, batch)));
+                return Ok(Some((node.node_id, Batch::clone(&batch))));
             }
         }
     }
@@ -193,10 +196,8 @@ fn print_querier_view(
 ) -> anyhow::Result<()> {
     let mut shares = BTreeMap::new();
     for (sender, message) in read_messages(gateway, Direction::Received)? {
-        if let Message::Aggregator(AggregatorMessage::Shares(entries)) = message
-            && let Some(entry) = entries
-                .iter()
-                .find(|entry| Uuid::from_bytes(entry.query_id.0) == query_id)
+        if let Message::Aggregator(AggregatorMessage::Shares(entry)) = message
+            && Uuid::from_bytes(entry.query_id.0) == query_id
             && let Some(share) = entry.shares.first()
         {
             shares.insert(get_organization_name(file, sender), share.value());

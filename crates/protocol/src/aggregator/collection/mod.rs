@@ -1,27 +1,25 @@
 //! One batch in flight: builds it, collects the responses, and closes its queries into values.
 
+mod closing;
+mod cover;
 mod requests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::{AggregatorSecrets, MemberId};
+use nilhaven_standby::CoverPlan;
 use smallvec::SmallVec;
 
-use super::absences::Absences;
+use self::cover::CoverProgress;
+use super::node::AggregatorEvent;
+use super::proposer::Proposer;
 use super::responders::Responders;
-use crate::cohort_rule::{ResponderSet, WholeCohorts, select_usable_responses};
 use crate::consortium::Version;
-use crate::member_set::MemberSet;
-use crate::message::{AggregatorMessage, Batch, MemberQuery, Message, Outbox, Scores, Submit};
+use crate::message::{Batch, MaskedValues, MemberQuery, Outbox, StandbyReply};
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
-use crate::time::{MILLISECOND, Micros};
-use crate::tuning::Tuning;
-use crate::value::{Basis, Entry, Scoring};
-
-/// Queries whose cut-offs are this close are closed together, and share one proposal.
-const CLOSING_WINDOW: Micros = 6 * MILLISECOND;
+use crate::time::Micros;
+use crate::timing::MIN_MARGIN;
 
 /// A query that waits for a batch.
 pub(super) struct PendingQuery {
@@ -34,49 +32,47 @@ struct OpenQuery {
     fingerprint: Fingerprint,
     querier_index: usize,
     cut_off: Micros,
+    /// When the query's gateway stops waiting.
+    expires_at: Micros,
     /// The position in the batch of each identifier's token.
     slots: PerIdentifier<u32>,
 }
 
+/// What a batch has asked of one member and its holders, and what they have answered. It is dropped
+/// with the batch: only sums leave the coordinator.
 #[derive(Default)]
 struct MemberProgress {
-    /// The node and sending time of each request.
+    /// The node and sending time of each request for the member's own scores.
     requests: SmallVec<[(u8, Micros); 3]>,
-    is_awaited: bool,
-    /// Dropped with the batch: only sums leave the coordinator.
-    scores: Option<Scores>,
+    scores: Option<MaskedValues>,
+    /// Whether the batch has asked for more than one node's answer.
+    is_hedged: bool,
+    cover: Option<Box<CoverProgress>>,
 }
 
 /// What a batch needs from its coordinator in order to make progress.
 pub(super) struct Context<'a> {
     pub responders: &'a mut Responders,
-    pub absences: &'a Absences,
-    pub tuning: &'a Tuning,
-    /// See [`super::responders::BatchTimes::usual`].
-    pub usual_time: Micros,
-    /// Whether a missing member is known to be at fault, so that a refusal may become final.
+    pub cover_plan: &'a CoverPlan,
+    pub proposer: &'a mut Proposer,
+    /// Whether a majority of aggregators reaches fewer than k members, so that a refusal is final.
     pub may_refuse: bool,
+    /// Whether this node is cut off, so that a gateway should try another coordinator.
+    pub is_isolated: bool,
     pub now: Micros,
     pub outbox: &'a mut Outbox,
+    pub events: &'a mut VecDeque<AggregatorEvent>,
 }
 
-/// Values that share a basis.
-pub(super) type ValueGroup = (Arc<Basis>, Vec<Entry>);
-
 pub(super) struct Collection {
-    batch_id: u64,
+    batch: Arc<Batch>,
     version: Arc<Version<AggregatorSecrets>>,
     pub created_at: Micros,
-    frame: Bytes,
     digest: [u8; 32],
-    token_count: usize,
-    /// Members whose response time is at least this are asked at two nodes from the start.
-    duplication_threshold: Micros,
-    /// Whether a query has found fewer than k responders, so that every response is worth its time.
-    lacks_responders: bool,
     /// Indexed by member index.
     members: Vec<MemberProgress>,
-    awaited_count: usize,
+    /// The members whose scores have not arrived.
+    missing: Vec<usize>,
     /// Sorted by cut-off.
     open: Vec<OpenQuery>,
 }
@@ -86,31 +82,30 @@ impl Collection {
     pub fn new(
         batch_id: u64,
         version: Arc<Version<AggregatorSecrets>>,
-        mut queries: Vec<PendingQuery>,
-        duplication_threshold: Micros,
+        queries: &[PendingQuery],
         unix_ms: u64,
         now: Micros,
     ) -> Self {
         let manifest = &version.consortium.manifest;
-        queries.sort_by_key(|pending| pending.query.submit.cut_off);
         let (mut tokens, mut open) = (Vec::new(), Vec::with_capacity(queries.len()));
         for (query_index, pending) in queries.iter().enumerate() {
-            let key = pending.query.get_key();
-            let Submit {
-                fingerprint,
-                sealed_tokens,
-                cut_off,
-                ..
-            } = &pending.query.submit;
-            let labels = key.derive_labels(fingerprint, manifest.version, sealed_tokens.len());
-            for (position, (label, sealed_token)) in labels.iter().zip(sealed_tokens).enumerate() {
+            let (key, submit) = (pending.query.get_key(), &pending.query.submit);
+            let labels = key.derive_labels(
+                &submit.fingerprint,
+                manifest.version,
+                submit.sealed_tokens.len(),
+            );
+            for (position, (label, sealed_token)) in
+                labels.iter().zip(&submit.sealed_tokens).enumerate()
+            {
                 tokens.push((*label, *sealed_token, query_index, position));
             }
             open.push(OpenQuery {
                 key,
-                fingerprint: *fingerprint,
+                fingerprint: submit.fingerprint,
                 querier_index: pending.querier_index,
-                cut_off: *cut_off,
+                cut_off: submit.cut_off,
+                expires_at: submit.expires_at,
                 slots: smallvec::smallvec![0; labels.len()],
             });
         }
@@ -118,6 +113,7 @@ impl Collection {
         for (slot, &(.., query_index, position)) in (0..).zip(&tokens) {
             open[query_index].slots[position] = slot;
         }
+        open.sort_by_key(|query| query.cut_off);
         let batch = Batch {
             batch_id,
             manifest_version: manifest.version,
@@ -126,19 +122,15 @@ impl Collection {
             sealed_tokens: tokens.iter().map(|token| token.1).collect(),
         };
         Self {
-            batch_id,
             created_at: now,
             digest: batch.compute_digest(&version.consortium.hash),
-            frame: Message::from(AggregatorMessage::Batch(batch)).encode(),
-            token_count: tokens.len(),
-            duplication_threshold,
-            lacks_responders: false,
+            batch: Arc::new(batch),
             members: manifest
                 .members
                 .iter()
                 .map(|_| MemberProgress::default())
                 .collect(),
-            awaited_count: 0,
+            missing: (0..manifest.members.len()).collect(),
             open,
             version,
         }
@@ -148,153 +140,52 @@ impl Collection {
         self.open.is_empty()
     }
 
-    /// Keeps a member's first response. Returns whether a query may now close.
-    pub fn add_scores(&mut self, member: MemberId, scores: Scores) -> bool {
-        let Some(member_index) = self.version.consortium.get_member_index(member) else {
-            return false;
-        };
-        let progress = &mut self.members[member_index];
-        if progress.scores.is_some() || scores.masked_values.len() != self.token_count {
-            return false;
-        }
-        progress.scores = Some(scores);
-        self.awaited_count -= usize::from(std::mem::take(&mut progress.is_awaited));
-        self.awaited_count == 0 || self.lacks_responders
-    }
-
-    /// Sends the requests that are due, and closes the queries for which nothing more can arrive in
-    /// time.
-    pub fn poll(&mut self, context: &mut Context<'_>) -> Vec<ValueGroup> {
-        let next_response_at = self.update_requests(context);
-        if self
-            .open
-            .first()
-            .is_none_or(|query| query.cut_off >= next_response_at)
+    /// Keeps a member's first response.
+    pub fn add_scores(&mut self, member: MemberId, scores: MaskedValues) {
+        if let Some(member_index) = self.version.consortium.get_member_index(member)
+            && scores.values.len() == self.batch.labels.len()
         {
-            return Vec::new();
+            self.members[member_index].scores.get_or_insert(scores);
         }
-        let due_before = next_response_at.saturating_add(CLOSING_WINDOW);
-        self.close_queries(due_before, context)
     }
 
-    /// Closes each query with a cut-off before `due_before` that has k responders, or cannot get them.
-    fn close_queries(&mut self, due_before: Micros, context: &Context<'_>) -> Vec<ValueGroup> {
-        let consortium = &self.version.consortium;
-        let collect_cohorts = |predicate: &dyn Fn(usize, &MemberProgress) -> bool| {
-            let members = self.members.iter().enumerate();
-            let set: MemberSet = members
-                .filter(|(index, progress)| {
-                    progress.scores.is_some() || predicate(*index, progress)
-                })
-                .map(|(index, _)| index)
+    /// Keeps the answer of `holder` for `owner`, if it was asked for one.
+    pub fn add_standby_reply(&mut self, holder: MemberId, owner: MemberId, reply: StandbyReply) {
+        let owner_index = self.version.consortium.get_member_index(owner);
+        let progress = owner_index.map(|index| &mut self.members[index]);
+        if let Some(MemberProgress {
+            cover: Some(cover),
+            scores: None,
+            ..
+        }) = progress
+        {
+            cover.add_reply(holder, reply, self.batch.labels.len());
+        }
+    }
+
+    /// Sends the requests that are due. Closes every query once no more answers are expected, and before
+    /// that those that have reached their cut-off.
+    pub fn poll(&mut self, context: &mut Context<'_>) {
+        self.missing
+            .retain(|&member_index| self.members[member_index].scores.is_none());
+        let (is_waiting, now) = (self.update_requests(context), context.now);
+        if !is_waiting {
+            let queries = std::mem::take(&mut self.open);
+            let unanswered = self.close_queries(queries, context);
+            return self.refuse_queries(&unanswered, context);
+        }
+        // A query whose gateway has given up only serves a retry, and so waits for every member.
+        let is_due = |query: &OpenQuery, time| query.cut_off <= time && now < query.expires_at;
+        let mut overdue = self.open.iter().take_while(|query| query.cut_off <= now);
+        if overdue.any(|query| is_due(query, now)) {
+            // Queries whose cut-offs are close share one proposal.
+            let due = self
+                .open
+                .extract_if(.., |query| is_due(query, now + MIN_MARGIN / 2))
                 .collect();
-            let set = select_usable_responses(consortium, &set, |index| {
-                let member = consortium.manifest.members[index].id;
-                context.absences.get_outage(member, context.now).is_some()
-            });
-            (WholeCohorts::new(consortium, &set), set)
-        };
-        let (cohorts, answered) = collect_cohorts(&|_, _| false);
-        let awaited = std::cell::LazyCell::new(|| {
-            collect_cohorts(&|_, progress| progress.is_awaited && !context.tuning.fixed_cut_off).0
-        });
-        let available = std::cell::LazyCell::new(|| {
-            let members = &consortium.manifest.members;
-            collect_cohorts(&|index, _| {
-                context
-                    .responders
-                    .is_available(members[index].id, context.now)
-            })
-            .0
-        });
-
-        let (mut scored, mut refused) = (Vec::new(), Vec::new());
-        let had_shortfall = self.lacks_responders;
-        for query in std::mem::take(&mut self.open) {
-            if query.cut_off >= due_before {
-                self.open.push(query);
-            } else if let Some(set) = cohorts.select_set(query.querier_index) {
-                scored.push((query, set));
-            } else {
-                self.lacks_responders = true;
-                // Until the cut-off, a stalled member may still answer. After it, a query that
-                // started late waits for the members that are on time: its retry gets a verdict.
-                let possible = if context.now < query.cut_off {
-                    &*available
-                } else {
-                    &*awaited
-                };
-                // The first shortfall leads to more hedges, which the next poll sends.
-                if had_shortfall
-                    && context.may_refuse
-                    && possible.select_set(query.querier_index).is_none()
-                {
-                    refused.push(query.create_entry(PerIdentifier::new()));
-                } else {
-                    self.open.push(query);
-                }
-            }
-        }
-
-        let create_basis = |scoring| {
-            let manifest_version = consortium.manifest.version;
-            Arc::new(Basis {
-                manifest_version,
-                scoring,
-            })
-        };
-        let mut groups = Vec::new();
-        if !refused.is_empty() {
-            groups.push((create_basis(None), refused));
-        }
-        if !scored.is_empty() {
-            let responses = answered
-                .iter()
-                .filter_map(|index| Some((index, self.members[index].scores.as_ref()?)))
-                .collect::<Vec<_>>();
-            let scoring = Scoring {
-                digest: self.digest,
-                answered,
-                nonces: responses.iter().map(|(_, scores)| scores.nonce).collect(),
-            };
-            groups.push((
-                create_basis(Some(scoring)),
-                Self::add_responses(&responses, &cohorts, &scored),
-            ));
-        }
-        groups
-    }
-
-    fn add_responses(
-        responses: &[(usize, &Scores)],
-        cohorts: &WholeCohorts<'_>,
-        queries: &[(OpenQuery, ResponderSet)],
-    ) -> Vec<Entry> {
-        let (slots, sets): (Vec<u32>, Vec<ResponderSet>) = queries
-            .iter()
-            .flat_map(|(query, set)| query.slots.iter().map(|&slot| (slot, *set)))
-            .unzip();
-        let mut sums = vec![FieldElement::default(); slots.len()];
-        for &(member_index, scores) in responses {
-            let values = slots
-                .iter()
-                .map(|&slot| scores.masked_values[slot as usize]);
-            cohorts.add_member(member_index, values, &sets, &mut sums);
-        }
-        let mut sums = sums.into_iter();
-        queries
-            .iter()
-            .map(|(query, _)| query.create_entry(sums.by_ref().take(query.slots.len()).collect()))
-            .collect()
-    }
-}
-
-impl OpenQuery {
-    fn create_entry(&self, masked_sums: PerIdentifier<FieldElement>) -> Entry {
-        Entry {
-            key: self.key,
-            fingerprint: self.fingerprint,
-            masked_sums,
+            let unanswered = self.close_queries(due, context);
+            self.open.extend(unanswered);
+            self.open.sort_by_key(|query| query.cut_off);
         }
     }
 }

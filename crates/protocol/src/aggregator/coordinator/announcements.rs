@@ -1,39 +1,34 @@
 //! Tells peers and member nodes the state of this node and its committee.
 
-use nilhaven_manifest::{MemberId, NodeId};
-
 use super::Coordinator;
 use crate::message::{AggregatorMessage, CoordinatorMessage, Heartbeat, NodeBits, Outbox, Status};
-use crate::time::{MILLISECOND, Micros, Now};
-
-/// How long after the committee's last query a node counts as idle.
-const IDLE_TIME: Micros = 2_000 * MILLISECOND;
+use crate::time::{Micros, Now};
+use crate::timing::LINK_TIMEOUT;
 
 /// The part of a status whose change is sent to every member node at once.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct AnnouncedState {
     is_voting: bool,
-    is_coordinating: bool,
+    pub is_coordinating: bool,
     suspected: NodeBits,
 }
 
 impl Coordinator {
     /// Returns to frequent heartbeats, at once if the node was idle.
     pub(super) fn observe_query(&mut self, now: Micros) {
-        if now >= std::mem::replace(&mut self.idle_at, now + IDLE_TIME) {
+        if now >= std::mem::replace(&mut self.idle_at, now + LINK_TIMEOUT) {
             self.next_heartbeat_at = now;
-            self.next_tick_at = self.next_tick_at.min(now);
         }
     }
 
-    /// Returns whether this node hears no quorum, or has only just started to.
+    /// Returns whether this node is cut off from a quorum or from many members, or has only just started.
     pub(super) fn is_isolated(&self) -> bool {
         self.suspected & (1 << self.position.aggregator) != 0
     }
 
     pub(super) fn send_heartbeats(&self, now: Now, outbox: &mut Outbox) {
         let newest = self.versions.get_newest();
-        let absences = self.absences.list_outages(newest, now.monotonic);
+
         for aggregator in
             (0..self.position.aggregator_count).filter(|&peer| peer != self.position.aggregator)
         {
@@ -45,7 +40,7 @@ impl Coordinator {
                 is_isolated: self.is_isolated(),
                 is_idle: now.monotonic >= self.idle_at,
                 usable_epoch: self.proposer.get_epoch(),
-                absences: absences.clone(),
+                reach: self.reach,
             };
             outbox.send(
                 self.position.get_node(aggregator),
@@ -56,15 +51,22 @@ impl Coordinator {
 
     /// Tells every member node at once when the committee's state changes, so that gateways hedge.
     pub(super) fn announce_changes(&mut self, now: Now, outbox: &mut Outbox) {
-        self.suspected = self
+        self.silent_peers = self
             .peers
             .get_suspected(now.monotonic)
-            .unwrap_or(self.suspected);
+            .unwrap_or(self.silent_peers);
+        self.suspected = if self.is_cut_off_from_members(now.monotonic)
+            || self.silent_peers & (1 << self.position.aggregator) != 0
+        {
+            1 << self.position.aggregator
+        } else {
+            self.silent_peers | self.peers.get_isolated()
+        };
         // An isolated node cannot tell which peers have failed, and so trusts the gateways.
         self.proposer.failed_peers = if self.is_isolated() {
             NodeBits::MAX
         } else {
-            self.suspected | self.peers.get_isolated()
+            self.suspected
         };
         let state = AnnouncedState {
             is_voting: self.peers.acceptor.is_voting,
@@ -74,19 +76,13 @@ impl Coordinator {
         if std::mem::replace(&mut self.announced, state) == state {
             return;
         }
-        for destination in self.responders.list_linked(now.monotonic) {
-            if let NodeId::Member { member, .. } = destination {
-                outbox.send(destination, self.create_status(member, None, now));
-            }
-        }
+        outbox.send_to_all(
+            self.responders.list_linked(now.monotonic),
+            self.create_status(None, now),
+        );
     }
 
-    pub(super) fn create_status(
-        &self,
-        member: MemberId,
-        echo: Option<Micros>,
-        now: Now,
-    ) -> AggregatorMessage {
+    pub(super) fn create_status(&self, echo: Option<Micros>, now: Now) -> AggregatorMessage {
         let newest = self.versions.get_newest();
         let narrow = |duration: Micros| u32::try_from(duration).unwrap_or(u32::MAX);
         let round_trips = self.peers.list_round_trips(now.monotonic);
@@ -102,13 +98,9 @@ impl Coordinator {
                 .collect(),
             scoring_time: narrow(self.scoring_times.usual),
             quorum_scoring_time: narrow(self.scoring_times.quorum),
-            queue_time: self.get_queue_time(),
-            query_rate: self.get_query_rate().round_for_members(),
+            queue_time: narrow(self.pacer.get_local_queue_time()),
+            reaches_fewer_members: self.reaches_fewer_members(now.monotonic),
             sync_time: narrow(self.peers.acceptor.sync_time),
-            neighbour_outage: self
-                .absences
-                .get_neighbour_outage(newest, member, now.monotonic),
-            has_unseen_neighbour: self.absences.has_unseen_neighbour(newest, member),
         })
     }
 }

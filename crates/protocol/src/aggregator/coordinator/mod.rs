@@ -1,115 +1,118 @@
-//! The coordinator: its state, and the dispatch of messages and ticks.
+//! The coordinator: its state, and the dispatch of messages and timeouts.
 
 mod announcements;
 mod batching;
+mod reach;
 mod takeover;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use nilhaven_manifest::{AggregatorSecrets, MemberId, NodeId};
+use nilhaven_standby::CoverPlan;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use self::announcements::AnnouncedState;
 use self::takeover::Origin;
-use super::absences::Absences;
+
 use super::acceptor::AcceptorState;
 use super::collection::{Collection, PendingQuery};
-use super::peers::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, Peers};
+use super::handoffs::Handoffs;
+use super::node::AggregatorEvent;
+use super::peers::Peers;
 use super::position::Position;
 use super::proposer::Proposer;
 use super::quotas::{Quotas, Resource};
 use super::responders::{BatchTimes, Responders};
-use super::standby::Standby;
 use crate::consortium::Versions;
-use crate::load::{LoadMeter, QueryRate};
-use crate::message::{
-    AcceptorMessage, AggregatorMessage, CoordinatorMessage, MemberMessage, MemberQuery, NodeBits,
-    Outbox,
-};
-use crate::time::{MILLISECOND, Micros, Now, smooth_queue_time};
-use crate::tuning::Tuning;
 
-/// How often links are checked for absences.
-const LINK_CHECK_INTERVAL: Micros = 100 * MILLISECOND;
-/// How late a tick must be to show that the process was not running.
-const PAUSE_THRESHOLD: Micros = 15 * MILLISECOND;
-/// How long after a pause the node reads its sockets before it blames anybody for being late.
-const CATCH_UP_TIME: Micros = 3 * MILLISECOND;
+use crate::message::{
+    AcceptorMessage, AggregatorMessage, BatchReply, CoordinatorMessage, MemberMessage, MemberQuery,
+    NodeBits, Outbox, Reach,
+};
+use crate::time::{MILLISECOND, Micros, Now};
+use crate::timing::{
+    Budget, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT, Pacer, REFRESH_INTERVAL,
+};
+use crate::tuning::Tuning;
 
 /// What an aggregator's operator may see of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemberHealth {
     /// The nodes that have pinged recently.
     pub linked_node_count: usize,
-    /// The usual time from sending a batch to the response, if a node is ready.
+    /// The usual time from sending a batch to the response, if the member answers.
     pub response_time: Option<Micros>,
-    /// How long the member has been absent, if that is an outage.
+    /// How long the member has had no ready node, if that is longer than a link timeout.
     pub outage: Option<Micros>,
 }
 
 /// The part of an aggregator node that needs no disk.
 pub struct Coordinator {
     position: Position,
-    tuning: Tuning,
+    query_limit: usize,
     versions: Versions<AggregatorSecrets>,
+    pub(super) cover_plan: CoverPlan,
+    /// The node's budget and load.
+    pub pacer: Pacer,
+    pub(super) events: VecDeque<AggregatorEvent>,
     peers: Peers,
     responders: Responders,
-    absences: Absences,
-    load_meter: LoadMeter,
     proposer: Proposer,
-    standby: Standby,
+    received_handoffs: Handoffs,
     /// The number of queries taken over from failed peers.
     pub takeover_count: u64,
     /// For each aggregator, the queries of its next handoff.
     handoffs: Vec<Vec<MemberQuery>>,
-    /// The members' query quotas.
+    /// The members' quotas.
     pub quotas: Quotas,
     /// The queries of the next batch, by manifest version.
     pending: BTreeMap<u32, Vec<PendingQuery>>,
     collections: BTreeMap<u64, Collection>,
     next_batch_id: u64,
     scoring_times: BatchTimes,
-    /// The smoothed lateness of ticks.
-    tick_wait: Micros,
-    /// The smoothed wait of the local acceptor's messages.
-    acceptor_wait: Micros,
+    reach: Reach,
+    /// The committee's clock in the last step.
+    unix_ms: u64,
+    /// The last result of [`Peers::get_suspected`].
+    silent_peers: NodeBits,
+    /// See [`crate::message::Status::suspected`].
     suspected: NodeBits,
     announced: AnnouncedState,
+    started_at: Micros,
+    last_step_at: Micros,
     last_batch_at: Micros,
-    /// The earliest cut-off among `pending`.
-    pending_cut_off: Micros,
     next_batch_at: Micros,
     next_heartbeat_at: Micros,
-    next_link_check_at: Micros,
-    next_tick_at: Micros,
+    next_refresh_at: Micros,
     idle_at: Micros,
-    caught_up_at: Micros,
 }
 
 impl Coordinator {
     /// Creates the coordinator of a starting node. `seed` must be fresh randomness.
-    pub fn new(
+    pub(super) fn new(
         position: Position,
-        tuning: Tuning,
+        tuning: &Tuning,
         versions: Versions<AggregatorSecrets>,
         seed: [u8; 32],
         now: Micros,
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let query_limit = tuning.coordinator_query_limit as usize;
         Self {
             position,
-            standby: Standby::new(
-                position.aggregator,
-                position.aggregator_count,
-                tuning.coordinator_query_limit as usize,
-            ),
-            tuning,
+            query_limit,
             versions,
+            cover_plan: CoverPlan::default(),
+            pacer: Pacer::new(tuning),
+            events: VecDeque::new(),
             peers: Peers::new(position, now),
             responders: Responders::new(usize::from(position.aggregator + position.committee)),
-            absences: Absences::default(),
-            load_meter: LoadMeter::default(),
+            received_handoffs: Handoffs::new(
+                position.aggregator,
+                position.aggregator_count,
+                query_limit,
+            ),
             // Random, so that a response to an earlier process's batch matches none of this one's.
             next_batch_id: rand::Rng::next_u64(&mut rng) >> 1,
             proposer: Proposer::new(position, rng),
@@ -119,53 +122,56 @@ impl Coordinator {
             pending: BTreeMap::new(),
             collections: BTreeMap::new(),
             scoring_times: BatchTimes::default(),
-            tick_wait: 0,
-            acceptor_wait: 0,
+            reach: Reach::default(),
+            unix_ms: 0,
+            silent_peers: 1 << position.aggregator,
             suspected: 1 << position.aggregator,
             announced: AnnouncedState::default(),
+            started_at: now,
+            last_step_at: now,
             last_batch_at: now,
-            pending_cut_off: Micros::MAX,
             next_batch_at: now,
             next_heartbeat_at: now,
-            next_link_check_at: now,
-            next_tick_at: now,
+            next_refresh_at: now,
             idle_at: now,
-            caught_up_at: now,
         }
     }
 
+    pub(super) fn get_versions(&self) -> &Versions<AggregatorSecrets> {
+        &self.versions
+    }
+
     /// Replaces the manifest versions after a new one was installed.
-    pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
+    pub(super) fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
         self.versions = versions;
     }
 
     /// Takes the state of the local acceptor.
-    pub fn set_acceptor_state(&mut self, state: AcceptorState) {
+    pub(super) fn set_acceptor_state(&mut self, state: AcceptorState) {
         self.peers.acceptor = state;
         self.proposer.observe_epoch(state.usable_epoch);
     }
 
-    /// Takes the time that the local acceptor's last input waited for it.
-    pub fn observe_acceptor_wait(&mut self, wait: Micros) {
-        self.acceptor_wait = smooth_queue_time(self.acceptor_wait, wait);
+    /// Returns the state of the local acceptor.
+    pub fn get_acceptor_state(&self) -> AcceptorState {
+        self.peers.acceptor
     }
 
-    /// Returns how long work currently waits for one of the node's threads.
-    pub fn get_queue_time(&self) -> u32 {
-        self.tick_wait.max(self.acceptor_wait) as u32
-    }
-
-    /// Returns the committee's recent query rate.
-    pub fn get_query_rate(&self) -> QueryRate {
-        self.load_meter.rate
-    }
-
-    /// Returns the current interval between paced writes to one member node.
-    pub fn get_write_interval_ms(&self) -> u64 {
-        self.load_meter
-            .rate
-            .get_write_interval_ms()
-            .min(self.tuning.max_write_interval_ms.into())
+    /// See [`Quotas::try_charge`].
+    pub(super) fn try_charge(
+        &mut self,
+        member: MemberId,
+        resource: Resource,
+        unit_count: usize,
+        now: Micros,
+    ) -> bool {
+        self.quotas.try_charge(
+            self.versions.get_newest(),
+            member,
+            resource,
+            unit_count,
+            now,
+        )
     }
 
     /// Returns whether the node can coordinate a query.
@@ -186,17 +192,23 @@ impl Coordinator {
 
     /// Returns the health of `member`.
     pub fn get_member_health(&self, member: MemberId, now: Micros) -> MemberHealth {
-        let replicas = self.responders.members.get(&member);
+        let absence = now.saturating_sub(
+            self.responders
+                .get_ready_time(member)
+                .unwrap_or(self.started_at),
+        );
         MemberHealth {
-            linked_node_count: replicas
-                .map_or(0, |replicas| replicas.get_linked(now).count_ones() as usize),
-            response_time: replicas.and_then(|replicas| replicas.get_response_time(now)),
-            outage: self.absences.get_outage(member, now),
+            linked_node_count: self.responders.get_linked(member, now).count_ones() as usize,
+            response_time: self
+                .responders
+                .get_response_time(member, now)
+                .filter(|_| self.responders.is_responsive(member, now)),
+            outage: (absence > LINK_TIMEOUT).then_some(absence),
         }
     }
 
     /// Handles the loss of the link to `peer`.
-    pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
+    pub(super) fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         match peer {
             NodeId::Aggregator {
                 aggregator,
@@ -206,21 +218,17 @@ impl Coordinator {
             }
             NodeId::Aggregator { .. } => {}
             NodeId::Member { member, node } => {
-                if let Some(replicas) = self.responders.members.get_mut(&member) {
-                    replicas.handle_disconnect(node);
-                    self.proposer.recent_accepts.handle_disconnect(
-                        member,
-                        node,
-                        replicas.get_linked(now),
-                        now,
-                    );
-                }
+                self.responders.handle_disconnect(member, node);
+                let siblings = self.responders.get_linked(member, now);
+                self.proposer
+                    .recent_accepts
+                    .handle_disconnect(member, node, siblings, now);
             }
         }
     }
 
     /// Handles a message from `node` of `member`. OPRF requests are not the coordinator's.
-    pub fn handle_member_message(
+    pub(super) fn handle_member_message(
         &mut self,
         member: MemberId,
         node: u8,
@@ -233,11 +241,11 @@ impl Coordinator {
             MemberMessage::Ping(ping) => {
                 self.responders
                     .handle_ping(member, node, &ping, now.monotonic);
-                outbox.send(sender, self.create_status(member, Some(ping.sent_at), now));
+                outbox.send(sender, self.create_status(Some(ping.sent_at), now));
             }
             MemberMessage::Submit(submit) => {
                 let query_id = submit.query_id;
-                self.next_tick_at = self.next_tick_at.min(now.monotonic + MILLISECOND);
+
                 self.observe_query(now.monotonic);
                 let query = MemberQuery {
                     member,
@@ -253,20 +261,19 @@ impl Coordinator {
                         },
                     );
                 }
-                self.send_due_batches(now, outbox);
             }
-            MemberMessage::Scores(scores) => {
-                let batch_id = scores.batch_id;
+            MemberMessage::BatchReply { batch_id, reply } => {
                 self.responders
                     .handle_response(member, node, batch_id, now.monotonic);
-                let collection = self.collections.get_mut(&batch_id);
-                if collection.is_some_and(|collection| collection.add_scores(member, scores)) {
-                    self.poll_collections(batch_id..=batch_id, now.monotonic, outbox);
-                }
-            }
-            MemberMessage::Decline { batch_id } => {
-                if let Some(replicas) = self.responders.members.get_mut(&member) {
-                    replicas.handle_decline(node, batch_id);
+                match (reply, self.collections.get_mut(&batch_id)) {
+                    (BatchReply::Decline, _) => self.responders.handle_decline(member, node),
+                    (BatchReply::Scores(scores), Some(collection)) => {
+                        collection.add_scores(member, scores)
+                    }
+                    (BatchReply::Standby(owner, reply), Some(collection)) => {
+                        collection.add_standby_reply(member, owner, reply)
+                    }
+                    (_, None) => {}
                 }
             }
             MemberMessage::Evaluate(_) => {}
@@ -274,7 +281,7 @@ impl Coordinator {
     }
 
     /// Handles a message from aggregator number `sender` of the local committee.
-    pub fn handle_peer_message(
+    pub(super) fn handle_peer_message(
         &mut self,
         sender: u8,
         message: CoordinatorMessage,
@@ -285,14 +292,11 @@ impl Coordinator {
         match message {
             CoordinatorMessage::Handoff(handoff) => {
                 let sent_at = now.saturating_sub(self.peers.get_one_way_time(sender));
-                self.standby.add_handoff(sender, handoff, sent_at);
+                self.received_handoffs.add_handoff(sender, handoff, sent_at);
             }
             CoordinatorMessage::Heartbeat(heartbeat) => {
                 self.peers.handle_heartbeat(sender, &heartbeat, now);
                 self.proposer.observe_epoch(heartbeat.usable_epoch);
-                let threshold = self.position.get_threshold();
-                self.absences
-                    .observe_peer(sender, &heartbeat.absences, threshold, now);
             }
             CoordinatorMessage::Promise(promise) => {
                 self.proposer.handle_promise(sender, promise, now, outbox)
@@ -300,11 +304,13 @@ impl Coordinator {
         }
     }
 
-    /// Learns ballots, quota use and absences from a message on its way to the local acceptor.
-    pub fn observe_acceptor_message(&mut self, sender: u8, message: &AcceptorMessage, now: Micros) {
-        if let AcceptorMessage::Prepare(prepare) = message {
-            self.load_meter.add_queries(prepare.keys.len());
-        }
+    /// Learns ballots and quota use from a message on its way to the local acceptor.
+    pub(super) fn observe_acceptor_message(
+        &mut self,
+        sender: u8,
+        message: &AcceptorMessage,
+        now: Micros,
+    ) {
         match message {
             AcceptorMessage::Prepare(prepare) if sender != self.position.aggregator => {
                 self.peers.observe_frame(sender, now);
@@ -318,38 +324,43 @@ impl Coordinator {
             }
             AcceptorMessage::Accept(accept) => {
                 self.peers.observe_frame(sender, now);
-                self.standby.observe_proposal(sender, &accept.proposal, now);
-                let basis = &accept.proposal.basis;
-                if accept.is_new
-                    && let Some(scoring) = &basis.scoring
-                    && let Some(version) = self.versions.get(basis.manifest_version)
-                {
-                    self.absences
-                        .observe_batch(&version.consortium, &scoring.answered, now);
-                }
+                self.received_handoffs
+                    .observe_proposal(sender, &accept.proposal, now);
             }
             _ => {}
         }
     }
 
-    /// Returns when [`Self::handle_tick`] is next due.
-    pub fn get_next_tick(&self) -> Micros {
-        self.next_tick_at
+    /// Returns when [`Self::handle_timeout`] is next due. While queries are in flight, that is every step.
+    pub(super) fn get_timeout(&self) -> Micros {
+        if self.proposer.is_idle() && self.collections.is_empty() {
+            return self.next_heartbeat_at;
+        }
+        self.last_step_at + self.pacer.get_aggregator_interval().max(MILLISECOND / 2)
     }
 
-    /// Sends heartbeats and due batches, hedges, and closes batches at their cut-off.
-    pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) {
+    /// Sends heartbeats and due batches, hedges, and closes the queries that are complete or due.
+    pub(super) fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
-        self.load_meter.handle_tick(time);
-        self.tick_wait = smooth_queue_time(self.tick_wait, time.saturating_sub(self.next_tick_at));
-        if time >= self.next_tick_at + PAUSE_THRESHOLD
-            && time >= self.caught_up_at + PAUSE_THRESHOLD * 2
-        {
-            self.caught_up_at = time + CATCH_UP_TIME;
-        }
-
+        self.last_step_at = time;
+        self.unix_ms = self.get_committee_unix_ms(now).unwrap_or(now.unix_ms);
         self.peers.check_isolation(time);
-        if time >= self.next_heartbeat_at {
+        if time >= self.next_refresh_at {
+            self.next_refresh_at = time + REFRESH_INTERVAL;
+            self.scoring_times = self
+                .responders
+                .estimate_batch_times(self.versions.get_newest(), time);
+            self.pacer.budget = Budget::from_round_trip(
+                self.scoring_times.median_round_trip,
+                self.scoring_times.usual,
+            );
+        }
+        let is_heartbeat_due = time >= self.next_heartbeat_at;
+        if is_heartbeat_due {
+            self.reach = self.measure_reach(time);
+        }
+        self.announce_changes(now, outbox);
+        if is_heartbeat_due {
             self.next_heartbeat_at = time
                 + if time < self.idle_at {
                     HEARTBEAT_INTERVAL
@@ -359,34 +370,17 @@ impl Coordinator {
             self.send_heartbeats(now, outbox);
             self.send_handoffs(time, outbox);
         }
-        self.send_due_batches(now, outbox);
-        self.next_tick_at = if self.proposer.is_idle() {
-            self.next_heartbeat_at
-        } else {
-            time + MILLISECOND
-        };
-        if time < self.caught_up_at {
-            return;
-        }
-        if time >= self.next_link_check_at {
-            self.next_link_check_at = time + LINK_CHECK_INTERVAL;
-            self.scoring_times = self
-                .responders
-                .estimate_batch_times(self.versions.get_newest(), time);
-            for member in &self.versions.get_newest().manifest.members {
-                let is_linked = self.responders.is_available(member.id, time);
-                self.absences.observe_link(member.id, is_linked, time);
-            }
-        }
-        self.announce_changes(now, outbox);
         for accept in self.proposer.recent_accepts.poll_replays(time) {
-            outbox.send_to_all(self.position.list_nodes(), AcceptorMessage::Accept(accept));
+            outbox.send_to_all(
+                self.position.list_nodes(),
+                AcceptorMessage::Accept(accept.into()),
+            );
         }
         self.take_over_queries(now, outbox);
-        if !self.proposer.is_idle() {
-            self.next_tick_at = time + MILLISECOND;
+        if !self.pending.is_empty() && time >= self.next_batch_at {
+            self.send_batches(now, outbox);
         }
-        self.poll_collections(0..=u64::MAX, time, outbox);
+        self.poll_collections(time, outbox);
         if self
             .proposer
             .handle_tick(self.peers.get_longest_round_trip(time), time)

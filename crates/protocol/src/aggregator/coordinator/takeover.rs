@@ -3,17 +3,10 @@
 //! A takeover is an ordinary second attempt under a higher ballot, so safety does not depend on it.
 
 use super::Coordinator;
-use crate::aggregator::standby::Orphan;
+use crate::aggregator::handoffs::Orphan;
 use crate::message::{CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes};
-use crate::time::{MILLISECOND, Micros, Now};
-
-/// How much earlier a second attempt closes. Its opening is slower than the gateway has calculated,
-/// since it lacks the failed acceptors.
-const RESCUE_MARGIN: Micros = 25 * MILLISECOND;
-/// How far past its cut-off a query may close and still have a chance.
-const CUT_OFF_SLACK: Micros = 20 * MILLISECOND;
-/// How long before k members are expected to have answered the promises should be in.
-const PREPARE_MARGIN: Micros = 6 * MILLISECOND;
+use crate::time::{Micros, Now};
+use crate::timing::MIN_MARGIN;
 
 impl Coordinator {
     /// Queues a copy of `query` for each of its successors.
@@ -47,7 +40,7 @@ impl Coordinator {
     /// Starts a second attempt at the queries of failed peers that can still finish in time.
     pub(super) fn take_over_queries(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
-        self.standby.remove_expired(time);
+        self.received_handoffs.remove_expired(time);
         let failed = self.proposer.failed_peers;
         if failed == 0 || self.is_isolated() {
             return;
@@ -55,7 +48,9 @@ impl Coordinator {
         let earlier_count = self.takeover_count;
         for peer in list_nodes(failed) {
             let working_at = self.peers.get_working_time(peer);
-            for Orphan { query, is_proposed } in self.standby.take_orphans(peer, failed, working_at)
+            for Orphan { query, is_proposed } in self
+                .received_handoffs
+                .take_orphans(peer, failed, working_at)
             {
                 // Preempting a query that cannot be saved would only lose it if the peer resumes.
                 let needed_time = if is_proposed {
@@ -64,7 +59,7 @@ impl Coordinator {
                     self.scoring_times.quorum
                 };
                 let is_in_time =
-                    time + needed_time < query.submit.cut_off.saturating_add(CUT_OFF_SLACK);
+                    time + needed_time < query.submit.cut_off.saturating_add(2 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
                     let result = self.admit_query(query, Origin::Takeover { is_proposed }, now);
@@ -73,7 +68,7 @@ impl Coordinator {
             }
         }
         if self.takeover_count > earlier_count {
-            self.send_batches(0, now, outbox);
+            self.send_batches(now, outbox);
         }
     }
 
@@ -85,14 +80,18 @@ impl Coordinator {
         origin: Origin,
         now: Micros,
     ) -> Micros {
-        query.submit.cut_off = query.submit.cut_off.saturating_sub(RESCUE_MARGIN);
+        if origin != Origin::Gateway {
+            // The gateway's cut-off is for an opening through the failed coordinator and its acceptor.
+            query.submit.cut_off = query.submit.cut_off.saturating_sub(2 * MIN_MARGIN);
+        }
+        query.submit.share_slacks = Default::default();
         let mut failed = list_nodes(query.submit.failed_coordinators);
         if origin != (Origin::Takeover { is_proposed: false })
             || failed.all(|peer| self.peers.is_disconnected(peer))
         {
             return now;
         }
-        let prepare_time = self.peers.get_quorum_round_trip(now) + PREPARE_MARGIN;
+        let prepare_time = self.peers.get_quorum_round_trip(now) + MIN_MARGIN;
         now + self.scoring_times.quorum.saturating_sub(prepare_time)
     }
 }

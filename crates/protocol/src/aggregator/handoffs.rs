@@ -6,12 +6,9 @@ use foldhash::HashSet;
 
 use crate::message::{Handoff, MemberQuery, NodeBits};
 use crate::query::QueryKey;
-use crate::time::{MILLISECOND, Micros, QUERY_DEADLINE};
+use crate::time::Micros;
+use crate::timing::{MAX_SLACK, QUERY_DEADLINE};
 use crate::value::Proposal;
-
-/// How much later than at this node an accept may reach the other acceptors. A coordinator that
-/// fails sooner after sending it may leave it without a quorum.
-const ACCEPT_SPREAD: Micros = 25 * MILLISECOND;
 
 /// A query whose coordinator has failed.
 pub(super) struct Orphan {
@@ -32,7 +29,7 @@ struct PeerLog {
     proposed: VecDeque<(Micros, QueryKey)>,
 }
 
-pub(super) struct Standby {
+pub(super) struct Handoffs {
     local: u8,
     /// The most queries kept for one peer.
     query_limit: usize,
@@ -40,7 +37,7 @@ pub(super) struct Standby {
     logs: Vec<PeerLog>,
 }
 
-impl Standby {
+impl Handoffs {
     pub fn new(local: u8, aggregator_count: u8, query_limit: usize) -> Self {
         Self {
             local,
@@ -108,10 +105,11 @@ impl Standby {
             return orphans;
         }
         log.query_count -= orphans.len();
+        // An accept that left just before the failure may not have reached the farther acceptors.
         let collect_keys = |is_finished: bool| -> HashSet<QueryKey> {
             let proposed = log.proposed.iter();
             proposed
-                .filter(|(time, _)| (time + ACCEPT_SPREAD <= working_at) == is_finished)
+                .filter(|(time, _)| (time + MAX_SLACK <= working_at) == is_finished)
                 .map(|(_, key)| *key)
                 .collect()
         };

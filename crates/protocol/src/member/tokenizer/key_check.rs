@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use nilhaven_crypto::oprf::{Canary, Client, Element, Verification};
 use rand::{CryptoRng, RngExt};
 
-use super::links::{AggregatorNode, KeyState};
+use crate::member::links::{AggregatorAddress, KeyState};
 use crate::message::{Allowance, Evaluate, MemberMessage, Outbox};
 use crate::time::{Micros, SECOND};
 
@@ -32,11 +32,11 @@ struct Check {
 
 /// The canaries of one member node.
 #[derive(Default)]
-pub struct KeyChecks(BTreeMap<AggregatorNode, Check>);
+pub struct KeyChecks(BTreeMap<AggregatorAddress, Check>);
 
 impl KeyChecks {
     /// Schedules an immediate check of `server`, which has just connected.
-    pub fn add_server(&mut self, server: AggregatorNode) {
+    pub fn add_server(&mut self, server: AggregatorAddress) {
         self.0.insert(
             server,
             Check {
@@ -47,7 +47,7 @@ impl KeyChecks {
     }
 
     /// Stops checking `server`.
-    pub fn remove_server(&mut self, server: AggregatorNode) {
+    pub fn remove_server(&mut self, server: AggregatorAddress) {
         self.0.remove(&server);
     }
 
@@ -61,7 +61,7 @@ impl KeyChecks {
     }
 
     /// Withholds canaries from `server`, which evaluated a request wrongly and may still pass them.
-    pub fn suspend_server(&mut self, server: AggregatorNode, now: Micros) {
+    pub fn suspend_server(&mut self, server: AggregatorAddress, now: Micros) {
         if let Some(check) = self.0.get_mut(&server) {
             *check = Check {
                 due_at: now + SUSPENSION_TIME,
@@ -89,6 +89,7 @@ impl KeyChecks {
                 request_id,
                 allowance: Allowance::Live,
                 expires_at: Micros::MAX,
+                reply_slack: 0,
                 elements: vec![element],
             };
             outbox.send(server.into(), MemberMessage::Evaluate(request));
@@ -99,7 +100,7 @@ impl KeyChecks {
     pub fn handle_reply(
         &mut self,
         client: &Client,
-        server: AggregatorNode,
+        server: AggregatorAddress,
         request_id: u64,
         elements: &[Element],
         now: Micros,
@@ -129,7 +130,7 @@ mod tests {
         let rng = &mut rand::rng();
         let (public_keys, key_shares) = run_local_ceremony(3, rng).unwrap();
         let client = Client::new(&public_keys);
-        let server = AggregatorNode {
+        let server = AggregatorAddress {
             committee: 0,
             aggregator: 1,
         };
@@ -138,7 +139,7 @@ mod tests {
         let mut run_check = |checks: &mut KeyChecks, is_suspended_in_flight, now| {
             let mut outbox = Outbox::default();
             checks.send_canaries(&client, rng, now, &mut outbox);
-            let frame = outbox.frames.pop()?.bytes;
+            let frame = outbox.into_frames().pop()?.bytes;
             let Ok(Message::Member(MemberMessage::Evaluate(request))) =
                 postcard::from_bytes_exact(&frame)
             else {

@@ -1,0 +1,211 @@
+//! Lends the acceptor to one job at a time, and queues its messages meanwhile.
+
+use std::collections::VecDeque;
+use std::io;
+
+use nilhaven_manifest::AggregatorSecrets;
+
+use super::acceptor::{Acceptor, AcceptorState};
+use super::node::{AggregatorEvent, AggregatorJobOutput};
+use super::recovery_source::PendingPage;
+use crate::consortium::Versions;
+use crate::decision_store::{DecisionStore, Sequence};
+use crate::member::AggregatorAddress;
+use crate::message::{AcceptorMessage, Outbox};
+use crate::node::{Job, JobKind};
+use crate::time::Micros;
+use crate::timing::{MAX_SLACK, REFRESH_INTERVAL};
+
+/// Several seconds of messages at peak. Further ones are dropped, like frames on a full link.
+const MAX_QUEUED_MESSAGES: usize = 8_192;
+/// Each recovering node waits for one page at a time. Further ones are dropped and requested again.
+const MAX_UNREAD_PAGES: usize = 64;
+
+/// The result of one of the acceptor's jobs.
+pub struct AcceptorOutput<S> {
+    /// `None` if the job has read a page.
+    acceptor: Option<Box<Acceptor<S>>>,
+    outbox: Outbox,
+    pages: io::Result<Vec<PendingPage>>,
+}
+
+pub(super) struct AcceptorQueue<S> {
+    /// `None` while a job has it, or there is no store.
+    acceptor: Option<Box<Acceptor<S>>>,
+    is_attached: bool,
+    messages: Vec<(AggregatorAddress, AcceptorMessage)>,
+    new_versions: Option<Versions<AggregatorSecrets>>,
+    synced_sequence: Sequence,
+    error: Option<io::Error>,
+    state: AcceptorState,
+    unread_page_count: usize,
+    next_job_at: Micros,
+}
+
+impl<S> Default for AcceptorQueue<S> {
+    fn default() -> Self {
+        Self {
+            acceptor: None,
+            is_attached: false,
+            messages: Vec::new(),
+            new_versions: None,
+            synced_sequence: 0,
+            error: None,
+            state: AcceptorState::default(),
+            unread_page_count: 0,
+            next_job_at: 0,
+        }
+    }
+}
+
+impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
+    pub fn attach(&mut self, acceptor: Acceptor<S>) {
+        assert!(!self.is_attached, "the previous store has not failed");
+        self.acceptor = Some(Box::new(acceptor));
+        (self.is_attached, self.synced_sequence, self.next_job_at) = (true, 0, 0);
+    }
+
+    pub fn get_store(&self) -> Option<&S> {
+        Some(self.acceptor.as_ref()?.get_store())
+    }
+
+    pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
+        self.new_versions = Some(versions);
+    }
+
+    pub fn push_message(&mut self, sender: AggregatorAddress, message: AcceptorMessage) {
+        if self.is_attached && self.messages.len() < MAX_QUEUED_MESSAGES {
+            self.messages.push((sender, message));
+        }
+    }
+
+    pub fn handle_sync_result(&mut self, result: io::Result<Sequence>) {
+        match result {
+            Ok(sequence) => self.synced_sequence = sequence,
+            Err(error) if self.is_attached => drop(self.error.get_or_insert(error)),
+            Err(_) => {}
+        }
+    }
+
+    pub fn handle_output(
+        &mut self,
+        output: AcceptorOutput<S>,
+        outbox: &mut Outbox,
+        jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>,
+    ) {
+        match output.acceptor {
+            Some(acceptor) => self.acceptor = Some(acceptor),
+            None => self.unread_page_count -= 1,
+        }
+        let pages = match output.pages {
+            Ok(pages) => pages,
+            Err(error) => return self.handle_sync_result(Err(error)),
+        };
+        outbox.append(output.outbox);
+        for page in pages
+            .into_iter()
+            .take(MAX_UNREAD_PAGES - self.unread_page_count)
+        {
+            self.unread_page_count += 1;
+            jobs.push_back(Job {
+                kind: JobKind::ReadPage,
+                item_count: 1,
+                is_bulk: true,
+                run: Box::new(move |_| {
+                    let mut outbox = Outbox::default();
+                    let pages = page.read_and_send(&mut outbox).map(|()| Vec::new());
+                    AggregatorJobOutput::Acceptor(AcceptorOutput {
+                        acceptor: None,
+                        outbox,
+                        pages,
+                    })
+                }),
+            });
+        }
+    }
+
+    /// Sends the votes that have been synced, or drops the acceptor after an error. Returns its state.
+    pub fn release_votes(
+        &mut self,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<AggregatorEvent>,
+    ) -> AcceptorState {
+        let Some(acceptor) = &mut self.acceptor else {
+            return self.state;
+        };
+        let previous = self.state;
+        if let Some(error) = self.error.take() {
+            *self = Self {
+                unread_page_count: self.unread_page_count,
+                ..Self::default()
+            };
+            events.push_back(AggregatorEvent::StoreFailed(error));
+        } else {
+            acceptor.handle_synced(self.synced_sequence, outbox);
+            self.state = acceptor.get_state();
+        }
+        if (previous.is_voting, previous.is_in_handover)
+            != (self.state.is_voting, self.state.is_in_handover)
+        {
+            events.push_back(AggregatorEvent::AcceptorChanged(self.state));
+        }
+        self.state
+    }
+
+    /// Returns a job for the queued messages and the acceptor's timers, if one is due.
+    pub fn start_job(
+        &mut self,
+        committee_unix_ms: Option<u64>,
+        now: Micros,
+    ) -> Option<Job<AggregatorJobOutput<S>>> {
+        let mut acceptor = self
+            .acceptor
+            .take_if(|_| !self.messages.is_empty() || now >= self.next_job_at)?;
+        self.next_job_at = now
+            + if self.state.is_voting {
+                REFRESH_INTERVAL
+            } else {
+                MAX_SLACK
+            };
+        if let Some(versions) = self.new_versions.take() {
+            acceptor.set_versions(versions);
+        }
+        let messages = std::mem::take(&mut self.messages);
+        let count_registers = |(_, message): &(_, AcceptorMessage)| match message {
+            AcceptorMessage::Accept(accept) => accept.proposal.entries.len(),
+            _ => 0,
+        };
+        Some(Job {
+            kind: JobKind::Vote,
+            item_count: messages.iter().map(count_registers).sum(),
+            is_bulk: !self.state.is_voting,
+            run: Box::new(move |now| {
+                let mut outbox = Outbox::default();
+                let pages = messages
+                    .into_iter()
+                    .filter_map(|(sender, message)| {
+                        acceptor
+                            .handle_message(sender, message, now, &mut outbox)
+                            .transpose()
+                    })
+                    .collect::<io::Result<_>>()
+                    .and_then(|pages| {
+                        acceptor
+                            .handle_tick(now, committee_unix_ms, &mut outbox)
+                            .map(|()| pages)
+                    });
+                AggregatorJobOutput::Acceptor(AcceptorOutput {
+                    acceptor: Some(acceptor),
+                    outbox,
+                    pages,
+                })
+            }),
+        })
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        self.acceptor
+            .as_ref()
+            .map_or(Micros::MAX, |_| self.next_job_at)
+    }
+}

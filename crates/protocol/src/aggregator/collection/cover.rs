@@ -1,0 +1,301 @@
+//! Covers one absent member in one batch: asks its holders, and decides whose words a query may use.
+//!
+//! Of each kind, one holder supplies the words and a second confirms their hash. A holder could erase
+//! the owner from its own query by altering its words, so its answer has no vote in that query.
+
+use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_manifest::MemberId;
+use nilhaven_standby::{OwnerCover, VersionId, WORD_BYTES_PER_TOKEN, decode_words};
+
+use super::requests::Requests;
+use crate::aggregator::responders::{Responders, Timeliness};
+use crate::consortium::Consortium;
+use crate::message::{NodeBits, Part, StandbyReply, StandbyRequest, Words};
+use crate::time::Micros;
+use crate::value::Cover;
+
+struct Holder {
+    member: MemberId,
+    member_index: usize,
+    /// The nodes that have the version.
+    nodes: NodeBits,
+    /// The most that the holder has been asked for.
+    asked: Option<Part>,
+    /// The node and sending time of that request, until it is answered.
+    pending: Option<(u8, Micros)>,
+    /// The holder's vote.
+    hash: Option<[u8; 32]>,
+    words: Option<Words>,
+}
+
+/// The holders of one kind that have the version.
+struct HolderGroup(Vec<Holder>);
+
+impl HolderGroup {
+    fn count_votes(&self, hash: [u8; 32], excluded_index: Option<usize>) -> usize {
+        let voters = self
+            .0
+            .iter()
+            .filter(|holder| Some(holder.member_index) != excluded_index);
+        voters.filter(|holder| holder.hash == Some(hash)).count()
+    }
+
+    /// Returns the position of a holder whose words have more votes than any other hash, and those votes.
+    /// The member `excluded_index` has no vote.
+    fn select_words(&self, excluded_index: Option<usize>) -> Option<(usize, usize)> {
+        let hashes = self.0.iter().filter_map(|holder| holder.hash);
+        self.0.iter().enumerate().find_map(|(position, holder)| {
+            let hash = holder.hash.filter(|_| holder.words.is_some())?;
+            let vote_count = self.count_votes(hash, excluded_index);
+            let is_outvoted =
+                |other| other == hash || self.count_votes(other, excluded_index) < vote_count;
+            (vote_count > 0 && hashes.clone().all(is_outvoted)).then_some((position, vote_count))
+        })
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.select_words(None)
+            .is_some_and(|(_, vote_count)| vote_count >= 2)
+    }
+
+    fn has_mismatch(&self) -> bool {
+        let mut hashes = self.0.iter().filter_map(|holder| holder.hash);
+        hashes
+            .next()
+            .is_some_and(|first| hashes.any(|hash| hash != first))
+    }
+
+    /// Returns what to ask of one more holder, given the requests that `is_on_time`.
+    fn get_needed_part(&self, is_on_time: impl Fn(&Holder) -> bool) -> Option<Part> {
+        let is_supplying =
+            |holder: &Holder| holder.asked == Some(Part::Words) && is_on_time(holder);
+        if self.is_confirmed() {
+            None
+        } else if self.has_mismatch()
+            || !self
+                .0
+                .iter()
+                .any(|holder| holder.words.is_some() || is_supplying(holder))
+        {
+            Some(Part::Words)
+        } else {
+            let voters = self
+                .0
+                .iter()
+                .filter(|holder| holder.hash.is_some() || is_on_time(holder));
+            (voters.count() < 2).then_some(Part::Hash)
+        }
+    }
+}
+
+/// The owner's masked values, decoded from one table holder's and one key holder's words.
+pub(super) struct DecodedValues {
+    positions: [usize; 2],
+    pub cover: Cover,
+    /// `None` for the few tokens whose words do not decode.
+    pub values: Vec<Option<FieldElement>>,
+}
+
+pub(super) struct CoverProgress {
+    pub owner: MemberId,
+    owner_index: usize,
+    version_id: VersionId,
+    /// The table holders, then the key holders.
+    groups: [HolderGroup; 2],
+    pub decoded: Vec<DecodedValues>,
+    has_reported_mismatch: bool,
+}
+
+impl CoverProgress {
+    pub fn new(consortium: &Consortium, owner_index: usize, plan: &OwnerCover) -> Self {
+        let members = &consortium.manifest.members;
+        let create_holder = |&member_index: &usize| {
+            let &(member, nodes) = plan
+                .holder_nodes
+                .iter()
+                .find(|holder| holder.0 == members[member_index].id)?;
+            Some(Holder {
+                member,
+                member_index,
+                nodes,
+                asked: None,
+                pending: None,
+                hash: None,
+                words: None,
+            })
+        };
+        let holders = &consortium.holders[owner_index];
+        Self {
+            owner: members[owner_index].id,
+            owner_index,
+            version_id: plan.version_id,
+            groups: [&holders.table, &holders.key]
+                .map(|indices| HolderGroup(indices.iter().filter_map(create_holder).collect())),
+            decoded: Vec::new(),
+            has_reported_mismatch: false,
+        }
+    }
+
+    /// Returns whether two holders of each kind agree, so that every query can use the words.
+    pub fn is_confirmed(&self) -> bool {
+        self.groups.iter().all(HolderGroup::is_confirmed)
+    }
+
+    /// Adds the requests that are due. Returns whether an answer that may still arrive would help.
+    pub fn update_requests(
+        &mut self,
+        responders: &Responders,
+        manifest_version: u32,
+        requests: &mut Requests,
+        now: Micros,
+    ) -> bool {
+        let get_timeliness = |holder: &Holder| {
+            let judge =
+                |(node, sent_at)| responders.get_timeliness(holder.member, node, sent_at, now);
+            holder.pending.map_or(Timeliness::Stalled, judge)
+        };
+        let may_answer = |holder: &Holder| get_timeliness(holder) != Timeliness::Stalled;
+        let mut is_waiting = false;
+        for group in &mut self.groups {
+            while let Some(part) =
+                group.get_needed_part(|holder| get_timeliness(holder) == Timeliness::OnTime)
+            {
+                let candidates = group
+                    .0
+                    .iter_mut()
+                    .filter(|holder| holder.asked < Some(part))
+                    .filter_map(|holder| {
+                        let (timeliness, node) = responders.select_node(
+                            holder.member,
+                            holder.nodes,
+                            manifest_version,
+                            now,
+                        )?;
+                        let rank = (timeliness, responders.get_round_trip(holder.member, now));
+                        (timeliness != Timeliness::Stalled).then_some((rank, node, holder))
+                    });
+                let Some((_, node, holder)) = candidates.min_by_key(|candidate| candidate.0) else {
+                    break;
+                };
+                (holder.asked, holder.pending) = (Some(part), Some((node, now)));
+                let request = StandbyRequest {
+                    owner: self.owner,
+                    version_id: self.version_id,
+                    part,
+                };
+                requests
+                    .entry((holder.member, node))
+                    .or_default()
+                    .1
+                    .push(request);
+            }
+            if !group
+                .0
+                .iter()
+                .any(|holder| holder.words.is_some() || may_answer(holder))
+            {
+                return false;
+            }
+            is_waiting |= !group.is_confirmed() && group.0.iter().any(may_answer);
+        }
+        is_waiting
+    }
+
+    /// Keeps the reply of `member`, if a request to it is pending. A malformed reply counts as none.
+    pub fn add_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
+        let groups = self.groups.iter_mut().zip([None, Some(token_count)]);
+        let mut holders = groups.flat_map(|(group, blind_count)| {
+            group.0.iter_mut().map(move |holder| (holder, blind_count))
+        });
+        let Some((holder, blind_count)) =
+            holders.find(|(holder, _)| holder.member == member && holder.pending.is_some())
+        else {
+            return;
+        };
+        match reply {
+            StandbyReply::Hash(hash) => {
+                holder.hash = Some(hash);
+                // It may answer an earlier request.
+                if holder.asked == Some(Part::Words) {
+                    return;
+                }
+            }
+            StandbyReply::Words(words)
+                if words.bytes.len() == token_count * WORD_BYTES_PER_TOKEN
+                    && words
+                        .negated_blinds
+                        .as_ref()
+                        .map(|blinds| blinds.values.len())
+                        == blind_count =>
+            {
+                holder.hash = Some(blake3::hash(&words.bytes).into());
+                holder.words = Some(words);
+            }
+            StandbyReply::Words(_) | StandbyReply::UnknownVersion => holder.nodes = 0,
+        }
+        holder.pending = None;
+    }
+
+    /// Returns whether the member `member_index` has voted, so that its own queries may differ.
+    pub fn has_vote(&self, member_index: usize) -> bool {
+        let mut holders = self.groups.iter().flat_map(|group| &group.0);
+        holders.any(|holder| holder.member_index == member_index && holder.hash.is_some())
+    }
+
+    /// Returns the position in `decoded` of the values for a query of the member `querier_index`, or
+    /// with `None` of any member that has not voted.
+    pub fn select_values(&mut self, querier_index: Option<usize>) -> Option<usize> {
+        let [tables, keys] = &self.groups;
+        let positions = [
+            tables.select_words(querier_index)?.0,
+            keys.select_words(querier_index)?.0,
+        ];
+        if let Some(position) = self
+            .decoded
+            .iter()
+            .position(|decoded| decoded.positions == positions)
+        {
+            return Some(position);
+        }
+        let key_holder = &keys.0[positions[1]];
+        let (table_words, key_words) = (
+            tables.0[positions[0]].words.as_ref()?,
+            key_holder.words.as_ref()?,
+        );
+        let blinds = key_words.negated_blinds.as_ref()?;
+        let blinded_values = decode_words(&table_words.bytes, &key_words.bytes).into_iter();
+        self.decoded.push(DecodedValues {
+            positions,
+            cover: Cover {
+                owner_index: self.owner_index as u16,
+                key_holder_index: key_holder.member_index as u16,
+                nonce: blinds.nonce,
+            },
+            values: blinded_values
+                .zip(&blinds.values)
+                .map(|(value, blind)| Some(value? + *blind))
+                .collect(),
+        });
+        Some(self.decoded.len() - 1)
+    }
+
+    /// Returns, once, the holders of a kind that disagrees, other than those that outvote the rest.
+    pub fn take_suspects(&mut self) -> Vec<MemberId> {
+        let groups = self
+            .groups
+            .iter()
+            .filter(|group| !self.has_reported_mismatch && group.has_mismatch());
+        let suspects = Vec::from_iter(groups.flat_map(|group| {
+            let winner = group
+                .select_words(None)
+                .and_then(|(position, _)| group.0[position].hash);
+            let outvoted = group
+                .0
+                .iter()
+                .filter(move |holder| holder.hash.is_some() && holder.hash != winner);
+            outvoted.map(|holder| holder.member)
+        }));
+        self.has_reported_mismatch |= !suspects.is_empty();
+        suspects
+    }
+}

@@ -1,0 +1,56 @@
+//! Compares the members that this coordinator reaches with those that its peers reach.
+
+use super::Coordinator;
+use crate::message::Reach;
+use crate::time::Micros;
+
+impl Coordinator {
+    pub(super) fn measure_reach(&self, now: Micros) -> Reach {
+        let mut reach = Reach::default();
+        for member in &self.versions.get_newest().manifest.members {
+            let is_linked = self.responders.get_round_trip(member.id, now).is_some();
+            let is_coverable = || {
+                self.cover_plan
+                    .owners
+                    .get(&member.id)
+                    .is_some_and(|plan| now < plan.valid_until)
+            };
+            reach.linked_count += u16::from(is_linked);
+            reach.responsive_count += u16::from(self.responders.is_responsive(member.id, now));
+            reach.countable_count += u16::from(is_linked || is_coverable());
+        }
+        reach
+    }
+
+    /// Returns whether a majority of aggregators, this one included, reaches fewer than k members.
+    pub(super) fn is_shortfall_general(&self, now: Micros) -> bool {
+        let min_responders = self.versions.get_newest().manifest.min_responders;
+        let is_short = |reach: &Reach| reach.linked_count < min_responders;
+        is_short(&self.reach)
+            && !self.is_isolated()
+            && 1 + self.peers.list_reaches(now).filter(is_short).count()
+                >= self.position.get_threshold()
+    }
+
+    /// Returns whether this node has lost over a third of the members that half of its peers still hear.
+    /// Its peers then take its queries over, since many of their gateways are cut off from it too.
+    pub(super) fn is_cut_off_from_members(&self, now: Micros) -> bool {
+        let local_count = u32::from(self.reach.responsive_count);
+        self.is_behind_peers(
+            |reach| 3 * (local_count + 1) < 2 * u32::from(reach.responsive_count),
+            now,
+        )
+    }
+
+    /// Returns whether gateways should prefer another coordinator, whose verdicts would hold more members.
+    pub(super) fn reaches_fewer_members(&self, now: Micros) -> bool {
+        let get_counts = |reach: &Reach| (reach.countable_count, reach.linked_count);
+        self.is_behind_peers(|reach| get_counts(reach) > get_counts(&self.reach), now)
+    }
+
+    /// Returns whether half of the working peers are ahead, so that no single peer's claim decides.
+    fn is_behind_peers(&self, is_ahead: impl Fn(&Reach) -> bool, now: Micros) -> bool {
+        let reaches = self.peers.list_reaches(now);
+        reaches.clone().filter(is_ahead).count() >= reaches.count().div_ceil(2).max(1)
+    }
+}

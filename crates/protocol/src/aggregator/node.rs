@@ -1,0 +1,272 @@
+//! An aggregator node: routes frames, timers and jobs to its OPRF server, coordinator and acceptor.
+
+use std::collections::VecDeque;
+use std::io;
+
+use nilhaven_crypto::oprf::KeyShare;
+use nilhaven_manifest::{AggregatorSecrets, MemberId, NodeId};
+use nilhaven_standby::CoverPlan;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use super::acceptor::{Acceptor, AcceptorState};
+use super::acceptor_queue::{AcceptorOutput, AcceptorQueue};
+use super::coordinator::Coordinator;
+use super::oprf_server::{Evaluations, OprfServer};
+use super::position::Position;
+use super::quotas::{Resource, Usage};
+use crate::consortium::Versions;
+use crate::decision_store::{DecisionStore, Sequence};
+use crate::member::AggregatorAddress;
+use crate::message::{CoordinatorMessage, Frame, MemberMessage, Message, MessageError, Outbox};
+use crate::node::{Job, ManifestEvent, Node};
+use crate::time::{Micros, Now};
+use crate::tuning::Tuning;
+
+/// What an [`AggregatorNode`] tells its driver.
+#[derive(Debug)]
+pub enum AggregatorEvent {
+    /// The acceptor has started or stopped voting, or a handover.
+    AcceptorChanged(AcceptorState),
+    /// The node has dropped its store, and does not vote until [`AggregatorNode::attach_store`].
+    StoreFailed(io::Error),
+    /// Holders of one kind have given different words for `owner`, so one of them is faulty.
+    HoldersDisagree {
+        /// The absent member.
+        owner: MemberId,
+        /// The holders that were outvoted, or all that answered if none was.
+        suspects: Vec<MemberId>,
+    },
+    /// A peer offers or sends a manifest.
+    Manifest(ManifestEvent),
+}
+
+/// The result of an aggregator node's job.
+pub enum AggregatorJobOutput<S> {
+    /// From the OPRF server.
+    Evaluations(Evaluations),
+    /// From the acceptor.
+    Acceptor(AcceptorOutput<S>),
+}
+
+/// The protocol state of one aggregator node, whose decisions are in a store of type `S`.
+pub struct AggregatorNode<S> {
+    position: Position,
+    rng: StdRng,
+    oprf_server: OprfServer,
+    coordinator: Coordinator,
+    acceptor: AcceptorQueue<S>,
+    outbox: Outbox,
+    jobs: VecDeque<Job<AggregatorJobOutput<S>>>,
+}
+
+impl<S: DecisionStore + Send + 'static> AggregatorNode<S> {
+    /// Creates a node without a store. `seed` must be fresh randomness.
+    pub fn new(
+        position: Position,
+        tuning: &Tuning,
+        versions: Versions<AggregatorSecrets>,
+        key_share: KeyShare,
+        seed: [u8; 32],
+        now: Micros,
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            position,
+            oprf_server: OprfServer::new(key_share),
+            coordinator: Coordinator::new(position, tuning, versions, rng.random(), now),
+            acceptor: AcceptorQueue::default(),
+            outbox: Outbox::default(),
+            jobs: VecDeque::new(),
+            rng,
+        }
+    }
+
+    /// Starts an acceptor on a store that has just been opened. It recovers before it votes.
+    pub fn attach_store(&mut self, store: S, now: Micros) {
+        let versions = self.coordinator.get_versions().clone();
+        self.acceptor.attach(Acceptor::new(
+            self.position,
+            versions,
+            store,
+            self.rng.random(),
+            now,
+        ));
+    }
+
+    /// Takes the sequence number up to which the attached store is synced, or the cause of its failure.
+    pub fn handle_sync_result(&mut self, result: io::Result<Sequence>) {
+        self.acceptor.handle_sync_result(result);
+    }
+
+    /// Returns the store, unless it is detached or a job has it.
+    pub fn get_store(&self) -> Option<&S> {
+        self.acceptor.get_store()
+    }
+
+    /// Replaces the manifest versions after a new one was installed and synced to disk.
+    pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
+        self.acceptor.set_versions(versions.clone());
+        self.coordinator.set_versions(versions);
+    }
+
+    /// Replaces the versions and holders by which absent members are covered.
+    pub fn set_cover_plan(&mut self, plan: CoverPlan) {
+        self.coordinator.cover_plan = plan;
+    }
+
+    /// Returns the coordinator, for its status.
+    pub fn get_coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    /// Returns the members' usage since the last call.
+    pub fn take_usage(&mut self) -> Vec<(MemberId, Resource, Usage)> {
+        self.coordinator.quotas.take_usage()
+    }
+
+    fn handle_message(&mut self, sender: NodeId, message: Message, now: Now) {
+        let (coordinator, outbox) = (&mut self.coordinator, &mut self.outbox);
+        let peer_version = match &message {
+            Message::Member(MemberMessage::Ping(ping)) => ping.manifest_version,
+            Message::Coordinator(CoordinatorMessage::Heartbeat(heartbeat)) => {
+                heartbeat.manifest_version
+            }
+            _ => 0,
+        };
+        if peer_version > 0
+            && peer_version > coordinator.get_versions().get_newest().manifest.version
+        {
+            let offer = ManifestEvent::Offered(sender, peer_version);
+            coordinator
+                .events
+                .push_back(AggregatorEvent::Manifest(offer));
+        }
+        match (message, sender) {
+            (Message::Member(MemberMessage::Evaluate(request)), NodeId::Member { member, .. }) => {
+                let is_granted = coordinator.try_charge(
+                    member,
+                    request.allowance.into(),
+                    request.elements.len(),
+                    now.monotonic,
+                );
+                self.oprf_server
+                    .handle_request(sender, request, is_granted, now.monotonic, outbox);
+            }
+            (Message::Member(message), NodeId::Member { member, node }) => {
+                coordinator.handle_member_message(member, node, message, now, outbox);
+            }
+            (Message::Coordinator(message), NodeId::Aggregator { aggregator, .. }) => {
+                coordinator.handle_peer_message(aggregator, message, now.monotonic, outbox);
+            }
+            (
+                Message::Acceptor(message),
+                NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                },
+            ) => {
+                coordinator.observe_acceptor_message(aggregator, &message, now.monotonic);
+                self.acceptor.push_message(
+                    AggregatorAddress {
+                        committee,
+                        aggregator,
+                    },
+                    message,
+                );
+            }
+            (Message::Manifest(message), _) => {
+                let event = ManifestEvent::Received(sender, message);
+                coordinator
+                    .events
+                    .push_back(AggregatorEvent::Manifest(event));
+            }
+            _ => unreachable!("decoding checks the sender's role"),
+        }
+    }
+
+    fn handle_local_frames(&mut self, now: Now) {
+        let local = self.position.get_node(self.position.aggregator);
+        while let Some(frame) = self.outbox.pop_frame_for(local) {
+            self.handle_frame(local, &frame, now)
+                .expect("the node's own frames are valid");
+        }
+    }
+}
+
+impl<S: DecisionStore + Send + 'static> Node for AggregatorNode<S> {
+    type Event = AggregatorEvent;
+    type JobOutput = AggregatorJobOutput<S>;
+
+    fn handle_connect(&mut self, _peer: NodeId, _now: Now) {}
+
+    fn handle_disconnect(&mut self, peer: NodeId, now: Now) {
+        self.coordinator.handle_disconnect(peer, now.monotonic);
+    }
+
+    fn handle_frame(&mut self, sender: NodeId, frame: &[u8], now: Now) -> Result<(), MessageError> {
+        let local = self.position.get_node(self.position.aggregator);
+        for message in Message::decode_frame(sender, local, frame) {
+            self.handle_message(sender, message?, now);
+        }
+        Ok(())
+    }
+
+    fn handle_job_output(&mut self, output: Self::JobOutput, _now: Now) {
+        match output {
+            AggregatorJobOutput::Evaluations(evaluations) => self
+                .oprf_server
+                .handle_evaluations(evaluations, &mut self.outbox),
+            AggregatorJobOutput::Acceptor(output) => {
+                self.acceptor
+                    .handle_output(output, &mut self.outbox, &mut self.jobs)
+            }
+        }
+    }
+
+    fn observe_queue_time(&mut self, queue_time: Micros) {
+        self.coordinator.pacer.observe_queue_time(queue_time);
+        self.oprf_server.queue_time = self.coordinator.pacer.get_local_queue_time() as u32;
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.oprf_server.start_jobs(&mut self.jobs);
+        let state = self
+            .acceptor
+            .release_votes(&mut self.outbox, &mut self.coordinator.events);
+        self.coordinator.set_acceptor_state(state);
+        self.coordinator.handle_timeout(now, &mut self.outbox);
+        self.handle_local_frames(now);
+        let committee_unix_ms = self.coordinator.get_committee_unix_ms(now);
+        self.jobs
+            .extend(self.acceptor.start_job(committee_unix_ms, now.monotonic));
+        self.outbox
+            .release_frames(now.monotonic + self.get_wake_interval());
+    }
+
+    fn poll_job(&mut self) -> Option<Job<Self::JobOutput>> {
+        self.jobs.pop_front()
+    }
+
+    fn poll_event(&mut self) -> Option<AggregatorEvent> {
+        self.coordinator.events.pop_front()
+    }
+
+    fn poll_transmit(&mut self) -> Option<Frame> {
+        self.outbox.pop_frame()
+    }
+
+    fn get_timeout(&self) -> Micros {
+        let transmit_at = self
+            .outbox
+            .get_timeout()
+            .saturating_sub(self.get_wake_interval());
+        transmit_at
+            .min(self.coordinator.get_timeout())
+            .min(self.acceptor.get_timeout())
+    }
+
+    fn get_wake_interval(&self) -> Micros {
+        self.coordinator.pacer.get_aggregator_interval()
+    }
+}

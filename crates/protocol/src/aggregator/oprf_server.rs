@@ -1,0 +1,152 @@
+//! Evaluates blinded identifiers with the key share. One step's requests from all links share jobs,
+//! which fills the curve kernel's lanes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use nilhaven_crypto::oprf::{Element, KeyShare};
+use nilhaven_manifest::NodeId;
+
+use super::node::AggregatorJobOutput;
+use crate::message::{AggregatorMessage, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection};
+use crate::node::{Job, JobKind};
+use crate::time::Micros;
+
+/// The most elements of one priority that wait for a thread: about a second of one core's work.
+const MAX_QUEUED_ELEMENTS: usize = 65_536;
+
+struct QueuedRequest {
+    gateway: NodeId,
+    message: Evaluate,
+    /// The latest time for the reply.
+    send_by: Micros,
+}
+
+impl QueuedRequest {
+    fn send_reply(
+        &self,
+        result: Result<Vec<Element>, Rejection>,
+        queue_time: u32,
+        outbox: &mut Outbox,
+    ) {
+        let reply = AggregatorMessage::Evaluated {
+            request_id: self.message.request_id,
+            result,
+            queue_time,
+        };
+        outbox.send_by(self.gateway, reply, self.send_by);
+    }
+}
+
+/// The replies of one job.
+pub struct Evaluations {
+    replies: Outbox,
+    element_count: usize,
+    is_bulk: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: VecDeque<QueuedRequest>,
+    /// The elements in `requests` and in unfinished jobs.
+    element_count: usize,
+}
+
+pub(super) struct OprfServer {
+    key_share: Arc<KeyShare>,
+    /// The requests for queries, and the bulk ones.
+    queues: [Queue; 2],
+    /// The node's load, which every reply reports.
+    pub queue_time: u32,
+}
+
+impl OprfServer {
+    pub fn new(key_share: KeyShare) -> Self {
+        Self {
+            key_share: Arc::new(key_share),
+            queues: Default::default(),
+            queue_time: 0,
+        }
+    }
+
+    /// Queues or refuses `message`. `is_granted` says whether its member's quota has paid for it.
+    pub fn handle_request(
+        &mut self,
+        gateway: NodeId,
+        message: Evaluate,
+        is_granted: bool,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let queue = &mut self.queues[usize::from(message.is_bulk())];
+        let request = QueuedRequest {
+            gateway,
+            send_by: now + Micros::from(message.reply_slack),
+            message,
+        };
+        if !is_granted {
+            request.send_reply(Err(Rejection::QuotaExceeded), self.queue_time, outbox);
+        } else if queue.element_count >= MAX_QUEUED_ELEMENTS {
+            request.send_reply(Err(Rejection::Overloaded), self.queue_time, outbox);
+        } else {
+            queue.element_count += request.message.elements.len();
+            queue.requests.push_back(request);
+        }
+    }
+
+    /// Moves the queued requests into jobs that are small enough to run side by side.
+    pub fn start_jobs<S>(&mut self, jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>) {
+        for (queue, is_bulk) in self.queues.iter_mut().zip([false, true]) {
+            while !queue.requests.is_empty() {
+                let (mut requests, mut element_count) = (Vec::new(), 0);
+                while let Some(request) = queue
+                    .requests
+                    .pop_front_if(|_| element_count < MAX_MERGED_ELEMENTS)
+                {
+                    element_count += request.message.elements.len();
+                    requests.push(request);
+                }
+                let (key_share, queue_time) = (Arc::clone(&self.key_share), self.queue_time);
+                jobs.push_back(Job {
+                    kind: JobKind::Evaluate,
+                    item_count: element_count,
+                    is_bulk,
+                    run: Box::new(move |now| {
+                        let replies = evaluate_requests(&key_share, requests, queue_time, now);
+                        AggregatorJobOutput::Evaluations(Evaluations {
+                            replies,
+                            element_count,
+                            is_bulk,
+                        })
+                    }),
+                });
+            }
+        }
+    }
+
+    pub fn handle_evaluations(&mut self, evaluations: Evaluations, outbox: &mut Outbox) {
+        self.queues[usize::from(evaluations.is_bulk)].element_count -= evaluations.element_count;
+        outbox.append(evaluations.replies);
+    }
+}
+
+fn evaluate_requests(
+    key_share: &KeyShare,
+    mut requests: Vec<QueuedRequest>,
+    queue_time: u32,
+    now: Micros,
+) -> Outbox {
+    let mut replies = Outbox::default();
+    for request in requests.extract_if(.., |request| now >= request.message.expires_at) {
+        request.send_reply(Err(Rejection::Overloaded), queue_time, &mut replies);
+    }
+    let elements = Vec::from_iter(requests.iter().map(|request| &request.message.elements[..]));
+    for (request, result) in requests.iter().zip(key_share.evaluate_requests(&elements)) {
+        request.send_reply(
+            result.or(Err(Rejection::Unavailable)),
+            queue_time,
+            &mut replies,
+        );
+    }
+    replies
+}

@@ -1,0 +1,451 @@
+//! A member node: routes frames, timers and jobs to its gateway, tokenizer and responder.
+
+use std::collections::VecDeque;
+
+use nilhaven_crypto::{FingerprintKey, Token};
+use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
+use nilhaven_standby::Holdings;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use super::gateway::{Gateway, Query, Ticket};
+use super::links::{AggregatorAddress, LinkHealth, Links};
+use super::responder::{DeclineCause, LevelSource, Responder};
+use super::siblings::Siblings;
+use super::submission::Outcome;
+use super::tokenizer::{Identifier, Purpose, Tokenizer, TokenizerOutput};
+use crate::consortium::Versions;
+use crate::message::{
+    AggregatorMessage, Allowance, Frame, MemberMessage, Message, MessageError, Outbox, Ping,
+    Rejection, SiblingMessage, Status,
+};
+use crate::node::{Job, ManifestEvent, Node};
+use crate::time::{Micros, Now};
+use crate::timing::{PING_INTERVAL, Pacer};
+use crate::tuning::Tuning;
+
+/// What a [`MemberNode`] tells its driver.
+#[derive(Debug)]
+pub enum MemberEvent {
+    /// The end of [`MemberNode::start_query`]. Every query ends exactly once, by its deadline.
+    QueryFinished(Ticket, Outcome),
+    /// The end of [`MemberNode::start_tokenization`].
+    TokenizationFinished(Ticket, Result<Vec<Token>, Rejection>),
+    /// The node has declined a batch of this coordinator.
+    BatchDeclined(NodeId, DeclineCause),
+    /// This OPRF server has evaluated an element wrongly, and is no longer used.
+    ServerExcluded(AggregatorAddress),
+    /// A peer offers or sends a manifest.
+    Manifest(ManifestEvent),
+}
+
+/// The state that all parts of a member node share.
+pub(super) struct Context {
+    pub member: MemberId,
+    pub versions: Versions<MemberSecrets>,
+    pub links: Links,
+    pub siblings: Siblings,
+    pub pacer: Pacer,
+    pub rng: StdRng,
+    pub outbox: Outbox,
+    pub events: VecDeque<MemberEvent>,
+    pub jobs: VecDeque<Job<TokenizerOutput>>,
+}
+
+/// The protocol state of one member node.
+pub struct MemberNode {
+    local: NodeId,
+    context: Context,
+    gateway: Gateway,
+    tokenizer: Tokenizer,
+    responder: Responder,
+    last_ticket: Ticket,
+    /// What the last pings said: whether the responder is ready, and whether the gateway has quorums.
+    announced: (bool, bool),
+    next_ping_at: Micros,
+}
+
+impl MemberNode {
+    /// Creates node number `node` of `member`. `seed` must be fresh randomness.
+    pub fn new(
+        member: MemberId,
+        node: u8,
+        tuning: &Tuning,
+        versions: Versions<MemberSecrets>,
+        fingerprint_key: FingerprintKey,
+        levels: Box<dyn LevelSource>,
+        seed: [u8; 32],
+    ) -> Self {
+        let newest = versions.get_newest();
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            local: NodeId::Member { member, node },
+            gateway: Gateway::new(fingerprint_key),
+            tokenizer: Tokenizer::new(&newest.manifest.oprf.public_keys, tuning),
+            responder: Responder::new(levels),
+            // Random, so that a sibling's answer to an earlier process matches no query of this one.
+            last_ticket: rng.random::<u64>() >> 1,
+            announced: (false, false),
+            next_ping_at: 0,
+            context: Context {
+                member,
+                links: Links::new(newest.get_threshold()),
+                siblings: Siblings::default(),
+                pacer: Pacer::new(tuning),
+                rng,
+                outbox: Outbox::default(),
+                events: VecDeque::new(),
+                jobs: VecDeque::new(),
+                versions,
+            },
+        }
+    }
+
+    /// Returns the manifest versions.
+    pub fn get_versions(&self) -> &Versions<MemberSecrets> {
+        &self.context.versions
+    }
+
+    /// Replaces the manifest versions after a new one was installed.
+    pub fn set_versions(&mut self, versions: Versions<MemberSecrets>) {
+        self.context.versions = versions;
+        self.next_ping_at = 0;
+    }
+
+    /// Replaces the tables and keys from which the node answers for other members.
+    pub fn set_holdings(&mut self, holdings: Holdings) {
+        self.responder.holdings = holdings;
+    }
+
+    /// Decides whether a new query is served or refused as overloaded. Call it before any other work
+    /// on the query, so that a refusal costs next to nothing.
+    pub fn admit_query(&mut self) -> bool {
+        let fraction = self.context.pacer.get_refusal_fraction();
+        fraction == 0.0 || !self.context.rng.random_bool(fraction)
+    }
+
+    /// Starts an admitted query, whose request arrived at `received_at`.
+    pub fn start_query(&mut self, query: Query, received_at: Micros, now: Now) -> Ticket {
+        self.start_query_for(None, query, received_at, now)
+    }
+
+    fn start_query_for(
+        &mut self,
+        sibling: Option<(NodeId, Ticket)>,
+        query: Query,
+        received_at: Micros,
+        now: Now,
+    ) -> Ticket {
+        let ticket = self.take_ticket();
+        let context = &mut self.context;
+        context.refresh_links(now.monotonic);
+        if let Some(identifiers) =
+            self.gateway
+                .start_query(ticket, sibling, query, received_at, context, now)
+        {
+            self.tokenizer
+                .request_tokens(ticket, identifiers, Purpose::Query, context);
+        }
+        ticket
+    }
+
+    /// Starts to compute the verified tokens of reported `identifiers`.
+    pub fn start_tokenization(
+        &mut self,
+        identifiers: &[Identifier],
+        allowance: Allowance,
+    ) -> Ticket {
+        let ticket = self.take_ticket();
+        let purpose = match allowance {
+            Allowance::Live => Purpose::Report,
+            Allowance::Import => Purpose::Import,
+        };
+        self.tokenizer
+            .request_tokens(ticket, identifiers, purpose, &mut self.context);
+        ticket
+    }
+
+    fn take_ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    /// Returns the committee's wall clock, or the local one while no majority is heard.
+    pub fn get_committee_unix_ms(&self, now: Now) -> u64 {
+        self.context.links.clock.get_unix_ms(now)
+    }
+
+    /// Returns the state of the link to `node`, if it is connected.
+    pub fn get_link_health(&self, node: AggregatorAddress, now: Micros) -> Option<LinkHealth> {
+        Some(self.context.links.get(node)?.get_health(now))
+    }
+
+    /// Returns whether a query would find its OPRF servers and its coordinator.
+    pub fn has_quorums(&self, now: Now) -> bool {
+        self.context.has_quorums(now)
+    }
+
+    /// Returns whether a sibling would take a query.
+    pub fn has_working_sibling(&self, now: Micros) -> bool {
+        self.context.siblings.select_sibling(0, now).is_some()
+    }
+
+    /// Returns whether coordinators were last told that this node can answer batches.
+    pub fn is_responder_ready(&self) -> bool {
+        self.announced.0
+    }
+
+    /// Returns the node's budget and load.
+    pub fn get_pacer(&self) -> &Pacer {
+        &self.context.pacer
+    }
+
+    fn handle_aggregator_message(
+        &mut self,
+        sender: AggregatorAddress,
+        message: AggregatorMessage,
+        now: Now,
+    ) {
+        let (context, time) = (&mut self.context, now.monotonic);
+        match message {
+            AggregatorMessage::Status(status) => self.handle_status(sender, status, time),
+            AggregatorMessage::Evaluated {
+                request_id,
+                result,
+                queue_time,
+            } => {
+                if let Some(link) = context.links.get_mut(sender) {
+                    link.queue_time = queue_time.into();
+                }
+                self.tokenizer
+                    .handle_reply(sender, request_id, result, context, time);
+            }
+            AggregatorMessage::Batch(request) => {
+                self.responder
+                    .handle_batch(sender.into(), &request, context, now)
+            }
+            AggregatorMessage::Shares(shares) => {
+                self.gateway.handle_shares(sender, &shares, context, time)
+            }
+            AggregatorMessage::Rejected {
+                query_id,
+                rejection,
+            } => {
+                self.gateway
+                    .handle_rejection(sender, query_id, rejection, context, time);
+            }
+        }
+    }
+
+    fn handle_status(&mut self, sender: AggregatorAddress, status: Status, now: Micros) {
+        let context = &mut self.context;
+        if status.manifest_version > context.versions.get_newest().manifest.version {
+            let offer = ManifestEvent::Offered(sender.into(), status.manifest_version);
+            context.events.push_back(MemberEvent::Manifest(offer));
+        }
+        let link = context.links.get(sender);
+        let is_first = link.is_some_and(|link| link.get_measured_round_trip().is_none());
+        context.links.handle_status(sender, status, now);
+        if is_first {
+            self.send_ping(sender, now);
+        }
+    }
+
+    fn handle_sibling_message(&mut self, sender: NodeId, message: SiblingMessage, now: Now) {
+        match message {
+            SiblingMessage::Ping { has_quorums } => {
+                self.context
+                    .siblings
+                    .handle_ping(sender, has_quorums, now.monotonic)
+            }
+            SiblingMessage::Query(ticket, query) if self.admit_query() => {
+                self.start_query_for(Some((sender, ticket)), *query, now.monotonic, now);
+            }
+            SiblingMessage::Query(ticket, _) => {
+                let outcome = Outcome::Rejected(Rejection::Overloaded);
+                self.context
+                    .outbox
+                    .send(sender, SiblingMessage::Outcome(ticket, outcome));
+            }
+            SiblingMessage::Outcome(ticket, outcome) => {
+                self.gateway
+                    .finish_query(ticket, outcome, &mut self.context)
+            }
+        }
+    }
+
+    /// Pings every link when that is due, or when what the pings say has changed.
+    fn send_due_pings(&mut self, now: Now) {
+        let context = &mut self.context;
+        let is_responder_ready = self.responder.levels.is_ready() && context.links.clock.is_known();
+        if now.monotonic < self.next_ping_at && self.announced == (true, true) && is_responder_ready
+        {
+            return;
+        }
+        let has_quorums = context.has_quorums(now);
+        let previous = std::mem::replace(&mut self.announced, (is_responder_ready, has_quorums));
+        if now.monotonic < self.next_ping_at && previous == self.announced {
+            return;
+        }
+        self.next_ping_at = now.monotonic + PING_INTERVAL;
+        context.outbox.send_to_all(
+            context.siblings.list_connected(),
+            SiblingMessage::Ping { has_quorums },
+        );
+        for node in Vec::from_iter(context.links.iter().map(|link| link.node)) {
+            self.send_ping(node, now.monotonic);
+        }
+    }
+
+    fn send_ping(&mut self, node: AggregatorAddress, now: Micros) {
+        let context = &mut self.context;
+        let round_trip = context
+            .links
+            .get(node)
+            .and_then(|link| link.get_measured_round_trip());
+        let ping = Ping {
+            sent_at: now,
+            round_trip: round_trip.and_then(|round_trip| round_trip.try_into().ok()),
+            manifest_version: context.versions.get_newest().manifest.version,
+            is_responder_ready: self.announced.0,
+        };
+        context.outbox.send(node.into(), MemberMessage::Ping(ping));
+    }
+}
+
+impl Context {
+    /// Returns whether a query would find its OPRF servers and its coordinator.
+    pub fn has_quorums(&self, now: Now) -> bool {
+        let manifest = &self.versions.get_active(now.monotonic).consortium.manifest;
+        let committee_count = manifest.get_committee_count_at(self.links.clock.get_unix_ms(now));
+        let has_route = |committee| {
+            let mut routes = self
+                .links
+                .list_routes(committee, 0, manifest.version, now.monotonic);
+            routes.next().is_some()
+        };
+        self.links
+            .has_oprf_quorum(|link| link.is_live(now.monotonic))
+            && (0..committee_count).all(has_route)
+    }
+
+    fn refresh_links(&mut self, now: Micros) {
+        if let Some(budget) = self.links.refresh_if_due(now) {
+            self.pacer.budget = budget;
+        }
+    }
+}
+
+impl Node for MemberNode {
+    type Event = MemberEvent;
+    type JobOutput = TokenizerOutput;
+
+    fn handle_connect(&mut self, peer: NodeId, now: Now) {
+        let Some(node) = AggregatorAddress::from_node_id(peer) else {
+            self.context
+                .siblings
+                .handle_ping(peer, false, now.monotonic);
+            let has_quorums = self.has_quorums(now);
+            return self
+                .context
+                .outbox
+                .send(peer, SiblingMessage::Ping { has_quorums });
+        };
+        self.context.links.insert(node);
+        self.tokenizer.key_checks.add_server(node);
+        self.send_ping(node, now.monotonic);
+    }
+
+    fn handle_disconnect(&mut self, peer: NodeId, _now: Now) {
+        let Some(node) = AggregatorAddress::from_node_id(peer) else {
+            return self.context.siblings.remove(peer);
+        };
+        self.context.links.remove(node);
+        self.tokenizer.key_checks.remove_server(node);
+    }
+
+    fn handle_frame(&mut self, sender: NodeId, frame: &[u8], now: Now) -> Result<(), MessageError> {
+        let aggregator = AggregatorAddress::from_node_id(sender);
+        if let Some(node) = aggregator {
+            self.context.links.observe_frame(node, now.monotonic);
+        }
+        for message in Message::decode_frame(sender, self.local, frame) {
+            match (message?, aggregator) {
+                (Message::Aggregator(message), Some(node)) => {
+                    self.handle_aggregator_message(node, message, now)
+                }
+                (Message::Sibling(message), _) => self.handle_sibling_message(sender, message, now),
+                (Message::Manifest(message), _) => {
+                    let event = ManifestEvent::Received(sender, message);
+                    self.context.events.push_back(MemberEvent::Manifest(event));
+                }
+                _ => unreachable!("decoding checks the sender's role"),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_job_output(&mut self, output: TokenizerOutput, now: Now) {
+        self.tokenizer
+            .handle_job_output(output, &mut self.context, now.monotonic);
+    }
+
+    fn observe_queue_time(&mut self, queue_time: Micros) {
+        self.context.pacer.observe_queue_time(queue_time);
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        let (context, time) = (&mut self.context, now.monotonic);
+        context.refresh_links(time);
+        context.pacer.downstream_queue_time = context.links.get_queue_time(time);
+        self.tokenizer.handle_timeout(context, time);
+        // An overdue evaluation may just have shown a link to be silent.
+        context.refresh_links(time);
+        while let Some((ticket, purpose, tokens)) = self.tokenizer.finished.pop_front() {
+            if purpose == Purpose::Query {
+                self.gateway.handle_tokens(ticket, tokens, context, time);
+            } else {
+                let tokens = tokens.map(|tokens| tokens.into_vec());
+                context
+                    .events
+                    .push_back(MemberEvent::TokenizationFinished(ticket, tokens));
+            }
+        }
+        self.gateway
+            .handle_timeout(&mut self.tokenizer, context, now);
+        self.responder.handle_timeout(&mut context.outbox, time);
+        self.send_due_pings(now);
+        self.context
+            .outbox
+            .release_frames(time + self.get_wake_interval());
+    }
+
+    fn poll_job(&mut self) -> Option<Job<TokenizerOutput>> {
+        self.context.jobs.pop_front()
+    }
+
+    fn poll_event(&mut self) -> Option<MemberEvent> {
+        self.context.events.pop_front()
+    }
+
+    fn poll_transmit(&mut self) -> Option<Frame> {
+        self.context.outbox.pop_frame()
+    }
+
+    fn get_timeout(&self) -> Micros {
+        self.next_ping_at
+            .min(self.gateway.get_timeout())
+            .min(self.tokenizer.get_timeout())
+            .min(self.responder.get_timeout())
+            .min(
+                self.context
+                    .outbox
+                    .get_timeout()
+                    .saturating_sub(self.get_wake_interval()),
+            )
+    }
+
+    fn get_wake_interval(&self) -> Micros {
+        self.context.pacer.get_member_interval()
+    }
+}

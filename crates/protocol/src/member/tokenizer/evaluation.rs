@@ -1,0 +1,191 @@
+//! Hops 1 and 2 of one request: asks the t nearest OPRF servers, and others if one is late.
+
+use nilhaven_crypto::oprf::Element;
+use smallvec::SmallVec;
+
+use crate::member::links::{AggregatorAddress, Link, Links};
+use crate::message::{Evaluate, MemberMessage, NodeBits, Outbox, Rejection};
+use crate::time::Micros;
+use crate::timing::{LINK_TIMEOUT, MAX_SLACK};
+
+/// The partial evaluations of t servers.
+pub(super) type Partials = SmallVec<[(AggregatorAddress, Vec<Element>); 4]>;
+
+/// How many requests to unsuspected servers a gateway may hedge beyond its budget.
+const HEDGE_BURST_COUNT: usize = 24;
+
+/// A server that has yet to reply.
+struct AwaitedServer {
+    server: AggregatorAddress,
+    sent_at: Micros,
+    /// Whether the request or its reply may wait, so that their time says nothing about the server.
+    has_slack: bool,
+    /// Whether the server was suspect already, so that no better one was left.
+    was_suspect: bool,
+    /// When another server is asked; `None` once that has happened.
+    hedge_at: Option<Micros>,
+}
+
+pub(super) struct Evaluation {
+    /// Its `expires_at` is on the local clock.
+    message: Evaluate,
+    asked: NodeBits,
+    awaited: SmallVec<[AwaitedServer; 3]>,
+    partials: Partials,
+    rejection: Rejection,
+}
+
+impl Evaluation {
+    pub fn new(message: Evaluate) -> Self {
+        Self {
+            message,
+            asked: 0,
+            awaited: SmallVec::new(),
+            partials: Partials::new(),
+            rejection: Rejection::Unavailable,
+        }
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        let hedge_times = self.awaited.iter().filter_map(|awaited| awaited.hedge_at);
+        hedge_times.fold(self.message.expires_at, Micros::min)
+    }
+
+    /// Takes a reply. Returns whether [`Self::poll`] is now due.
+    pub fn handle_reply(
+        &mut self,
+        server: AggregatorAddress,
+        result: Result<Vec<Element>, Rejection>,
+        links: &mut Links,
+        now: Micros,
+    ) -> bool {
+        let Some(index) = self
+            .awaited
+            .iter()
+            .position(|awaited| awaited.server == server)
+        else {
+            return false;
+        };
+        let awaited = self.awaited.swap_remove(index);
+        match result {
+            Ok(elements) => self.partials.push((server, elements)),
+            Err(rejection) => {
+                self.rejection = rejection;
+                return true;
+            }
+        }
+        if let Some(link) = links
+            .get(server)
+            .filter(|_| !awaited.has_slack && !self.message.is_bulk())
+        {
+            let excess_time = now.saturating_sub(awaited.sent_at + link.round_trip);
+            links.oprf_margin.add_sample(excess_time);
+        }
+        self.partials.len() >= links.threshold
+    }
+
+    /// Asks as many servers as are needed. Returns the result once there is one.
+    pub fn poll(
+        &mut self,
+        links: &mut Links,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Option<Result<Partials, Rejection>> {
+        if self.partials.len() >= links.threshold {
+            return Some(Ok(std::mem::take(&mut self.partials)));
+        }
+        if now >= self.message.expires_at {
+            return Some(Err(self.rejection));
+        }
+        self.awaited
+            .retain(|awaited| links.get(awaited.server).is_some());
+        if self.asked == 0 {
+            links.hedge_budget.add_requests(links.threshold);
+        }
+        let missing_count = self.count_missing_servers(links, now);
+        self.ask_servers(missing_count, links, now, outbox);
+        let is_possible = self.partials.len() + self.awaited.len() >= links.threshold;
+        (!is_possible).then_some(Err(self.rejection))
+    }
+
+    /// Stops relying on late and failed servers, and returns how many more to ask.
+    fn count_missing_servers(&mut self, links: &mut Links, now: Micros) -> usize {
+        let (mut on_time_count, mut needed_count) = (self.partials.len(), links.threshold);
+        let margin = links.oprf_margin.get();
+        for awaited in &mut self.awaited {
+            let Some(hedge_at) = awaited.hedge_at else {
+                continue;
+            };
+            let has_failed = links.is_suspect(awaited.server, now) && !awaited.was_suspect;
+            if now >= hedge_at {
+                links.observe_overdue_reply(awaited.server, margin, now);
+            }
+            if has_failed || (now >= hedge_at && links.hedge_budget.try_spend(HEDGE_BURST_COUNT)) {
+                awaited.hedge_at = None;
+                // One more, since the next server may have failed together with this one.
+                if !has_failed && links.hedge_budget.try_spend(HEDGE_BURST_COUNT) {
+                    needed_count = links.threshold + 1;
+                }
+            } else {
+                awaited.hedge_at = Some(if now >= hedge_at {
+                    now + margin
+                } else {
+                    hedge_at
+                });
+                on_time_count += 1;
+            }
+        }
+        needed_count.saturating_sub(on_time_count)
+    }
+
+    fn ask_servers(
+        &mut self,
+        server_count: usize,
+        links: &Links,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let select_server = |_| {
+            let link = links.select_oprf_server(self.asked, self.message.request_id, now)?;
+            self.asked |= 1 << link.node.aggregator;
+            Some(link)
+        };
+        let servers: SmallVec<[&Link; 5]> = (0..server_count).map_while(select_server).collect();
+        let longest = servers
+            .iter()
+            .map(|link| link.round_trip)
+            .max()
+            .unwrap_or_default();
+        let is_first = self.asked.count_ones() as usize == servers.len();
+        let margin = if self.message.is_bulk() {
+            LINK_TIMEOUT
+        } else {
+            links.oprf_margin.get()
+        };
+        for link in servers {
+            // The tokens wait for the farthest server, so the frames of nearer ones may wait too.
+            let slack = if is_first {
+                (longest - link.round_trip).min(MAX_SLACK)
+            } else {
+                0
+            };
+            self.awaited.push(AwaitedServer {
+                server: link.node,
+                sent_at: now,
+                has_slack: slack > 0,
+                was_suspect: link.is_suspect(now),
+                hedge_at: Some(now + link.round_trip + slack + margin),
+            });
+            let message = Evaluate {
+                expires_at: link.convert_time(self.message.expires_at),
+                reply_slack: (slack / 2) as u32,
+                ..self.message.clone()
+            };
+            outbox.send_by(
+                link.node.into(),
+                MemberMessage::Evaluate(message),
+                now + slack / 2,
+            );
+        }
+    }
+}

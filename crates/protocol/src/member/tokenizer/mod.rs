@@ -1,0 +1,295 @@
+//! Turns identifiers into tokens: from a cache, or through OPRF requests that one step's callers share.
+
+mod evaluation;
+mod key_check;
+mod request;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use nilhaven_crypto::Token;
+use nilhaven_crypto::oprf::{Client, Element, PublicKeys};
+use quick_cache::unsync::Cache;
+use rand::Rng as _;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use self::key_check::KeyChecks;
+pub use self::request::TokenizerOutput;
+use self::request::{Progress, Request, Waiter};
+use super::gateway::Ticket;
+use super::links::{AggregatorAddress, KeyState};
+use super::node::{Context, MemberEvent};
+use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
+use crate::query::PerIdentifier;
+use crate::time::Micros;
+use crate::tuning::Tuning;
+
+/// Enough for the identifiers that are being reported many times a second.
+const REPORT_CACHE_CAPACITY: usize = 1_024;
+
+/// A normalized identifier: the OPRF's input.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identifier(pub SmallVec<[u8; 40]>);
+
+impl From<&[u8]> for Identifier {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
+impl fmt::Debug for Identifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Identifier(<redacted>)")
+    }
+}
+
+/// The first half of an identifier's BLAKE3 hash, which collides as rarely as its token.
+type CacheKey = [u8; 16];
+
+pub(super) type Tokens = PerIdentifier<Token>;
+
+/// What tokens are needed for. Each purpose has its own cache and its own requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Query,
+    /// A wrong token would hide a report for ever, so its evaluation is verified before it is used.
+    Report,
+    /// Like [`Self::Report`], under the import quota.
+    Import,
+}
+
+impl Purpose {
+    /// Returns the most identifiers in a request, which leaves room for a check element.
+    fn get_request_size(self) -> usize {
+        match self {
+            Self::Query => MAX_MERGED_ELEMENTS - 1,
+            Self::Report | Self::Import => MAX_ELEMENTS - 1,
+        }
+    }
+}
+
+/// The known and the requested tokens of one purpose.
+struct TokenSource {
+    cache: Cache<CacheKey, Token>,
+    /// The request that has each missing identifier, and its index there.
+    pending: HashMap<CacheKey, (u64, usize)>,
+    /// The request that takes further identifiers.
+    open_request: Option<u64>,
+}
+
+/// One caller's tokens.
+struct Lookup {
+    tokens: Tokens,
+    missing_count: usize,
+}
+
+pub(super) struct Tokenizer {
+    client: Arc<Client>,
+    pub key_checks: KeyChecks,
+    /// Indexed by [`Purpose`].
+    sources: [TokenSource; 3],
+    /// By request ID.
+    requests: BTreeMap<u64, Box<Request>>,
+    /// The requests that have something to do in this step.
+    due_requests: Vec<u64>,
+    /// No request is due earlier, unless a reply arrives or a link fails.
+    next_timeout: Micros,
+    lookups: HashMap<Ticket, Lookup>,
+    /// The results of [`Self::request_tokens`], for the node to drain.
+    pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
+}
+
+impl Tokenizer {
+    pub fn new(public_keys: &PublicKeys, tuning: &Tuning) -> Self {
+        let capacities = [
+            tuning.token_cache_capacity as usize,
+            REPORT_CACHE_CAPACITY,
+            0,
+        ];
+        Self {
+            client: Arc::new(Client::new(public_keys)),
+            key_checks: KeyChecks::default(),
+            sources: capacities.map(|capacity| TokenSource {
+                cache: Cache::new(capacity),
+                pending: HashMap::default(),
+                open_request: None,
+            }),
+            requests: BTreeMap::new(),
+            due_requests: Vec::new(),
+            next_timeout: Micros::MAX,
+            lookups: HashMap::default(),
+            finished: VecDeque::new(),
+        }
+    }
+
+    /// Adds exactly one entry for `ticket` to `finished`, now or later.
+    pub fn request_tokens(
+        &mut self,
+        ticket: Ticket,
+        identifiers: &[Identifier],
+        purpose: Purpose,
+        context: &mut Context,
+    ) {
+        let source = &mut self.sources[purpose as usize];
+        let mut lookup = Lookup {
+            tokens: smallvec::smallvec![Token([0; 16]); identifiers.len()],
+            missing_count: 0,
+        };
+        for (position, identifier) in identifiers.iter().enumerate() {
+            let key: CacheKey = blake3::hash(&identifier.0).as_bytes().as_chunks().0[0];
+            if let Some(token) = source.cache.get(&key) {
+                lookup.tokens[position] = *token;
+                continue;
+            }
+            let (request_id, index) = *source.pending.entry(key).or_insert_with(|| {
+                let request_id = *source
+                    .open_request
+                    .get_or_insert_with(|| context.rng.next_u64());
+                let request = self.requests.entry(request_id).or_insert_with(|| {
+                    self.due_requests.push(request_id);
+                    Box::new(Request::new(request_id, purpose))
+                });
+                let index = request.add_identifier(key, identifier.clone());
+                source
+                    .open_request
+                    .take_if(|_| index + 1 == purpose.get_request_size());
+                (request_id, index)
+            });
+            let request = self.requests.get_mut(&request_id);
+            request
+                .expect("a pending identifier has a request")
+                .waiters
+                .push(Waiter {
+                    ticket,
+                    position,
+                    index,
+                });
+            lookup.missing_count += 1;
+        }
+        if lookup.missing_count == 0 {
+            self.finished
+                .push_back((ticket, purpose, Ok(lookup.tokens)));
+        } else {
+            self.lookups.insert(ticket, lookup);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        server: AggregatorAddress,
+        request_id: u64,
+        result: Result<Vec<Element>, Rejection>,
+        context: &mut Context,
+        now: Micros,
+    ) {
+        if let Some(request) = self.requests.get_mut(&request_id) {
+            if request.handle_reply(server, result, &mut context.links, now) {
+                self.due_requests.push(request_id);
+            }
+        } else if let Ok(elements) = result
+            && let Some(state) =
+                self.key_checks
+                    .handle_reply(&self.client, server, request_id, &elements, now)
+        {
+            self.set_key_state(server, state, context);
+        }
+    }
+
+    fn set_key_state(&mut self, server: AggregatorAddress, state: KeyState, context: &mut Context) {
+        let link = context.links.get_mut(server);
+        let previous = link.map(|link| std::mem::replace(&mut link.key_state, state));
+        if state == KeyState::Wrong && previous != Some(KeyState::Wrong) {
+            context
+                .events
+                .push_back(MemberEvent::ServerExcluded(server));
+            self.sources[Purpose::Query as usize].cache.clear();
+            self.requests
+                .values_mut()
+                .for_each(|request| request.discard_evaluations());
+        }
+    }
+
+    pub fn handle_job_output(
+        &mut self,
+        output: TokenizerOutput,
+        context: &mut Context,
+        now: Micros,
+    ) {
+        let request_id = output.request_id;
+        let request = self.requests.get_mut(&request_id);
+        let request = request.expect("a request outlives its job");
+        if let Some(server) = request.handle_job_output(output, now) {
+            self.key_checks.suspend_server(server, now);
+            self.set_key_state(server, KeyState::Wrong, context);
+        }
+        self.due_requests.push(request_id);
+    }
+
+    /// Sends the due canaries, and advances the due requests.
+    pub fn handle_timeout(&mut self, context: &mut Context, now: Micros) {
+        self.key_checks
+            .send_canaries(&self.client, &mut context.rng, now, &mut context.outbox);
+        self.sources
+            .iter_mut()
+            .for_each(|source| source.open_request = None);
+        let mut due_requests = std::mem::take(&mut self.due_requests);
+        if now >= self.next_timeout || context.links.has_new_suspect {
+            self.next_timeout = Micros::MAX;
+            due_requests.extend(self.requests.keys());
+        }
+        for request_id in due_requests.drain(..) {
+            let request = self.requests.get_mut(&request_id);
+            match request.map(|request| request.advance(&self.client, context, now)) {
+                Some(Progress::WaitUntil(time)) => self.next_timeout = self.next_timeout.min(time),
+                Some(Progress::Finished(result)) => self.finish_request(request_id, &result),
+                None => {}
+            }
+        }
+        self.due_requests = due_requests;
+    }
+
+    fn finish_request(&mut self, request_id: u64, result: &Result<Vec<Token>, Rejection>) {
+        let request = self
+            .requests
+            .remove(&request_id)
+            .expect("the request has just advanced");
+        let source = &mut self.sources[request.purpose as usize];
+        for (index, key) in request.keys.iter().enumerate() {
+            source.pending.remove(key);
+            if let Ok(tokens) = result {
+                source.cache.insert(*key, tokens[index]);
+            }
+        }
+        for waiter in &request.waiters {
+            let Entry::Occupied(mut entry) = self.lookups.entry(waiter.ticket) else {
+                continue;
+            };
+            let lookup = entry.get_mut();
+            if let Ok(tokens) = result {
+                lookup.tokens[waiter.position] = tokens[waiter.index];
+                lookup.missing_count -= 1;
+            }
+            if result.is_err() || lookup.missing_count == 0 {
+                let tokens = entry.remove().tokens;
+                let result = result
+                    .as_ref()
+                    .map(|_| tokens)
+                    .map_err(|rejection| *rejection);
+                self.finished
+                    .push_back((waiter.ticket, request.purpose, result));
+            }
+        }
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        if self.due_requests.is_empty() && self.finished.is_empty() {
+            self.next_timeout
+        } else {
+            0
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The stages of one OPRF request: blinding, evaluation by the servers, and finalization.
+
+use std::sync::Arc;
+
+use nilhaven_crypto::Token;
+use nilhaven_crypto::oprf::{Blinds, Client, Element, Verification};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use super::evaluation::{Evaluation, Partials};
+use super::key_check::KeyChecks;
+use super::{CacheKey, Identifier, Purpose};
+use crate::member::gateway::Ticket;
+use crate::member::links::{AggregatorAddress, Links};
+use crate::member::node::Context;
+use crate::message::{Allowance, Evaluate, MAX_MERGED_ELEMENTS, Rejection};
+use crate::node::{Job, JobKind};
+use crate::time::{Micros, SECOND};
+use crate::timing::GATEWAY_TIMEOUT;
+
+/// How long the servers may take for the identifiers of reports.
+const REPORT_TIMEOUT: Micros = 8 * SECOND;
+
+/// The result of a member node's job.
+pub struct TokenizerOutput {
+    pub(super) request_id: u64,
+    /// Lent to the job.
+    identifiers: Vec<Identifier>,
+    result: JobResult,
+}
+
+enum JobResult {
+    Blinded(Blinds, Vec<Element>),
+    /// An error names the server whose evaluation is wrong.
+    Finalized(Result<Vec<Token>, Option<AggregatorAddress>>),
+}
+
+/// A caller that waits for one token of a request.
+pub(super) struct Waiter {
+    pub ticket: Ticket,
+    /// The token's index among the caller's.
+    pub position: usize,
+    /// Its index in the request.
+    pub index: usize,
+}
+
+#[expect(clippy::large_enum_variant, reason = "every request is evaluated")]
+enum Stage {
+    Unsent,
+    InJob,
+    Evaluating(Blinds, Evaluation),
+    Finished(Result<Vec<Token>, Rejection>),
+}
+
+pub(super) enum Progress {
+    WaitUntil(Micros),
+    Finished(Result<Vec<Token>, Rejection>),
+}
+
+/// Distinct identifiers that are evaluated together.
+pub(super) struct Request {
+    request_id: u64,
+    pub purpose: Purpose,
+    identifiers: Vec<Identifier>,
+    pub keys: Vec<CacheKey>,
+    pub waiters: Vec<Waiter>,
+    stage: Stage,
+    /// Whether a server was excluded after the request was blinded.
+    may_be_wrong: bool,
+}
+
+impl Request {
+    pub fn new(request_id: u64, purpose: Purpose) -> Self {
+        Self {
+            request_id,
+            purpose,
+            identifiers: Vec::new(),
+            keys: Vec::new(),
+            waiters: Vec::new(),
+            stage: Stage::Unsent,
+            may_be_wrong: false,
+        }
+    }
+
+    /// Adds an identifier to an unsent request, and returns its index.
+    pub fn add_identifier(&mut self, key: CacheKey, identifier: Identifier) -> usize {
+        self.identifiers.push(identifier);
+        self.keys.push(key);
+        self.keys.len() - 1
+    }
+
+    /// Makes an unverified request start over instead of returning its tokens.
+    pub fn discard_evaluations(&mut self) {
+        self.may_be_wrong = self.purpose == Purpose::Query;
+    }
+
+    /// Takes a server's reply. Returns whether the request must now advance.
+    pub fn handle_reply(
+        &mut self,
+        server: AggregatorAddress,
+        result: Result<Vec<Element>, Rejection>,
+        links: &mut Links,
+        now: Micros,
+    ) -> bool {
+        match &mut self.stage {
+            Stage::Evaluating(_, evaluation) => evaluation.handle_reply(server, result, links, now),
+            _ => false,
+        }
+    }
+
+    /// Takes the result of the request's job. Returns a server that it has shown to be wrong.
+    pub fn handle_job_output(
+        &mut self,
+        output: TokenizerOutput,
+        now: Micros,
+    ) -> Option<AggregatorAddress> {
+        self.identifiers = output.identifiers;
+        self.stage = match output.result {
+            JobResult::Blinded(blinds, elements) => {
+                let (allowance, timeout) = match self.purpose {
+                    Purpose::Query => (Allowance::Live, GATEWAY_TIMEOUT),
+                    Purpose::Report => (Allowance::Live, REPORT_TIMEOUT),
+                    Purpose::Import => (Allowance::Import, REPORT_TIMEOUT),
+                };
+                let message = Evaluate {
+                    request_id: self.request_id,
+                    allowance,
+                    expires_at: now + timeout,
+                    reply_slack: 0,
+                    elements,
+                };
+                Stage::Evaluating(blinds, Evaluation::new(message))
+            }
+            JobResult::Finalized(Err(Some(server))) => {
+                self.stage = Stage::Unsent;
+                return Some(server);
+            }
+
+            JobResult::Finalized(result) => Stage::Finished(result.or(Err(Rejection::Unavailable))),
+        };
+        None
+    }
+
+    /// Starts the next stage, if the current one has ended.
+    pub fn advance(
+        &mut self,
+        client: &Arc<Client>,
+        context: &mut Context,
+        now: Micros,
+    ) -> Progress {
+        match std::mem::replace(&mut self.stage, Stage::InJob) {
+            Stage::Unsent => self.start_blinding(Arc::clone(client), context),
+            Stage::InJob => {}
+            Stage::Evaluating(blinds, mut evaluation) => {
+                match evaluation.poll(&mut context.links, now, &mut context.outbox) {
+                    Some(Ok(partials)) => {
+                        self.start_finalizing(Arc::clone(client), blinds, partials, context)
+                    }
+                    Some(Err(rejection)) => return Progress::Finished(Err(rejection)),
+                    None => {
+                        let timeout = evaluation.get_timeout();
+                        self.stage = Stage::Evaluating(blinds, evaluation);
+                        return Progress::WaitUntil(timeout);
+                    }
+                }
+            }
+            Stage::Finished(_) if self.may_be_wrong => {
+                self.start_blinding(Arc::clone(client), context)
+            }
+            Stage::Finished(result) => return Progress::Finished(result),
+        }
+        Progress::WaitUntil(Micros::MAX)
+    }
+
+    fn start_blinding(&mut self, client: Arc<Client>, context: &mut Context) {
+        self.may_be_wrong = false;
+        let verification = match self.purpose {
+            Purpose::Query => KeyChecks::sample_verification(&mut context.rng),
+            Purpose::Report | Purpose::Import => Verification::Checked,
+        };
+        let mut rng = StdRng::from_rng(&mut context.rng);
+        self.start_job(JobKind::Blind, context, move |inputs| {
+            let (blinds, elements) = client.blind(inputs, verification, &mut rng);
+            JobResult::Blinded(blinds, elements)
+        });
+    }
+
+    fn start_finalizing(
+        &mut self,
+        client: Arc<Client>,
+        blinds: Blinds,
+        partials: Partials,
+        context: &mut Context,
+    ) {
+        self.start_job(JobKind::Finalize, context, move |inputs| {
+            let evaluations: Vec<(u8, &[Element])> = partials
+                .iter()
+                .map(|(server, elements)| (server.aggregator, elements.as_slice()))
+                .collect();
+            let tokens = client.finalize(&blinds, inputs, &evaluations);
+            JobResult::Finalized(tokens.map_err(|error| {
+                let mut servers = partials.iter().map(|partial| partial.0);
+                servers.find(|server| Some(server.aggregator) == error.faulty_aggregator())
+            }))
+        });
+    }
+
+    fn start_job(
+        &mut self,
+        kind: JobKind,
+        context: &mut Context,
+        work: impl FnOnce(&[&[u8]]) -> JobResult + Send + 'static,
+    ) {
+        let (request_id, identifiers) = (self.request_id, std::mem::take(&mut self.identifiers));
+        context.jobs.push_back(Job {
+            kind,
+            item_count: identifiers.len(),
+            is_bulk: identifiers.len() >= MAX_MERGED_ELEMENTS,
+            run: Box::new(move |_| {
+                let result = work(&Vec::from_iter(
+                    identifiers.iter().map(|identifier| &identifier.0[..]),
+                ));
+                TokenizerOutput {
+                    request_id,
+                    identifiers,
+                    result,
+                }
+            }),
+        });
+    }
+}

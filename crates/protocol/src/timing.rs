@@ -1,0 +1,212 @@
+//! The timing model: every duration of the query path, derived from the deadline.
+//!
+//! - A [`Budget`] gives each hop its measured time, and reserves one more round of scoring for a
+//!   hedge or a takeover. The rest of the deadline is spare.
+//! - The *queue time*, how long work waits for a processor, is the only load signal.
+//! - A [`Pacer`] spends spare time on batching in proportion to the queue time. Once the queue time
+//!   passes its target, it refuses a proportion of new queries.
+//!
+//! `journal/timing-model.md` has the measurements behind each value.
+
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::tuning::Tuning;
+
+/// The time within which a client gets its response.
+pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
+/// The part of the deadline that is left for the client's own network and scheduling.
+const CLIENT_MARGIN: Micros = QUERY_DEADLINE / 40;
+/// The longest that a gateway works on a query.
+pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - CLIENT_MARGIN;
+/// How long a coordinator works on a query. A value that is chosen late still serves a retry.
+pub const QUERY_LIFETIME: Micros = 3 * QUERY_DEADLINE;
+
+/// The least time that a step may take beyond its round trip before it is late. Margins are learned
+/// from recent steps, between this and [`MAX_MARGIN`].
+pub const MIN_MARGIN: Micros = QUERY_DEADLINE / 25;
+/// See [`MIN_MARGIN`].
+pub const MAX_MARGIN: Micros = QUERY_DEADLINE / 4;
+/// How late a node must be to count as stalled, so that nothing waits for it.
+pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
+/// The longest that a message waits for another on its link, while its query waits for a farther node
+/// or does not need it unless a node fails.
+pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
+
+/// How often an aggregator sends a heartbeat to each peer. A query survives its coordinator only if
+/// the failure is noticed within a small part of the deadline.
+pub const HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 40;
+/// The same once the committee has had no query for [`LINK_TIMEOUT`].
+pub const IDLE_HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 2;
+/// How often estimates that follow from many links, such as routes and budgets, are computed again.
+pub const REFRESH_INTERVAL: Micros = QUERY_DEADLINE / 2;
+/// How often a member node pings each aggregator node and each of its siblings.
+pub const PING_INTERVAL: Micros = SECOND / 2;
+/// The silence after which a link is down: two lost pings.
+pub const LINK_TIMEOUT: Micros = 2 * PING_INTERVAL + QUERY_DEADLINE + STALL_TIMEOUT;
+
+/// The least batching time, however little is spare. With less, packets exhaust the processors.
+const MIN_BATCHING_TIME: Micros = QUERY_DEADLINE / 32;
+/// The batching time that each microsecond of queue time buys.
+const BATCHING_GAIN: Micros = 24;
+/// The number of members above which batch frames, not queries, decide a coordinator's cost.
+const LARGE_CONSORTIUM_SIZE: Micros = 80;
+
+/// The measured time of a query's hops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Budget {
+    /// Hops 1 and 2: the round trip to the t-th nearest OPRF server.
+    pub evaluation: Micros,
+    /// Hop 3: from the gateway to the coordinator.
+    pub submission: Micros,
+    /// Hops 4 and 5: until nearly all members have answered.
+    pub scoring: Micros,
+    /// Hops 6 and 7: through the t-th nearest acceptor to the gateway.
+    pub opening: Micros,
+}
+
+impl Budget {
+    /// Returns the budget of a query whose other hops are all on links of `round_trip`.
+    pub const fn from_round_trip(round_trip: Micros, scoring: Micros) -> Self {
+        Self {
+            evaluation: round_trip,
+            submission: round_trip / 2,
+            scoring,
+            opening: round_trip,
+        }
+    }
+
+    const fn get_path_time(&self) -> Micros {
+        self.evaluation + self.submission + self.scoring + self.opening
+    }
+
+    /// Returns what is left of the deadline after the hops and a second round of scoring.
+    pub const fn get_spare_time(&self) -> Micros {
+        GATEWAY_TIMEOUT.saturating_sub(self.get_path_time() + self.scoring)
+    }
+}
+
+const _: () = {
+    // With round trips of 10 to 40 ms, a typical query outlives the detection of any one failure.
+    let regional = Budget::from_round_trip(25 * MILLISECOND, 45 * MILLISECOND);
+    assert!(regional.get_spare_time() >= 2 * HEARTBEAT_INTERVAL + MIN_MARGIN + MIN_BATCHING_TIME);
+    // With 30 to 60 ms, it fits if nothing fails.
+    let continental = Budget::from_round_trip(45 * MILLISECOND, 65 * MILLISECOND);
+    assert!(continental.get_path_time() + MIN_BATCHING_TIME + MIN_MARGIN <= GATEWAY_TIMEOUT);
+    assert!(MAX_MARGIN < STALL_TIMEOUT && QUERY_LIFETIME < LINK_TIMEOUT);
+};
+
+/// Turns a node's budget and load into its batching intervals and its admission rate.
+#[derive(Clone, Debug)]
+pub struct Pacer {
+    /// The node's current budget.
+    pub budget: Budget,
+    /// The queue time of the other nodes that this node's work passes through.
+    pub downstream_queue_time: Micros,
+    local_queue_time: Micros,
+    idle_batching_time: Micros,
+    max_batching_time: Micros,
+    queue_target: Micros,
+}
+
+impl Pacer {
+    /// Creates the pacer of an idle node.
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            budget: Budget::default(),
+            downstream_queue_time: 0,
+            local_queue_time: 0,
+            idle_batching_time: Micros::from(tuning.batching_ms) * MILLISECOND,
+            max_batching_time: Micros::from(tuning.max_batching_ms) * MILLISECOND,
+            queue_target: Micros::from(tuning.queue_target_ms) * MILLISECOND,
+        }
+    }
+
+    /// Takes one step's queue time. A single pause, however long, refuses no query.
+    pub fn observe_queue_time(&mut self, queue_time: Micros) {
+        let sample = queue_time.min(3 * self.queue_target);
+        self.local_queue_time = (7 * self.local_queue_time + sample) / 8;
+    }
+
+    /// Returns the node's own smoothed queue time.
+    pub fn get_local_queue_time(&self) -> Micros {
+        self.local_queue_time
+    }
+
+    fn get_queue_time(&self) -> Micros {
+        self.local_queue_time.max(self.downstream_queue_time)
+    }
+
+    /// Returns the mean time that a query waits, over all its hops, to share work with others. The
+    /// three intervals below divide it: a query waits about three member intervals, five aggregator
+    /// intervals and half a batch interval.
+    fn get_batching_time(&self) -> Micros {
+        let affordable = self.budget.get_spare_time().max(MIN_BATCHING_TIME);
+        (BATCHING_GAIN * self.get_queue_time())
+            .max(self.idle_batching_time)
+            .min(affordable.min(self.max_batching_time))
+    }
+
+    /// Returns the time between two steps of a busy member node.
+    pub fn get_member_interval(&self) -> Micros {
+        self.get_batching_time() / 7
+    }
+
+    /// Returns the time between two steps of a busy aggregator node.
+    pub fn get_aggregator_interval(&self) -> Micros {
+        self.get_batching_time() / 20
+    }
+
+    /// Returns the time between two batches of a busy coordinator.
+    pub fn get_batch_interval(&self, member_count: usize) -> Micros {
+        let interval = self.get_batching_time() * 2 / 3;
+        let scaled = interval * member_count as Micros / LARGE_CONSORTIUM_SIZE;
+        interval.max(scaled.min(self.budget.get_spare_time()))
+    }
+
+    /// Returns the fraction of new queries to refuse: none at the target queue time, and nearly all
+    /// at twice that. The rest keep the signal current.
+    pub fn get_refusal_fraction(&self) -> f64 {
+        let excess = self.get_queue_time().saturating_sub(self.queue_target);
+        (excess as f64 / self.queue_target as f64).min(0.95)
+    }
+
+    /// Returns how long a gateway may work on a query that it reads now. The request has waited for
+    /// this step, and its timeout will wait for another.
+    pub fn get_gateway_timeout(&self) -> Micros {
+        let step_wait = self.get_member_interval() + 2 * self.local_queue_time;
+        GATEWAY_TIMEOUT - (2 * step_wait).min(MAX_MARGIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_pacer(round_trip_ms: Micros, queue_time: Micros) -> Pacer {
+        let mut pacer = Pacer::new(&Tuning::default());
+        let round_trip = round_trip_ms * MILLISECOND;
+        pacer.budget = Budget::from_round_trip(round_trip, round_trip + 20 * MILLISECOND);
+        (0..200).for_each(|_| pacer.observe_queue_time(queue_time));
+        pacer
+    }
+
+    #[test]
+    fn batching_grows_with_the_load_within_the_spare_time() {
+        let idle = create_pacer(27, 0);
+        assert_eq!(idle.get_batching_time(), idle.idle_batching_time);
+        let busy = create_pacer(27, 5 * MILLISECOND);
+        assert_eq!(busy.get_batching_time(), busy.budget.get_spare_time());
+        assert!(busy.get_batching_time() > idle.get_batching_time());
+        let far = create_pacer(45, 5 * MILLISECOND);
+        assert_eq!(far.get_batching_time(), MIN_BATCHING_TIME);
+    }
+
+    #[test]
+    fn a_standing_queue_refuses_queries_and_a_pause_does_not() {
+        let mut pacer = create_pacer(25, MILLISECOND);
+        pacer.observe_queue_time(5 * SECOND);
+        assert_eq!(pacer.get_refusal_fraction(), 0.0);
+        let fraction = create_pacer(25, pacer.queue_target * 3 / 2).get_refusal_fraction();
+        assert!((0.49..=0.5).contains(&fraction), "{fraction}");
+        assert_eq!(create_pacer(25, SECOND).get_refusal_fraction(), 0.95);
+    }
+}

@@ -1,0 +1,169 @@
+//! Drives a node's state machine: feeds it frames and time, runs its jobs, and sends its frames.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use nilhaven_protocol::message::Frame;
+use nilhaven_protocol::node::{Job, JobKind, Node};
+use nilhaven_protocol::time::Micros;
+use nilhaven_transport::Event;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::clock::{convert_to_instant, read_clocks, read_monotonic};
+use crate::network::Network;
+use crate::thread_pools::{spawn_bulk_work, spawn_live_work};
+use crate::wake_pacing::{get_busy_since, set_wake_interval};
+
+/// The most OPRF elements that a step processes itself. Waking another thread costs more than a few.
+const INLINE_ELEMENT_LIMIT: usize = 32;
+
+/// A state machine with its network.
+pub struct Driver<N: Node> {
+    pub network: Network,
+    node: Mutex<N>,
+    /// The results of jobs on other threads, each with its sample of the queue time.
+    job_outputs: Mutex<Vec<(N::JobOutput, Micros)>>,
+    step_requested: Notify,
+}
+
+impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
+    pub fn new(node: N, network: Network) -> Arc<Self> {
+        Arc::new(Self {
+            network,
+            node: Mutex::new(node),
+            job_outputs: Mutex::default(),
+            step_requested: Notify::new(),
+        })
+    }
+
+    /// Locks the state machine, without causing a step.
+    pub fn lock_node(&self) -> parking_lot::MutexGuard<'_, N> {
+        self.node.lock()
+    }
+
+    /// Passes an input to the state machine, and requests a step.
+    pub fn update_node<T>(&self, update: impl FnOnce(&mut N) -> T) -> T {
+        let result = update(&mut self.node.lock());
+        self.step_requested.notify_one();
+        result
+    }
+
+    pub fn handle_network_event(&self, event: Event) {
+        let now = read_clocks();
+        match event {
+            Event::Connected(peer) => {
+                tracing::info!(%peer, "connected");
+                self.update_node(|node| node.handle_connect(peer, now));
+            }
+            Event::Disconnected(peer) => {
+                tracing::info!(%peer, "disconnected");
+                self.update_node(|node| node.handle_disconnect(peer, now));
+            }
+            Event::Frame(sender, frame) => {
+                if let Err(error) = self.update_node(|node| node.handle_frame(sender, &frame, now))
+                {
+                    self.network.reject_frame(sender, &error);
+                }
+            }
+        }
+    }
+
+    /// Runs steps for ever, and passes the state machine's events to `handle_event`.
+    pub async fn run(self: Arc<Self>, mut handle_event: impl FnMut(N::Event)) {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(convert_to_instant(0)));
+        let (mut frames, mut events) = (Vec::<Frame>::new(), Vec::new());
+        let mut last_step_ended_at = read_monotonic();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.step_requested.notified() => {}
+                () = &mut timer => {}
+            }
+            run_other_tasks().await;
+            // Their inputs are part of this step, and need no other.
+            std::pin::pin!(self.step_requested.notified()).enable();
+            let timeout = {
+                let mut node = self.node.lock();
+                let job_queue_time = self.run_step(&mut node);
+                frames.extend(std::iter::from_fn(|| node.poll_transmit()));
+                events.extend(std::iter::from_fn(|| node.poll_event()));
+                let waiting_since = get_busy_since().max(last_step_ended_at);
+                last_step_ended_at = read_monotonic();
+                node.observe_queue_time(
+                    job_queue_time.max(last_step_ended_at.saturating_sub(waiting_since)),
+                );
+                set_wake_interval(node.get_wake_interval());
+                convert_to_instant(node.get_timeout())
+            };
+            for frame in frames.drain(..) {
+                self.network
+                    .get_endpoint()
+                    .send(frame.destination, frame.bytes.into());
+            }
+            events.drain(..).for_each(&mut handle_event);
+            if timeout != timer.deadline() {
+                timer.as_mut().reset(timeout);
+            }
+        }
+    }
+
+    /// Returns the longest queue time among the jobs that have finished on other threads.
+    fn run_step(self: &Arc<Self>, node: &mut N) -> Micros {
+        let (mut queue_time, mut inline_capacity) = (0, INLINE_ELEMENT_LIMIT);
+        let outputs = std::mem::take(&mut *self.job_outputs.lock());
+        for (output, job_queue_time) in outputs {
+            queue_time = job_queue_time.max(queue_time);
+            node.handle_job_output(output, read_clocks());
+        }
+        let mut has_input = true;
+        while std::mem::take(&mut has_input) {
+            node.handle_timeout(read_clocks());
+            while let Some(job) = node.poll_job() {
+                if job.is_bulk || job.kind == JobKind::Vote || job.item_count > inline_capacity {
+                    self.spawn_job(job);
+                    continue;
+                }
+                inline_capacity -= job.item_count;
+                node.handle_job_output((job.run)(read_monotonic()), read_clocks());
+                has_input = true;
+            }
+        }
+        queue_time
+    }
+
+    fn spawn_job(self: &Arc<Self>, job: Job<N::JobOutput>) {
+        let Job {
+            kind, is_bulk, run, ..
+        } = job;
+        let (driver, queued_at) = (Arc::clone(self), read_monotonic());
+        let work = move || {
+            let started_at = read_monotonic();
+            let output = (
+                run(started_at),
+                if is_bulk { 0 } else { started_at - queued_at },
+            );
+            driver.job_outputs.lock().push(output);
+            driver.step_requested.notify_one();
+        };
+        match kind {
+            // Votes finish queries, so they never wait behind the curve arithmetic of new ones.
+            JobKind::Vote => drop(tokio::task::spawn_blocking(work)),
+            _ if is_bulk => spawn_bulk_work(work),
+            _ => spawn_live_work(work),
+        }
+    }
+}
+
+/// Lets the tasks that are already runnable run first. Unlike `yield_now`, it polls no sockets.
+async fn run_other_tasks() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
