@@ -135,6 +135,13 @@ groups:
 
   - name: nilhaven-aggregator
     rules:
+      - alert: NilhavenMemberUncovered
+        expr: nilhaven_standby_covered == 0 and nilhaven_standby_enabled == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}: an outage of this member would leave its cohort out of verdicts"
+
       - alert: NilhavenMemberAbsent
         expr: min by (member) (nilhaven_member_absent_seconds) > 300
         labels: {severity: warning}

@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="nilhaven"}', values: 1x20}
       - {series: nilhaven_node_ready, values: 1x20}
+      - {series: nilhaven_standby_enabled, values: 1x20}
+      - {series: nilhaven_standby_covered, values: 0x3 1x16}
       - {series: nilhaven_manifest_version, values: 2x20}
       - {series: nilhaven_manifest_members, values: 40x20}
       - {series: nilhaven_manifest_min_responders, values: 20x20}
@@ -39,6 +41,8 @@ tests:
     input_series:
       - {series: 'up{job="nilhaven"}', values: 0x20}
       - {series: nilhaven_node_ready, values: 0x20}
+      - {series: nilhaven_standby_enabled, values: 1x20}
+      - {series: nilhaven_standby_covered, values: 0x20}
       - {series: 'nilhaven_manifest_version{instance="a"}', values: 1x20}
       - {series: 'nilhaven_manifest_version{instance="b"}', values: 2x20}
       - {series: nilhaven_manifest_members, values: 40x20}
@@ -83,6 +87,7 @@ tests:
           - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}
           - {labels: '{alertname="NilhavenSumOutOfRange"}', value: 1}
           - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberUncovered"}', value: 1}
           - {labels: '{alertname="NilhavenPeersRejected"}', value: 1}
           - {labels: '{alertname="NilhavenStorageFailure"}', value: 1}
           - {labels: '{alertname="NilhavenDecisionDiskFailure"}', value: 1}

@@ -4,6 +4,7 @@
 //! ignored option. Response types accept them, so that old clients can read newer servers.
 
 mod admin;
+mod coverage;
 mod erasure;
 mod identifier;
 pub mod limits;
@@ -14,6 +15,7 @@ mod status;
 mod token;
 
 pub use admin::{Cover, DecisionRecord, Injection, ManifestReceipt};
+pub use coverage::{Coverage, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Coverage;
+
 /// The answer to `GET /v1/status`.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -81,6 +83,9 @@ pub struct NodeStatus {
     /// The report store; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreState>,
+    /// Whether the member is covered; member nodes only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub coverage: Option<Coverage>,
     /// The member's import quota, in identifiers per second; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import_per_s: Option<u32>,

@@ -6,6 +6,8 @@
 
 mod aggregator;
 mod coverage;
+#[cfg(test)]
+mod format_tests;
 mod holder;
 mod member;
 mod message;

@@ -6,7 +6,7 @@ use nilhaven_api::limits::{
 };
 use nilhaven_api::{
     Allowance, Category, IdentifierType, NodeRole, ProblemCode, RefusalCause, ReportOutcome,
-    ReportState, Verdict,
+    ReportState, UncoveredReason, Verdict,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -280,6 +280,7 @@ fn build_status_schemas() -> Value {
         "external_bytes_sent": describe_count("Bytes sent to other organizations."),
         "aggregators": describe_array("AggregatorLink"),
         "store": reference_schema("StoreState"),
+        "coverage": reference_schema("Coverage"),
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
         "members": describe_array("MemberHealth"),
@@ -303,6 +304,13 @@ fn build_status_schemas() -> Value {
         "compacted_index": describe_count("The files hold nothing erased before this log index."),
         "identifier_count": describe_count("Distinct identifiers in the index."),
     });
+    let reasons = [&UncoveredReason::ALL.map(Some)[..], &[None]].concat();
+    let coverage = json!({
+        "covered": describe_type("boolean", "Whether verdicts would count the member if it stopped."),
+        "reason": allow_null(describe_enum(&reasons)),
+        "table_holders": describe_count("Reachable members that have the current tables."),
+        "key_holders": describe_count("Reachable members that have the current keys."),
+    });
     let member = json!({
         "id": describe_count("The member's ID in the manifest."),
         "name": describe_type("string", "The member's name."),
@@ -324,9 +332,10 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "import_per_s", "decline_cause", "members"]),
+        "Status": describe_object(status, &["store", "coverage", "import_per_s", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &[]),
+        "Coverage": describe_object(coverage, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),
         "TrafficWindow": describe_object(window, &[]),

@@ -11,12 +11,13 @@ use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{format_error, print_result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-const HEADINGS: [&str; 9] = [
+const HEADINGS: [&str; 10] = [
     "NODE",
     "STATE",
     "MANIFEST",
     "AGGREGATORS",
     "STORE",
+    "COVERED",
     "MEMBERS",
     "VERDICTS",
     "REFUSALS",
@@ -143,6 +144,10 @@ fn build_row(status: &Status, traffic: Option<&TrafficSample>) -> Vec<String> {
                 store.connected_nodes, store.node_count, store.role
             )
         }),
+        node.coverage.map(|coverage| match coverage.covered {
+            true => format!("by {}+{}", coverage.table_holders, coverage.key_holders),
+            false => "no".to_owned(),
+        }),
         (status.role == NodeRole::Aggregator)
             .then(|| format!("{answering_count}/{} answering", node.members.len())),
         traffic.map(|traffic| traffic.verdicts.to_string()),
@@ -173,6 +178,8 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
     });
     let scoring_fault = (status.node.decline_cause.as_ref())
         .map(|cause| format!("the latest batch was not scored: {cause}"));
+    let coverage_fault = (status.node.coverage.and_then(|coverage| coverage.reason))
+        .map(|reason| format!("the member is not covered: {reason}"));
     let absent_members = status
         .node
         .members
@@ -189,6 +196,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .iter()
         .cloned()
         .chain(scoring_fault)
+        .chain(coverage_fault)
         .chain(link_faults)
         .chain(member_faults)
 }

@@ -130,8 +130,8 @@ impl WriteGate {
         let version = self.latest.as_ref().and_then(|latest| latest.version);
         let published = version.map_or(self.released, |version| version.position);
         (self.unpublished_writes).retain(|&(position, _)| position > published);
-        let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at || !context.has_holders();
-        if self.unpublished_writes.iter().any(is_overdue) {
+        let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at;
+        if self.unpublished_writes.iter().any(is_overdue) || !context.has_holders() {
             self.is_resuming = false;
             if self.latest.is_none() || version.is_some() {
                 self.sign_minimum(None, session, context);

@@ -116,7 +116,7 @@ fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
 fn owner_without_holders_acknowledges_writes_and_rotates_its_shards() {
     let mut cluster = Cluster::start(6);
     name_holders(&mut cluster, &[], &[]);
-    cluster.run_for(SECOND);
+    cluster.run_until(MINIMUM_LEASE + SECOND, |cluster| !cluster.is_covered());
     cluster.write_level(0, 1, false);
     cluster.run_until(300 * MILLISECOND, Cluster::is_acknowledged);
     cluster.shard_build_count = 0;

@@ -1,0 +1,162 @@
+//! The pinned bytes of the wire format, and the rejection of altered payloads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nilhaven_manifest::MemberId;
+use nilhaven_manifest::testing::{Consortium, generate_consortium};
+use nilhaven_standby::{HolderKind, Part, VersionSeed};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::message::*;
+use crate::minimum::{Minimum, Session, Stamp};
+use crate::payload::*;
+use crate::testing::HashAuthenticator;
+use crate::{HolderCounts, Topology, Uncovered};
+
+const OWNER: MemberId = MemberId(0);
+const ID: PayloadId = PayloadId([1; 16]);
+const DELTA_KEY: [u8; 16] = [2; 16];
+const STAMP: Stamp = Stamp {
+    session: Session {
+        epoch: 3,
+        term: 4,
+        nonce: 5,
+    },
+    sequence: 6,
+};
+
+fn seal_sample_payload() -> (Consortium, Topology, SealedPayload) {
+    let consortium = generate_consortium(5, 3, 2, 3, &mut StdRng::seed_from_u64(1));
+    let (topology, rng) = (
+        Topology::new(&consortium.manifest),
+        &mut StdRng::seed_from_u64(2),
+    );
+    let metadata = Metadata::Version(VersionMetadata {
+        stamp: STAMP,
+        seed: VersionSeed::generate(rng),
+        shards: vec![(4096, ShardReference::Key([7; 16]))],
+    });
+    let part = Part::from_bytes(HolderKind::Key, Bytes::from_static(&DELTA_KEY)).unwrap();
+    let authenticator = Arc::new(HashAuthenticator(OWNER));
+    let sealer = Sealer::new(OWNER, HolderKind::Key, &topology, authenticator, rng);
+    (
+        consortium,
+        topology,
+        sealer.seal_payload(ID, &metadata, &part),
+    )
+}
+
+#[test]
+fn payload_opens_only_unaltered_and_for_holders_of_its_kind() {
+    let (consortium, topology, payload) = seal_sample_payload();
+    let open_payload = |member: MemberId, payload| {
+        let key = consortium.member_keys[usize::from(member.0)]
+            .encryption
+            .clone();
+        Opener::new(member, key).open_payload(payload, &HashAuthenticator(member), &topology)
+    };
+    let frame = encode_value(&payload);
+    assert!(!frame.windows(16).any(|window| window == DELTA_KEY));
+    for (holder, kind) in topology.list_holders(OWNER) {
+        let opened = open_payload(holder, payload.clone());
+        assert_eq!(opened.is_some(), kind == HolderKind::Key);
+        if let Some((_, opened)) = opened {
+            assert_eq!(opened.part.to_bytes(), &DELTA_KEY[..]);
+            assert_eq!(opened.reseal_payload(), payload);
+        }
+        for index in 0..frame.len() {
+            let mut altered = frame.to_vec();
+            altered[index] ^= 1;
+            let altered = decode_value(&altered).ok();
+            assert!(
+                altered
+                    .and_then(|altered| open_payload(holder, altered))
+                    .is_none()
+            );
+        }
+    }
+}
+
+#[test]
+fn standby_frames_match_the_version_1_fixture() {
+    let (_, topology, payload) = seal_sample_payload();
+    let minimum = Minimum {
+        owner: OWNER,
+        stamp: STAMP,
+        version_sequence: Some(8),
+    };
+    let signed = minimum.sign_with(&HashAuthenticator(OWNER), &topology);
+    let (owner, holder, id, request_id) = (OWNER, MemberId(1), ID, 9);
+    let node = MemberNodeId {
+        member: holder,
+        node: 2,
+    };
+    let receipt = Receipt {
+        id,
+        missing_shards: vec![id],
+    };
+    let list = VersionList {
+        kind: HolderKind::Table,
+        versions: vec![(STAMP, id)],
+    };
+    let member_messages = [
+        MemberMessage::Inventory([(owner, list)].into()),
+        MemberMessage::Publish(payload.clone()),
+        MemberMessage::Receipt {
+            publisher: node,
+            receipt: receipt.clone(),
+        },
+        MemberMessage::Fetch { owner, id },
+        MemberMessage::FetchReply {
+            requester: node,
+            payload: payload.clone(),
+        },
+        MemberMessage::StoreMinimum {
+            request_id,
+            signed: signed.clone(),
+        },
+        MemberMessage::CheckSession(STAMP.session),
+    ];
+    let relay_messages = [
+        RelayMessage::Status(Status {
+            reachable: HolderCounts { table: 4, key: 3 },
+            coverage: Err(Uncovered::Withdrawn),
+            offers: vec![(owner, id)],
+        }),
+        RelayMessage::Payload {
+            receipt_node: Some(1),
+            payload,
+        },
+        RelayMessage::Receipt { holder, receipt },
+        RelayMessage::Fetch {
+            requester: node,
+            owner,
+            id,
+        },
+        RelayMessage::MinimumStored { request_id },
+        RelayMessage::Superseded(signed.clone()),
+    ];
+    let peer_messages = [
+        PeerMessage::Read {
+            request_id,
+            known: [(owner, STAMP)].into(),
+        },
+        PeerMessage::ReadReply(ReadReply {
+            request_id,
+            is_recovered: true,
+            minimums: vec![signed],
+        }),
+    ];
+    let lines: String = (member_messages.iter().map(encode_value))
+        .chain(relay_messages.iter().map(encode_value))
+        .chain(peer_messages.iter().map(encode_value))
+        .map(|frame| format!("{frame:x}\n"))
+        .collect();
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-standby/1");
+    assert!(
+        lines == include_str!("../tests/fixtures/v1-frames.hex"),
+        "the frames differ from v1-frames.hex:\n{lines}"
+    );
+}
