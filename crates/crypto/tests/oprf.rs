@@ -2,11 +2,14 @@
 
 mod common;
 
-use common::{borrow_partials, create_rng, decode_hex, evaluate_at, list_subsets, run_oprf};
+use common::{
+    add_point, borrow_partials, create_rng, decode_element, decode_hex, encode_element,
+    evaluate_at, list_subsets, run_oprf,
+};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use nilhaven_crypto::oprf::{
-    Client, CombinedKey, Element, KeyShare, OprfError, PublicKeys, Verification,
+    Client, CombinedKey, CompressedPoint, Element, KeyShare, OprfError, PublicKeys, Verification,
 };
 use nilhaven_crypto::{MAX_AGGREGATORS, Token, get_threshold};
 use rand::RngExt;
@@ -36,16 +39,12 @@ fn generate_scalar(rng: &mut StdRng) -> Scalar {
     Scalar::from_bytes_mod_order(rng.random())
 }
 
-fn multiply_generator(scalar: &Scalar) -> Element {
+fn multiply_generator(scalar: &Scalar) -> CompressedPoint {
     RistrettoPoint::mul_base(scalar).compress().to_bytes()
 }
 
-fn decompress(element: &Element) -> RistrettoPoint {
-    CompressedRistretto(*element).decompress().unwrap()
-}
-
-fn add_point(element: &mut Element, point: RistrettoPoint) {
-    *element = (decompress(element) + point).compress().to_bytes();
+fn decompress_hex(text: &str) -> RistrettoPoint {
+    CompressedRistretto(decode_hex(text)).decompress().unwrap()
 }
 
 /// Shamir-shares `key` with a majority threshold.
@@ -62,7 +61,8 @@ fn split_key(key: Scalar, aggregator_count: u8, rng: &mut StdRng) -> (PublicKeys
             })
         })
         .collect();
-    let verification_shares: Vec<Element> = scalars.iter().map(multiply_generator).collect();
+    let verification_shares: Vec<CompressedPoint> =
+        scalars.iter().map(multiply_generator).collect();
     let shares = (0..).zip(&scalars).map(|(index, scalar)| {
         KeyShare::from_bytes(index, aggregator_count, scalar.to_bytes()).unwrap()
     });
@@ -81,10 +81,10 @@ fn generate_wrong_share(aggregator: u8, rng: &mut StdRng) -> KeyShare {
     KeyShare::from_bytes(aggregator, 5, generate_scalar(rng).to_bytes()).unwrap()
 }
 
-/// The identity, a non-canonical field element, a negative one, and a value that is not on the curve.
+/// No point at all, the identity, a point at infinity, and a point that is not on the curve.
 fn list_invalid_elements() -> [Element; 4] {
-    let from_first_byte = |byte| std::array::from_fn(|index| if index == 0 { byte } else { 0 });
-    [[0; 32], [0xff; 32], from_first_byte(1), from_first_byte(2)]
+    [[0u8, 0, 0], [0, 1, 1], [1, 0, 0], [2, 3, 1]]
+        .map(|element| element.map(|value| Scalar::from(value).to_bytes()))
 }
 
 #[test]
@@ -115,15 +115,15 @@ fn rfc_outputs_match_through_every_quorum_of_every_committee_size() {
 fn evaluation_matches_the_rfc_elements() {
     let share = KeyShare::from_bytes(0, 1, decode_hex(RFC_KEY)).unwrap();
     let evaluated = share
-        .evaluate(&RFC_BLINDED_ELEMENTS.map(decode_hex))
+        .evaluate(&RFC_BLINDED_ELEMENTS.map(|text| encode_element(&decompress_hex(text))))
         .unwrap();
-    // The only server of a committee of 1 evaluates with a quarter of the key.
+    // The only server of a committee of 1 evaluates with half of the key, once the result is transferred.
     let unscaled = evaluated
         .iter()
-        .map(|element| (decompress(element) * Scalar::from(4u8)).compress().0);
+        .map(|element| decode_element(element) * Scalar::from(2 * nilhaven_curve::TRANSFER_FACTOR));
     assert_eq!(
         unscaled.collect::<Vec<_>>(),
-        RFC_EVALUATED_ELEMENTS.map(decode_hex)
+        RFC_EVALUATED_ELEMENTS.map(decompress_hex)
     );
 }
 
@@ -252,7 +252,7 @@ fn evaluations_that_combine_to_the_identity_do_not_affect_other_tokens() {
         .finalize(&blinds, &INPUTS, &borrow_partials(&evaluations))
         .unwrap();
     for (scalar, (_, evaluated)) in [1u8, 2, 3].into_iter().zip(&mut evaluations) {
-        evaluated[1] = multiply_generator(&Scalar::from(scalar));
+        evaluated[1] = encode_element(&RistrettoPoint::mul_base(&Scalar::from(scalar)));
     }
     let tokens = client
         .finalize(&blinds, &INPUTS, &borrow_partials(&evaluations))
@@ -378,7 +378,7 @@ fn inconsistent_public_keys_are_refused() {
     let rng = &mut create_rng(11);
     let (public_keys, _) = split_key(generate_scalar(rng), 5, rng);
     let group_key = *public_keys.group_key();
-    let shares: Vec<Element> = (0..5)
+    let shares: Vec<CompressedPoint> = (0..5)
         .map(|index| *public_keys.get_verification_share(index).unwrap())
         .collect();
     let unrelated = multiply_generator(&generate_scalar(rng));

@@ -32,7 +32,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    match run_cli(Cli::parse()) {
+    match run_cli() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {}", output::format_error(&error));
@@ -41,7 +41,9 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_cli(cli: Cli) -> anyhow::Result<()> {
+fn run_cli() -> anyhow::Result<()> {
+    nilhaven_crypto::oprf::Backend::from_environment()?;
+    let cli = Cli::parse();
     logging::initialize_logging(&cli.logging)?;
     // An aggregator holds a socket per member node, which can exceed the usual soft limit of 1024.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;

@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 
 use super::DkgError;
 use crate::MAX_AGGREGATORS;
-use crate::oprf::{Element, KeyShare, OprfError, PublicKeys};
+use crate::oprf::{CompressedPoint, KeyShare, OprfError, PublicKeys};
 
 /// Adapts a `rand` 0.10 generator to the `rand_core` 0.6 traits.
 pub(super) struct FrostRng<'a, R>(pub &'a mut R);
@@ -79,7 +79,7 @@ pub(super) fn to_public_keys(
     package: &PublicKeyPackage,
 ) -> Result<PublicKeys, DkgError> {
     let to_element =
-        |bytes: Vec<u8>| Element::try_from(bytes).map_err(|_| OprfError::InvalidPublicKeys);
+        |bytes: Vec<u8>| CompressedPoint::try_from(bytes).map_err(|_| OprfError::InvalidPublicKeys);
     // The map is ordered by identifier, which is the order of the aggregators.
     let shares = package
         .verifying_shares()

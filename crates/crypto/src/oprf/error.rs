@@ -4,7 +4,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OprfError {
     /// A client sent a malformed element or the identity.
-    #[error("blinded element {index} is not a valid non-identity ristretto255 element")]
+    #[error("blinded element {index} is not on the curve, or has small order")]
     InvalidBlindedElement {
         /// The index of the element in the request.
         index: usize,

@@ -2,15 +2,21 @@
 
 use std::fmt;
 
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use nilhaven_curve::{Backend, CompressedPoint, TRANSFER_FACTOR};
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
-use super::group::{decode_element, derive_tokens, encode_doubled, hash_to_group};
-use super::interpolation::{Interpolator, compute_common_denominator, compute_evaluation_scale};
+use super::group::{decompress_key, derive_tokens, hash_to_group};
+use super::interpolation::{
+    compute_coefficients, compute_common_denominator, compute_evaluation_scale, convert_to_scalar,
+};
 use super::{Element, OprfError};
 use crate::encoding::{PublicBytes, SecretBytes};
 use crate::{MAX_AGGREGATORS, Token};
+
+const RESCALING_CONTEXT: &str = "nilhaven v1 coordinate rescaling";
 
 /// The public result of a key generation ceremony. Deserialization checks its consistency.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +39,7 @@ impl TryFrom<EncodedPublicKeys> for PublicKeys {
     type Error = OprfError;
 
     fn try_from(encoded: EncodedPublicKeys) -> Result<Self, OprfError> {
-        let shares: Vec<Element> = encoded
+        let shares: Vec<CompressedPoint> = encoded
             .verification_shares
             .iter()
             .map(|share| share.0)
@@ -46,27 +52,32 @@ impl PublicKeys {
     /// Checks that `group_key` and `verification_shares` lie on one polynomial of degree below `threshold`.
     pub fn new(
         threshold: u8,
-        group_key: Element,
-        verification_shares: &[Element],
+        group_key: CompressedPoint,
+        verification_shares: &[CompressedPoint],
     ) -> Result<Self, OprfError> {
         let aggregator_count = u8::try_from(verification_shares.len()).unwrap_or(u8::MAX);
         if aggregator_count > MAX_AGGREGATORS || !(1..=aggregator_count).contains(&threshold) {
             return Err(OprfError::InvalidPublicKeys);
         }
-        let decode = |element| decode_element(element).ok_or(OprfError::InvalidPublicKeys);
+        let decode = |key| decompress_key(key).ok_or(OprfError::InvalidPublicKeys);
         let group_point = decode(&group_key)?;
         let points: Vec<RistrettoPoint> = verification_shares
             .iter()
             .map(decode)
             .collect::<Result<_, _>>()?;
-        let expected = group_point * Scalar::from(compute_common_denominator(aggregator_count));
+        let expected =
+            group_point * convert_to_scalar(compute_common_denominator(aggregator_count));
         // The group key and the first t - 1 shares fix the polynomial, so each other share is
         // checked together with them.
         for last in threshold - 1..aggregator_count {
             let subset: Vec<u8> = (0..threshold - 1).chain([last]).collect();
-            let interpolator = Interpolator::new(&subset, aggregator_count);
-            if interpolator.combine_points(|index| &points[usize::from(subset[index])]) != expected
-            {
+            let interpolated = RistrettoPoint::vartime_multiscalar_mul(
+                compute_coefficients(&subset, aggregator_count, 0).map(convert_to_scalar),
+                subset
+                    .iter()
+                    .map(|&aggregator| points[usize::from(aggregator)]),
+            );
+            if interpolated != expected {
                 return Err(OprfError::InvalidPublicKeys);
             }
         }
@@ -92,12 +103,12 @@ impl PublicKeys {
     }
 
     /// Returns the generator multiplied by the key.
-    pub fn group_key(&self) -> &Element {
+    pub fn group_key(&self) -> &CompressedPoint {
         &self.group_key.0
     }
 
     /// Returns the generator multiplied by `aggregator`'s key share.
-    pub fn get_verification_share(&self, aggregator: u8) -> Option<&Element> {
+    pub fn get_verification_share(&self, aggregator: u8) -> Option<&CompressedPoint> {
         self.verification_shares
             .get(usize::from(aggregator))
             .map(|share| &share.0)
@@ -132,8 +143,10 @@ pub struct KeyShare {
     aggregator: u8,
     aggregator_count: u8,
     scalar: Scalar,
-    /// Half of what an evaluation multiplies by, since encoding doubles the result.
+    /// The scaled share, divided by the factors of the two transfers.
     multiplier: Scalar,
+    /// The key from which the coordinates of evaluations are rescaled.
+    rescaling_key: SecretBytes<32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,7 +197,10 @@ impl KeyShare {
                 aggregator,
                 aggregator_count,
                 scalar,
-                multiplier: (scalar * compute_evaluation_scale(aggregator_count)).div_by_2(),
+                multiplier: scalar
+                    * compute_evaluation_scale(aggregator_count)
+                    * Scalar::from(TRANSFER_FACTOR.pow(2)).invert(),
+                rescaling_key: SecretBytes(blake3::derive_key(RESCALING_CONTEXT, &bytes)),
             })
             .ok_or(OprfError::InvalidKeyShare)
     }
@@ -208,16 +224,7 @@ impl KeyShare {
 
     /// Multiplies each of `blinded_elements` by the scaled share, in constant time.
     pub fn evaluate(&self, blinded_elements: &[Element]) -> Result<Vec<Element>, OprfError> {
-        let points = blinded_elements
-            .iter()
-            .enumerate()
-            .map(|(index, element)| {
-                let point =
-                    decode_element(element).ok_or(OprfError::InvalidBlindedElement { index })?;
-                Ok(point * self.multiplier)
-            })
-            .collect::<Result<Vec<_>, _>>()?;
-        Ok(encode_doubled(&points))
+        self.evaluate_requests(&[blinded_elements]).remove(0)
     }
 
     /// Evaluates several requests together. An invalid element fails only its own request.
@@ -225,10 +232,41 @@ impl KeyShare {
         &self,
         requests: &[&[Element]],
     ) -> Vec<Result<Vec<Element>, OprfError>> {
-        requests
+        let backend = Backend::get_active();
+        let elements = requests.concat();
+        let decoded = backend.decode_points(&elements);
+        let mut points = Vec::with_capacity(decoded.len());
+        let mut remaining = decoded.as_slice();
+        let ranges: Vec<_> = requests
             .iter()
-            .map(|request| self.evaluate(request))
+            .map(|request| {
+                let request_points;
+                (request_points, remaining) = remaining.split_at(request.len());
+                if let Some(index) = request_points.iter().position(Option::is_none) {
+                    return Err(OprfError::InvalidBlindedElement { index });
+                }
+                points.extend(request_points.iter().flatten());
+                Ok(points.len() - request.len()..points.len())
+            })
+            .collect();
+        let products = backend.multiply_points(&points, &self.multiplier);
+        let evaluations = backend.encode_points(&products, &mut |scales| {
+            self.derive_scales(requests, scales)
+        });
+        ranges
+            .into_iter()
+            .map(|range| Ok(evaluations[range?].to_vec()))
             .collect()
+    }
+
+    /// Fills `scales` with a keyed hash of `requests`. A scale repeats only together with its point.
+    fn derive_scales(&self, requests: &[&[Element]], scales: &mut [u8]) {
+        let mut hasher = blake3::Hasher::new_keyed(&self.rescaling_key.0);
+        for request in requests {
+            hasher.update(&(request.len() as u64).to_le_bytes());
+            hasher.update(request.as_flattened().as_flattened());
+        }
+        hasher.finalize_xof().fill(scales);
     }
 }
 
@@ -257,11 +295,12 @@ impl CombinedKey {
             });
         }
         let aggregator_count = public_keys.aggregator_count();
-        let scaled_key = Interpolator::new(&quorum, aggregator_count)
-            .combine_scalars(|index| shares[index].scalar);
-        let denominator = Scalar::from(2 * compute_common_denominator(aggregator_count));
+        let scaled_key: Scalar = compute_coefficients(&quorum, aggregator_count, 0)
+            .zip(shares)
+            .map(|(coefficient, share)| convert_to_scalar(coefficient) * share.scalar)
+            .sum();
         Ok(Self {
-            half_key: scaled_key * denominator.invert(),
+            half_key: scaled_key * compute_evaluation_scale(aggregator_count),
         })
     }
 
@@ -270,10 +309,7 @@ impl CombinedKey {
     /// # Panics
     /// If an input is longer than [`MAX_INPUT_LENGTH`](super::MAX_INPUT_LENGTH).
     pub fn tokenize(&self, inputs: &[&[u8]]) -> Vec<Token> {
-        let points: Vec<_> = inputs
-            .iter()
-            .map(|input| hash_to_group(input) * self.half_key)
-            .collect();
+        let points = Backend::get_active().multiply_points(&hash_to_group(inputs), &self.half_key);
         derive_tokens(inputs, &points)
     }
 }

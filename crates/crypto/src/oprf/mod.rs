@@ -7,27 +7,37 @@
 //!
 //! | step | value |
 //! |---|---|
-//! | the client sends | B = 2(H + rG), for a fresh random r |
-//! | server i returns | E_i = (k_i / 4D) B |
-//! | the client combines | C = sum of (D l_i) E_i = k(H + rG) / 2, for Lagrange coefficients l_i |
-//! | the client hashes | 2(C - rK / 2) = kH |
+//! | the client sends | B = H + rG, for a fresh random r |
+//! | it receives from server i | E_i = (k_i / 2D) B |
+//! | it combines | C = sum of (D l_i) E_i = kB / 2, for Lagrange coefficients l_i |
+//! | it hashes | 2(C - rK / 2) = kH |
 //!
-//! The factor D makes every coefficient a small integer, and the factors of 2 allow batched point
-//! compression. `journal/oprf.md` has the gain of each.
+//! The factor D makes every coefficient a small integer, and the factor 2 allows batched point
+//! compression. Each transfer also multiplies a point by [`nilhaven_curve::TRANSFER_FACTOR`], which
+//! the server divides out of its share.
 
+mod blinding;
 mod client;
+mod deferred;
 mod error;
 mod group;
 mod interpolation;
 mod keys;
 
-pub use client::{Blinds, Canary, Client, Verification};
+pub use blinding::{BlindPool, Blinds, Verification};
+pub use client::{Canary, Client};
+pub use deferred::{Challenge, ChallengeOutcome, EvaluationLog};
 pub use error::OprfError;
-pub use group::get_backend_name;
 pub use keys::{CombinedKey, KeyShare, PublicKeys};
+pub use nilhaven_curve::{Backend, CompressedPoint};
 
-/// An encoded ristretto255 group element.
-pub type Element = [u8; 32];
+/// A group element on the wire: three coordinates. Stored keys are [`CompressedPoint`]s instead.
+pub type Element = nilhaven_curve::UncompressedPoint;
 
 /// The longest input that RFC 9497 can encode, in bytes.
 pub const MAX_INPUT_LENGTH: usize = u16::MAX as usize;
+
+/// Returns the name of the curve backend that this process uses.
+pub fn get_backend_name() -> &'static str {
+    Backend::get_active().name()
+}

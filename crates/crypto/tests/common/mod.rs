@@ -2,8 +2,11 @@
 
 #![allow(dead_code)]
 
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::{Client, Element, KeyShare, OprfError, Verification};
+use nilhaven_curve::{Backend, TRANSFER_FACTOR};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -62,4 +65,22 @@ pub fn run_oprf(
     let (blinds, elements) = client.blind(inputs, verification, rng);
     let evaluations = evaluate_at(shares, quorum, &elements);
     client.finalize(&blinds, inputs, &borrow_partials(&evaluations))
+}
+
+/// Returns the element that a client sends for `point`.
+pub fn encode_element(point: &RistrettoPoint) -> Element {
+    let backend = Backend::get_active();
+    backend.encode_points(&[backend.import_point(point)], &mut |bytes| bytes.fill(1))[0]
+}
+
+/// Inverts `encode_element`.
+pub fn decode_element(element: &Element) -> RistrettoPoint {
+    let backend = Backend::get_active();
+    let point = backend.decode_points(&[*element])[0].unwrap();
+    let multiple = CompressedRistretto(backend.compress_doubled(&[point])[0]);
+    multiple.decompress().unwrap() * Scalar::from(2 * TRANSFER_FACTOR).invert()
+}
+
+pub fn add_point(element: &mut Element, point: RistrettoPoint) {
+    *element = encode_element(&(decode_element(element) + point));
 }

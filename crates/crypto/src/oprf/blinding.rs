@@ -1,0 +1,157 @@
+//! Blinds, and their computation in bulk.
+
+use std::fmt;
+
+use curve25519_dalek::Scalar;
+use nilhaven_curve::{Backend, Point};
+use rand::CryptoRng;
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use super::group::{generate_weights, hash_to_group};
+use super::{Client, Element};
+
+/// The number of blinds that a pool computes at once. Each refill reads 153 KiB of tables, which
+/// have left the cache since the last one.
+const REFILL_COUNT: usize = 64;
+
+/// Whether a request verifies its own result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verification {
+    /// A wrong evaluation gives a wrong token, which a [`Challenge`](super::Challenge) detects later.
+    Unchecked,
+    /// One more element is sent, and `finalize` names a server that evaluates any element wrongly.
+    Checked,
+}
+
+impl Verification {
+    /// Returns the number of elements in a request of `input_count` inputs.
+    pub(super) fn count_elements(self, input_count: usize) -> usize {
+        input_count + usize::from(self == Self::Checked)
+    }
+}
+
+/// The blind of one element.
+#[derive(Clone, Zeroize)]
+pub(super) struct Blind {
+    /// r.
+    pub scalar: Scalar,
+    /// rG.
+    pub blinding_term: Point,
+    /// -rK / 2.
+    pub unblinding_term: Point,
+}
+
+/// The secret state of one request, between [`Client::blind`] and [`Client::finalize`].
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct Blinds {
+    pub(super) entries: Vec<Blind>,
+    #[zeroize(skip)]
+    pub(super) blinded_points: Vec<Point>,
+    /// In a checked request, the last element is the blinded sum of the others under these weights.
+    /// It is uniformly random, so a server learns nothing about them and cannot make errors cancel.
+    pub(super) check_weights: Option<Vec<u64>>,
+}
+
+impl Blinds {
+    /// Blinds `points` with `entries`, which has one blind for each element of the request.
+    pub(super) fn apply(
+        entries: Vec<Blind>,
+        points: &[Point],
+        verification: Verification,
+        rng: &mut impl CryptoRng,
+    ) -> (Self, Vec<Element>) {
+        let backend = Backend::get_active();
+        let terms: Vec<Point> = entries.iter().map(|blind| blind.blinding_term).collect();
+        let (input_terms, check_terms) = terms.split_at(points.len());
+        let mut blinded_points = backend.add_points(points, input_terms);
+        let check_weights =
+            (verification == Verification::Checked).then(|| generate_weights(points.len(), rng));
+        if let Some(weights) = &check_weights {
+            let sum = backend.compute_weighted_sum(&blinded_points, weights);
+            blinded_points.extend(backend.add_points(&[sum], check_terms));
+        }
+        let elements = backend.encode_points(&blinded_points, &mut |bytes| rng.fill_bytes(bytes));
+        (
+            Self {
+                entries,
+                blinded_points,
+                check_weights,
+            },
+            elements,
+        )
+    }
+
+    pub(super) fn input_count(&self) -> usize {
+        self.entries.len() - usize::from(self.check_weights.is_some())
+    }
+
+    /// Removes the blinds from the `combined` evaluations of the inputs.
+    pub(super) fn unblind_points(&self, combined: &[Point]) -> Vec<Point> {
+        let entries = &self.entries[..self.input_count()];
+        let terms: Vec<Point> = entries.iter().map(|blind| blind.unblinding_term).collect();
+        Backend::get_active().add_points(&combined[..terms.len()], &terms)
+    }
+}
+
+/// Unused blinds for one key. Computing them in bulk fills every vector lane.
+#[derive(ZeroizeOnDrop)]
+pub struct BlindPool {
+    #[zeroize(skip)]
+    client: Client,
+    entries: Vec<Blind>,
+}
+
+impl BlindPool {
+    /// Creates an empty pool, which refills itself on use.
+    pub fn new(client: Client) -> Self {
+        Self {
+            client,
+            entries: Vec::new(),
+        }
+    }
+
+    /// Returns the client that finalizes this pool's requests.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Does what [`Client::blind`] does, with blinds from the pool.
+    pub fn blind(
+        &mut self,
+        inputs: &[&[u8]],
+        verification: Verification,
+        rng: &mut impl CryptoRng,
+    ) -> (Blinds, Vec<Element>) {
+        self.blind_points(&hash_to_group(inputs), verification, rng)
+    }
+
+    pub(super) fn blind_points(
+        &mut self,
+        points: &[Point],
+        verification: Verification,
+        rng: &mut impl CryptoRng,
+    ) -> (Blinds, Vec<Element>) {
+        let count = verification.count_elements(points.len());
+        let mut entries = Vec::with_capacity(count);
+        while entries.len() < count {
+            if self.entries.is_empty() {
+                self.entries.zeroize();
+                self.entries = self.client.generate_blinds(REFILL_COUNT, rng);
+            }
+            entries.extend(self.entries.pop());
+        }
+        Blinds::apply(entries, points, verification, rng)
+    }
+}
+
+impl fmt::Debug for Blinds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Blinds(<redacted>)")
+    }
+}
+
+impl fmt::Debug for BlindPool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("BlindPool(<redacted>)")
+    }
+}

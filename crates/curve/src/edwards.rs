@@ -1,0 +1,205 @@
+//! The group law of edwards25519 in extended coordinates, with one point in each lane.
+//!
+//! The formulas and their variable names are those of Hisil, Wong, Carter and Dawson, "Twisted
+//! Edwards Curves Revisited", for a = -1. They are complete: no input is a special case.
+
+use zeroize::Zeroize;
+
+use crate::field::constants::{ONE, TWO_D, ZERO};
+use crate::field::{Field, Integer};
+use crate::vector::Words;
+
+/// A ristretto255 element, in a form that every backend accepts.
+///
+/// It is one of the four curve points that represent the element. Its coordinates reveal how it was
+/// computed, so they leave this crate only through the encodings.
+#[derive(Clone, Copy, Zeroize)]
+pub struct Point {
+    x: Integer,
+    y: Integer,
+    z: Integer,
+    t: Integer,
+}
+
+/// (X : Y : Z : T) with x = X / Z, y = Y / Z and xy = T / Z.
+#[derive(Clone, Copy)]
+pub struct Extended<F> {
+    pub x: F,
+    pub y: F,
+    pub z: F,
+    pub t: F,
+}
+
+/// The result of an addition or a doubling, with x = e / g and y = h / f.
+#[derive(Clone, Copy)]
+pub struct Completed<F> {
+    pub e: F,
+    pub f: F,
+    pub g: F,
+    pub h: F,
+}
+
+/// An addend without its Z.
+#[derive(Clone, Copy)]
+pub struct Niels<F> {
+    pub y_plus_x: F,
+    pub y_minus_x: F,
+    pub t_times_2d: F,
+}
+
+/// An addend.
+#[derive(Clone, Copy)]
+pub struct Cached<F> {
+    pub niels: Niels<F>,
+    pub z: F,
+}
+
+impl<F: Field> Completed<F> {
+    /// Returns twice the point (x : y : z).
+    #[inline(always)]
+    pub fn from_doubling(x: &F, y: &F, z: &F) -> Self {
+        out_of_line!(F, {
+            let (a, b) = (x.square_unreduced(), y.square_unreduced());
+            let sum_squared = x.add(y).reduce().square_unreduced();
+            let z_squared = z.square_unreduced();
+            let (g, h) = (a.sub(&b), a.add(&b));
+            Self {
+                e: h.sub(&sum_squared).reduce(),
+                f: z_squared.add(&z_squared).add(&g).reduce(),
+                g: g.reduce(),
+                h: h.reduce(),
+            }
+        })
+    }
+
+    /// Multiplies by 2^`count`.
+    #[inline(always)]
+    pub fn double_repeatedly(&mut self, count: usize) {
+        for _ in 0..count {
+            let Self { e, f, g, h } = &*self;
+            let y = g.mul(h);
+            *self = Self::from_doubling(&e.mul(f), &y, &f.mul(g));
+        }
+    }
+
+    #[inline(always)]
+    pub fn to_extended(&self) -> Extended<F> {
+        let Self { e, f, g, h } = self;
+        out_of_line!(
+            F,
+            Extended {
+                y: g.mul(h),
+                x: e.mul(f),
+                t: e.mul(h),
+                z: f.mul(g)
+            }
+        )
+    }
+
+    #[inline(always)]
+    pub fn identity() -> Self {
+        let one = F::splat(ONE);
+        Self {
+            e: F::splat(ZERO),
+            f: one,
+            g: one,
+            h: one,
+        }
+    }
+}
+
+impl<F: Field> Extended<F> {
+    /// Loads each of `points` into a lane. Further lanes get the identity.
+    pub fn load(points: &[Point]) -> Self {
+        out_of_line!(
+            F,
+            Self {
+                x: F::gather(points, ZERO, |point| point.x),
+                y: F::gather(points, ONE, |point| point.y),
+                z: F::gather(points, ONE, |point| point.z),
+                t: F::gather(points, ZERO, |point| point.t),
+            }
+        )
+    }
+
+    /// Appends the first `lane_count` lanes to `output`.
+    pub fn store(&self, lane_count: usize, output: &mut Vec<Point>) {
+        out_of_line!(F, {
+            let (x, y) = (self.x.to_integers(), self.y.to_integers());
+            let (z, t) = (self.z.to_integers(), self.t.to_integers());
+            output.extend((0..lane_count).map(|lane| Point {
+                x: x[lane],
+                y: y[lane],
+                z: z[lane],
+                t: t[lane],
+            }));
+        })
+    }
+
+    #[inline(always)]
+    pub fn double(&self) -> Completed<F> {
+        Completed::from_doubling(&self.x, &self.y, &self.z)
+    }
+
+    #[inline(always)]
+    pub fn to_cached(&self) -> Cached<F> {
+        out_of_line!(
+            F,
+            Cached {
+                niels: Niels {
+                    y_plus_x: self.y.add(&self.x).reduce(),
+                    y_minus_x: self.y.sub(&self.x).reduce(),
+                    t_times_2d: self.t.mul(&F::splat(TWO_D)),
+                },
+                z: self.z,
+            }
+        )
+    }
+
+    #[inline(always)]
+    pub fn add(&self, other: &Cached<F>) -> Completed<F> {
+        self.add_niels(&other.niels, &self.z.mul_unreduced(&other.z))
+    }
+
+    /// Adds `other`, given the product of both points' Z.
+    #[inline(always)]
+    pub fn add_niels(&self, other: &Niels<F>, z_product: &F) -> Completed<F> {
+        out_of_line!(F, {
+            let a = self.y.sub(&self.x).reduce().mul_unreduced(&other.y_minus_x);
+            let b = self.y.add(&self.x).reduce().mul_unreduced(&other.y_plus_x);
+            let c = self.t.mul_unreduced(&other.t_times_2d);
+            let d = z_product.add(z_product);
+            Completed {
+                e: b.sub(&a).reduce(),
+                f: d.sub(&c).reduce(),
+                g: d.add(&c).reduce(),
+                h: b.add(&a).reduce(),
+            }
+        })
+    }
+}
+
+impl<F: Field> Niels<F> {
+    /// Negates the point in the lanes of `mask`.
+    #[inline(always)]
+    pub fn negate_lanes(&mut self, mask: F::Words) {
+        *self = Self {
+            y_plus_x: self.y_plus_x.select(mask, &self.y_minus_x),
+            y_minus_x: self.y_minus_x.select(mask, &self.y_plus_x),
+            t_times_2d: self.t_times_2d.select(mask, &self.t_times_2d.neg()),
+        };
+    }
+}
+
+pub fn add_points<F: Field>(left: &[Point], right: &[Point]) -> Vec<Point> {
+    assert_eq!(left.len(), right.len(), "left and right differ in length");
+    out_of_line!(F, {
+        let lane_count = F::Words::LANE_COUNT;
+        let mut sums = Vec::with_capacity(left.len());
+        for (left, right) in left.chunks(lane_count).zip(right.chunks(lane_count)) {
+            let sum = Extended::<F>::load(left).add(&Extended::load(right).to_cached());
+            sum.to_extended().store(left.len(), &mut sums);
+        }
+        sums
+    })
+}

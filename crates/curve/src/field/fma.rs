@@ -1,0 +1,199 @@
+//! Six signed floating-point limbs in radix 2^42.5, multiplied exactly with fused multiply-add.
+//!
+//! A limb of w bits is stored divided by 2^w. A reduced limb is therefore a fraction of magnitude
+//! about 1/2 at most, and a carry is a limb's nearest integer.
+//!
+//! A product of limbs has 85 bits, and an `f64` has 53. Each column of products is summed onto a
+//! bias whose last mantissa bit is the unit of the next limb. The rounded sum is the column's high
+//! part, and the rounding errors add up to its low part.
+
+use super::Field;
+use super::limbs::{get_modulus_limb, get_width, pack_canonical, unpack_limbs};
+use crate::vector::{Floats, Words};
+
+/// Conversion to unsigned limbs adds p shifted by this many bits.
+const CONVERSION_BIAS_SHIFT: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct FmaField<V>([V; 6]);
+
+/// Returns 2^w for limb `index`.
+#[inline(always)]
+const fn get_radix(index: usize) -> f64 {
+    (1u64 << get_width::<6>(index)) as f64
+}
+
+/// Returns the middle of the range in which the last mantissa bit is the unit of limb `index`.
+#[inline(always)]
+const fn get_bias(index: usize) -> f64 {
+    (3u64 << 51) as f64 / get_radix(index)
+}
+
+/// Returns the factor by which the product of limbs `i` and `j` exceeds the scale of its column.
+#[inline(always)]
+const fn get_radix_factor(i: usize, j: usize) -> u8 {
+    if (i | j) & 1 == 0 { 2 } else { 1 }
+}
+
+#[inline(always)]
+fn scale_limb<V: Floats>(limb: V, factor: u8) -> V {
+    limb.mul(V::splat(factor.into()))
+}
+
+/// A sum of limb products.
+#[derive(Clone, Copy)]
+struct Column<V> {
+    high: V,
+    low: V,
+}
+
+impl<V: Floats> Column<V> {
+    /// Creates the six columns. A column's bias is carried into the next, which starts that much
+    /// lower. Only the last bias then has to be subtracted.
+    #[inline(always)]
+    fn create_all() -> [Self; 6] {
+        // The compiler removes an addition to -0.0, but not to 0.0.
+        let mut columns = [Self {
+            high: V::splat(get_bias(1)),
+            low: V::splat(-0.0),
+        }; 6];
+        unroll!(index in 0..5 {
+            let carried_bias = get_bias(index + 1) / get_radix(index + 2);
+            columns[index + 1].high = V::splat(get_bias(index + 2) - carried_bias);
+        });
+        columns
+    }
+
+    #[inline(always)]
+    fn add_product(&mut self, left: V, right: V) {
+        let (sum, error) = self.high.add_product_with_error(left, right);
+        self.high = sum;
+        self.low = self.low.add(error);
+    }
+}
+
+impl<V: Floats> FmaField<V> {
+    #[inline(always)]
+    fn from_columns(mut columns: [Column<V>; 6]) -> Self {
+        columns[5].high = columns[5]
+            .high
+            .mul_add(V::splat(19.0), V::splat(-19.0 * get_bias(0)));
+        let mut limbs = [V::splat(0.0); 6];
+        unroll!(index in 0..6 {
+            let radix = V::splat(get_radix(index + 1));
+            limbs[index] = columns[index].low.mul_add(radix, columns[(index + 5) % 6].high);
+        });
+        Self::carry_limbs(limbs)
+    }
+
+    #[inline(always)]
+    fn carry_limbs(mut limbs: [V; 6]) -> Self {
+        let mut carries = limbs;
+        unroll!(index in 0..6 {
+            (carries[(index + 1) % 6], limbs[index]) = limbs[index].split_integer();
+        });
+        unroll!(index in 0..6 {
+            let unit = if index == 0 { 19.0 } else { 1.0 } / get_radix(index);
+            limbs[index] = carries[index].mul_add(V::splat(unit), limbs[index]);
+        });
+        Self(limbs)
+    }
+}
+
+impl<V: Floats> Field for FmaField<V> {
+    type Words = V::Words;
+
+    #[inline(always)]
+    fn from_words(words: [V::Words; 4]) -> Self {
+        let integers: [V::Words; 6] = unpack_limbs(words);
+        let mut limbs = [V::splat(0.0); 6];
+        unroll!(index in 0..6 {
+            let bias = V::splat(get_bias(index));
+            limbs[index] = V::from_bits(bias.to_bits().add(integers[index])).sub(bias);
+        });
+        Self::carry_limbs(limbs)
+    }
+
+    #[inline(always)]
+    fn to_words(&self) -> [V::Words; 4] {
+        out_of_line!(Self, {
+            let mut integers = [V::Words::splat(0); 6];
+            unroll!(index in 0..6 {
+                let bias = V::splat(get_bias(index));
+                let modulus = Words::splat(get_modulus_limb::<6>(index) << CONVERSION_BIAS_SHIFT);
+                integers[index] = self.0[index].add(bias).to_bits().add(modulus).sub(bias.to_bits());
+            });
+            pack_canonical(integers)
+        })
+    }
+
+    #[inline(always)]
+    fn add(&self, other: &Self) -> Self {
+        let mut limbs = self.0;
+        unroll!(index in 0..6 {
+            limbs[index] = limbs[index].add(other.0[index]);
+        });
+        Self(limbs)
+    }
+
+    #[inline(always)]
+    fn sub(&self, other: &Self) -> Self {
+        let mut limbs = self.0;
+        unroll!(index in 0..6 {
+            limbs[index] = limbs[index].sub(other.0[index]);
+        });
+        Self(limbs)
+    }
+
+    #[inline(always)]
+    fn mul_unreduced(&self, other: &Self) -> Self {
+        out_of_line!(Self, {
+            let mut columns = Column::create_all();
+            unroll!(j in 0..6 { unroll!(i in 0..6 {
+                columns[(i + j) % 6].add_product(
+                    scale_limb(self.0[i], get_radix_factor(i, j)),
+                    scale_limb(other.0[j], if i + j < 6 { 1 } else { 19 }),
+                );
+            })});
+            Self::from_columns(columns)
+        })
+    }
+
+    #[inline(always)]
+    fn square_unreduced(&self) -> Self {
+        out_of_line!(Self, {
+            let mut columns = Column::create_all();
+            unroll!(i in 0..6 { unroll!(j in 0..6 {
+                if i <= j {
+                    // The factors are divided between the operands so that only eight multiples occur.
+                    let factor = get_radix_factor(i, j) * if i < j { 2 } else { 1 };
+                    let (left_factor, right_factor) = match (i + j < 6, factor) {
+                        (true, _) => (factor, 1),
+                        (false, 1) => (1, 19),
+                        (false, _) => (factor / 2, 38),
+                    };
+                    columns[(i + j) % 6].add_product(
+                        scale_limb(self.0[i], left_factor),
+                        scale_limb(self.0[j], right_factor),
+                    );
+                }
+            })});
+            Self::from_columns(columns)
+        })
+    }
+
+    /// Products are already carried, and factors can be short sums of them.
+    #[inline(always)]
+    fn reduce(self) -> Self {
+        self
+    }
+
+    #[inline(always)]
+    fn select(&self, mask: V::Words, other: &Self) -> Self {
+        let mut limbs = self.0;
+        unroll!(index in 0..6 {
+            limbs[index] = limbs[index].select(mask, other.0[index]);
+        });
+        Self(limbs)
+    }
+}

@@ -1,0 +1,88 @@
+//! Four lanes with AVX2 and FMA.
+
+use std::arch::asm;
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Floats, MAX_LANE_COUNT, Words};
+
+#[target_feature(enable = "avx2,fma")]
+fn call_with_features<R>(function: impl FnOnce() -> R) -> R {
+    function()
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn apply_barrier(mut value: __m256i) -> __m256i {
+    // SAFETY: the template has no instruction.
+    unsafe {
+        asm!("/* {0} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags))
+    };
+    value
+}
+
+impl Words for __m256i {
+    const LANE_COUNT: usize = 4;
+
+    #[inline(never)]
+    fn call<R>(function: impl FnOnce() -> R) -> R {
+        // SAFETY: the processor has the instructions (see the documentation of `vector`).
+        unsafe { call_with_features(function) }
+    }
+
+    define_intrinsic_methods! {
+        fn splat(value: u64) -> Self { _mm256_set1_epi64x(value as i64) }
+        fn load(values: &[u64; MAX_LANE_COUNT]) -> Self { _mm256_loadu_si256(values.as_ptr().cast()) }
+        fn store(self) -> [u64; MAX_LANE_COUNT] { transmute::<[Self; 2], [u64; 8]>([self; 2]) }
+        fn add(self, other: Self) -> Self { _mm256_add_epi64(self, other) }
+        fn sub(self, other: Self) -> Self { _mm256_sub_epi64(self, other) }
+        fn and(self, other: Self) -> Self { _mm256_and_si256(self, other) }
+        fn or(self, other: Self) -> Self { _mm256_or_si256(self, other) }
+        fn xor(self, other: Self) -> Self { _mm256_xor_si256(self, other) }
+        fn shl(self, bit_count: usize) -> Self { _mm256_sllv_epi64(self, Self::splat(bit_count as u64)) }
+        fn shr(self, bit_count: usize) -> Self { _mm256_srlv_epi64(self, Self::splat(bit_count as u64)) }
+        fn compare_equal(self, other: Self) -> Self { apply_barrier(_mm256_cmpeq_epi64(self, other)) }
+
+        fn select(self, mask: Self, other: Self) -> Self {
+            _mm256_castsi256_pd(self).select(mask, _mm256_castsi256_pd(other)).to_bits()
+        }
+
+        fn look_up(table: &[u64; 16], index: Self) -> Self {
+            // Bits 0 and 1 of `index` select within each quarter of the table. Bits 2 and 3 select
+            // the quarter, through the sign bit, which is all that a blend reads.
+            let half_indices = index.shl(1).or(index.shl(33)).or(Self::splat(1 << 32));
+            let mut quarters = transmute::<[u64; 16], [Self; 4]>(*table);
+            for quarter in &mut quarters {
+                *quarter = _mm256_permutevar8x32_epi32(*quarter, half_indices);
+            }
+            let lower = quarters[0].select(index.shl(61), quarters[1]);
+            let upper = quarters[2].select(index.shl(61), quarters[3]);
+            lower.select(index.shl(60), upper)
+        }
+    }
+}
+
+impl Floats for __m256d {
+    type Words = __m256i;
+
+    define_intrinsic_methods! {
+        fn splat(value: f64) -> Self { _mm256_set1_pd(value) }
+        fn from_bits(bits: __m256i) -> Self { _mm256_castsi256_pd(bits) }
+        fn to_bits(self) -> __m256i { _mm256_castpd_si256(self) }
+        fn add(self, other: Self) -> Self { _mm256_add_pd(self, other) }
+        fn sub(self, other: Self) -> Self { _mm256_sub_pd(self, other) }
+        fn mul(self, other: Self) -> Self { _mm256_mul_pd(self, other) }
+        fn mul_add(self, factor: Self, addend: Self) -> Self { _mm256_fmadd_pd(self, factor, addend) }
+        fn select(self, mask: __m256i, other: Self) -> Self { _mm256_blendv_pd(self, other, Self::from_bits(mask)) }
+
+        fn split_integer(self) -> (Self, Self) {
+            let integer = _mm256_round_pd::<{ _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC }>(self);
+            (integer, self.sub(integer))
+        }
+
+        fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
+            let sum = _mm256_fmadd_pd(left, right, self);
+            (sum, _mm256_fmadd_pd(left, right, self.sub(sum)))
+        }
+    }
+}
