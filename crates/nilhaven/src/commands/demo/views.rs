@@ -134,7 +134,7 @@ fn print_blinded_identifier(file: &ClusterFile, gateway: &NodeInfo) -> anyhow::R
     println!(
         "     {} got the blinded identifier {}...",
         recipients[&element].join(" and "),
-        hex::encode(&element[..16])
+        hex::encode(&element[0][..16])
     );
     Ok(())
 }
