@@ -67,7 +67,7 @@ impl Fixture {
     }
 
     fn create_challenge(&mut self) -> Request {
-        std::mem::take(&mut self.log).into_challenge(&mut self.pool, &mut self.rng)
+        std::mem::take(&mut self.log).into_challenge(&self.pool, &mut self.rng)
     }
 
     fn run_challenge(
@@ -77,11 +77,9 @@ impl Fixture {
         faults: &[Fault],
     ) -> Result<ChallengeOutcome, OprfError> {
         let evaluations = self.evaluate_elements(&request.1, quorum, faults);
-        request.0.verify(
-            &borrow_partials(&evaluations),
-            &mut self.pool,
-            &mut self.rng,
-        )
+        request
+            .0
+            .verify(&borrow_partials(&evaluations), &self.pool, &mut self.rng)
     }
 
     /// Returns the request that follows the failed verification of the log.
@@ -118,9 +116,7 @@ fn correct_evaluations_from_every_quorum_are_verified_with_one_element() {
 
 #[test]
 fn pool_never_repeats_a_blind() {
-    let Fixture {
-        mut pool, mut rng, ..
-    } = Fixture::new(3);
+    let Fixture { pool, mut rng, .. } = Fixture::new(3);
     let input_counts = [1, 62, 2, 63, 200, 0, 1];
     let points: BTreeSet<_> = input_counts
         .iter()

@@ -4,8 +4,9 @@ use std::fmt;
 
 use curve25519_dalek::Scalar;
 use nilhaven_curve::{Backend, Point};
+use parking_lot::Mutex;
 use rand::CryptoRng;
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::group::{generate_weights, hash_to_group};
 use super::{Client, Element};
@@ -94,11 +95,9 @@ impl Blinds {
 }
 
 /// Unused blinds for one key. Computing them in bulk fills every vector lane.
-#[derive(ZeroizeOnDrop)]
 pub struct BlindPool {
-    #[zeroize(skip)]
     client: Client,
-    entries: Vec<Blind>,
+    entries: Mutex<Zeroizing<Vec<Blind>>>,
 }
 
 impl BlindPool {
@@ -106,7 +105,7 @@ impl BlindPool {
     pub fn new(client: Client) -> Self {
         Self {
             client,
-            entries: Vec::new(),
+            entries: Mutex::default(),
         }
     }
 
@@ -117,7 +116,7 @@ impl BlindPool {
 
     /// Does what [`Client::blind`] does, with blinds from the pool.
     pub fn blind(
-        &mut self,
+        &self,
         inputs: &[&[u8]],
         verification: Verification,
         rng: &mut impl CryptoRng,
@@ -126,19 +125,24 @@ impl BlindPool {
     }
 
     pub(super) fn blind_points(
-        &mut self,
+        &self,
         points: &[Point],
         verification: Verification,
         rng: &mut impl CryptoRng,
     ) -> (Blinds, Vec<Element>) {
         let count = verification.count_elements(points.len());
         let mut entries = Vec::with_capacity(count);
-        while entries.len() < count {
-            if self.entries.is_empty() {
-                self.entries.zeroize();
-                self.entries = self.client.generate_blinds(REFILL_COUNT, rng);
-            }
-            entries.extend(self.entries.pop());
+        let mut pooled = self.entries.lock();
+        entries.extend(std::iter::from_fn(|| pooled.pop()).take(count));
+        drop(pooled);
+        if entries.len() < count {
+            let missing_count = count - entries.len();
+            let refill_count = missing_count.next_multiple_of(REFILL_COUNT);
+            let generated = Zeroizing::new(self.client.generate_blinds(refill_count, rng));
+            entries.extend_from_slice(&generated[..missing_count]);
+            self.entries
+                .lock()
+                .extend_from_slice(&generated[missing_count..]);
         }
         Blinds::apply(entries, points, verification, rng)
     }

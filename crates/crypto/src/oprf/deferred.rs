@@ -45,10 +45,20 @@ impl EvaluationLog {
         self.blinded_points.is_empty()
     }
 
+    /// Adds the evaluations of `other`.
+    pub fn merge(&mut self, mut other: Self) {
+        for partial in &mut other.partials {
+            partial.index += self.len();
+        }
+        self.partials.append(&mut other.partials);
+        self.blinded_points.append(&mut other.blinded_points);
+        self.combined_points.append(&mut other.combined_points);
+    }
+
     /// Creates the request that verifies the whole log. Any t servers can evaluate its elements.
     pub fn into_challenge(
         self,
-        pool: &mut BlindPool,
+        pool: &BlindPool,
         rng: &mut impl CryptoRng,
     ) -> (Challenge, Vec<Element>) {
         let (sum, claimed) = compute_random_sums(&self.blinded_points, &self.combined_points, rng);
@@ -85,7 +95,7 @@ impl EvaluationLog {
 
     fn create_identification(
         &self,
-        pool: &mut BlindPool,
+        pool: &BlindPool,
         rng: &mut impl CryptoRng,
     ) -> (Challenge, Vec<Element>) {
         let (sums, claimed_sums): (Vec<_>, Vec<_>) =
@@ -142,7 +152,7 @@ impl Challenge {
     pub fn verify(
         &self,
         partials: &[(u8, &[Element])],
-        pool: &mut BlindPool,
+        pool: &BlindPool,
         rng: &mut impl CryptoRng,
     ) -> Result<ChallengeOutcome, OprfError> {
         let evaluations = pool.client().decode_evaluations(&self.blinds, partials)?;

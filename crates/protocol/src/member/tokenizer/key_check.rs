@@ -2,13 +2,12 @@
 //!
 //! A wrong share would give wrong tokens, and so turn every verdict into `clear`. The manifest's
 //! verification share predicts a canary's evaluation. A server can recognize a canary by its timing,
-//! so a random sample of the queries' own requests is verified too. That detects faults, but not a
-//! server that selects requests by their size (docs/threat-model.md).
+//! so canaries detect only faults. The verifier detects a server that cheats.
 
 use std::collections::BTreeMap;
 
-use nilhaven_crypto::oprf::{Canary, Client, Element, Verification};
-use rand::{CryptoRng, RngExt};
+use nilhaven_crypto::oprf::{Canary, Client, Element};
+use rand::CryptoRng;
 
 use crate::member::links::{AggregatorAddress, KeyState};
 use crate::message::{Allowance, Evaluate, MemberMessage, Outbox};
@@ -20,9 +19,7 @@ const CHECK_INTERVAL: Micros = 5 * SECOND;
 /// When an unanswered canary is replaced.
 const RETRY_INTERVAL: Micros = 2 * SECOND;
 /// How long a server that evaluated a request wrongly stays excluded, unless it reconnects.
-const SUSPENSION_TIME: Micros = 600 * SECOND;
-/// One in this many requests for queries is verified, which adds about 1% to the OPRF's cost.
-const SAMPLING_PERIOD: u32 = 64;
+pub(super) const SUSPENSION_TIME: Micros = 600 * SECOND;
 
 struct Check {
     due_at: Micros,
@@ -49,15 +46,6 @@ impl KeyChecks {
     /// Stops checking `server`.
     pub fn remove_server(&mut self, server: AggregatorAddress) {
         self.0.remove(&server);
-    }
-
-    /// Chooses whether a request for a query verifies its result.
-    pub fn sample_verification(rng: &mut impl CryptoRng) -> Verification {
-        if rng.random_ratio(1, SAMPLING_PERIOD) {
-            Verification::Checked
-        } else {
-            Verification::Unchecked
-        }
     }
 
     /// Withholds canaries from `server`, which evaluated a request wrongly and may still pass them.
@@ -120,7 +108,6 @@ impl KeyChecks {
 #[cfg(test)]
 mod tests {
     use nilhaven_crypto::dkg::run_local_ceremony;
-    use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
     use crate::message::Message;
@@ -157,16 +144,5 @@ mod tests {
             run_check(&mut checks, false, SUSPENSION_TIME),
             Some(KeyState::Verified)
         );
-    }
-
-    #[test]
-    fn small_share_of_requests_is_verified() {
-        let mut rng = StdRng::seed_from_u64(1);
-        let samples =
-            (0..1_000 * SAMPLING_PERIOD).map(|_| KeyChecks::sample_verification(&mut rng));
-        let checked_count = samples
-            .filter(|&sample| sample == Verification::Checked)
-            .count();
-        assert!((800..1_200).contains(&checked_count), "{checked_count}");
     }
 }

@@ -3,6 +3,9 @@
 mod evaluation;
 mod key_check;
 mod request;
+#[cfg(test)]
+mod tests;
+mod verifier;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,21 +14,22 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nilhaven_crypto::Token;
-use nilhaven_crypto::oprf::{Client, Element, PublicKeys};
+use nilhaven_crypto::oprf::{BlindPool, Client, Element, PublicKeys};
 use quick_cache::unsync::Cache;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::key_check::KeyChecks;
-pub use self::request::TokenizerOutput;
-use self::request::{Progress, Request, Waiter};
+use self::request::{Progress, Request, RequestOutput, Waiter};
+use self::verifier::{PendingChallenge, Verifier};
 use super::gateway::Ticket;
 use super::links::{AggregatorAddress, KeyState};
 use super::node::{Context, MemberEvent};
 use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
 use crate::query::PerIdentifier;
 use crate::time::Micros;
+use crate::timing::GATEWAY_TIMEOUT;
 use crate::tuning::Tuning;
 
 /// Enough for the identifiers that are being reported many times a second.
@@ -63,10 +67,10 @@ pub(super) enum Purpose {
 }
 
 impl Purpose {
-    /// Returns the most identifiers in a request, which leaves room for a check element.
+    /// Returns the most identifiers in a request, which leaves room for a check element and a challenge.
     fn get_request_size(self) -> usize {
         match self {
-            Self::Query => MAX_MERGED_ELEMENTS - 1,
+            Self::Query => MAX_MERGED_ELEMENTS - 2,
             Self::Report | Self::Import => MAX_ELEMENTS - 1,
         }
     }
@@ -87,8 +91,18 @@ struct Lookup {
     missing_count: usize,
 }
 
+/// The result of a member node's job.
+pub struct TokenizerOutput(JobOutput);
+
+enum JobOutput {
+    Request(RequestOutput),
+    /// A challenge, and the latest time to send it.
+    Challenge(Arc<PendingChallenge>, Micros),
+}
+
 pub(super) struct Tokenizer {
-    client: Arc<Client>,
+    pool: Arc<BlindPool>,
+    verifier: Verifier,
     pub key_checks: KeyChecks,
     /// Indexed by [`Purpose`].
     sources: [TokenSource; 3],
@@ -111,7 +125,8 @@ impl Tokenizer {
             0,
         ];
         Self {
-            client: Arc::new(Client::new(public_keys)),
+            pool: Arc::new(BlindPool::new(Client::new(public_keys))),
+            verifier: Verifier::default(),
             key_checks: KeyChecks::default(),
             sources: capacities.map(|capacity| TokenSource {
                 cache: Cache::new(capacity),
@@ -193,7 +208,7 @@ impl Tokenizer {
         } else if let Ok(elements) = result
             && let Some(state) =
                 self.key_checks
-                    .handle_reply(&self.client, server, request_id, &elements, now)
+                    .handle_reply(self.pool.client(), server, request_id, &elements, now)
         {
             self.set_key_state(server, state, context);
         }
@@ -206,11 +221,20 @@ impl Tokenizer {
             context
                 .events
                 .push_back(MemberEvent::ServerExcluded(server));
-            self.sources[Purpose::Query as usize].cache.clear();
-            self.requests
-                .values_mut()
-                .for_each(|request| request.discard_evaluations());
+            self.discard_unverified_tokens();
         }
+    }
+
+    fn discard_unverified_tokens(&mut self) {
+        self.sources[Purpose::Query as usize].cache.clear();
+        self.requests
+            .values_mut()
+            .for_each(|request| request.discard_evaluations());
+    }
+
+    fn suspend_server(&mut self, server: AggregatorAddress, context: &mut Context, now: Micros) {
+        self.key_checks.suspend_server(server, now);
+        self.set_key_state(server, KeyState::Wrong, context);
     }
 
     pub fn handle_job_output(
@@ -219,20 +243,61 @@ impl Tokenizer {
         context: &mut Context,
         now: Micros,
     ) {
-        let request_id = output.request_id;
-        let request = self.requests.get_mut(&request_id);
-        let request = request.expect("a request outlives its job");
-        if let Some(server) = request.handle_job_output(output, now) {
-            self.key_checks.suspend_server(server, now);
-            self.set_key_state(server, KeyState::Wrong, context);
+        match output.0 {
+            JobOutput::Request(output) => self.handle_request_output(output, context, now),
+            JobOutput::Challenge(challenge, send_by) => {
+                self.verifier.queue_challenge(challenge, send_by)
+            }
         }
-        self.due_requests.push(request_id);
+    }
+
+    fn handle_request_output(&mut self, output: RequestOutput, context: &mut Context, now: Micros) {
+        self.due_requests.push(output.request_id);
+        let request = self.requests.get_mut(&output.request_id);
+        let request = request.expect("a request outlives its job");
+        let input = match request.handle_job_output(output, now) {
+            Ok(input) => input,
+            Err(server) => return self.suspend_server(server, context, now),
+        };
+        self.verifier.add_evaluations(input.evaluations, now);
+        if let Some(outcome) = input.outcome {
+            let challenge = request
+                .challenge
+                .take()
+                .expect("an outcome has a challenge");
+            let aggregators = self.verifier.handle_outcome(&challenge, outcome, now);
+            let servers = context.links.iter().map(|link| link.node);
+            for server in
+                Vec::from_iter(servers.filter(|node| aggregators.contains(&node.aggregator)))
+            {
+                self.suspend_server(server, context, now);
+            }
+        }
+    }
+
+    /// Advances the verifier, and creates a request for each challenge that cannot wait for a query.
+    fn advance_verifier(&mut self, context: &mut Context, now: Micros) {
+        if self.verifier.handle_timeout(&self.pool, context, now) {
+            self.discard_unverified_tokens();
+        }
+        while let Some(challenge) = self.verifier.take_challenge(now) {
+            let request_id = context.rng.next_u64();
+            let mut request = Box::new(Request::new(request_id, Purpose::Query));
+            request.challenge = Some(challenge);
+            self.requests.insert(request_id, request);
+            self.due_requests.push(request_id);
+        }
     }
 
     /// Sends the due canaries, and advances the due requests.
     pub fn handle_timeout(&mut self, context: &mut Context, now: Micros) {
-        self.key_checks
-            .send_canaries(&self.client, &mut context.rng, now, &mut context.outbox);
+        self.key_checks.send_canaries(
+            self.pool.client(),
+            &mut context.rng,
+            now,
+            &mut context.outbox,
+        );
+        self.advance_verifier(context, now);
         self.sources
             .iter_mut()
             .for_each(|source| source.open_request = None);
@@ -242,11 +307,26 @@ impl Tokenizer {
             due_requests.extend(self.requests.keys());
         }
         for request_id in due_requests.drain(..) {
-            let request = self.requests.get_mut(&request_id);
-            match request.map(|request| request.advance(&self.client, context, now)) {
-                Some(Progress::WaitUntil(time)) => self.next_timeout = self.next_timeout.min(time),
-                Some(Progress::Finished(result)) => self.finish_request(request_id, &result),
-                None => {}
+            let Some(request) = self.requests.get_mut(&request_id) else {
+                continue;
+            };
+            if request.can_carry_challenge() {
+                request.challenge = self.verifier.take_challenge(Micros::MAX);
+            }
+            match request.advance(
+                &self.pool,
+                self.verifier.get_verification(now),
+                context,
+                now,
+            ) {
+                Progress::WaitUntil(time) => self.next_timeout = self.next_timeout.min(time),
+                Progress::Finished(result) => {
+                    if let Some(challenge) = request.challenge.take() {
+                        self.verifier
+                            .queue_challenge(challenge, now + GATEWAY_TIMEOUT);
+                    }
+                    self.finish_request(request_id, &result);
+                }
             }
         }
         self.due_requests = due_requests;
@@ -287,7 +367,7 @@ impl Tokenizer {
 
     pub fn get_timeout(&self) -> Micros {
         if self.due_requests.is_empty() && self.finished.is_empty() {
-            self.next_timeout
+            self.next_timeout.min(self.verifier.get_timeout())
         } else {
             0
         }

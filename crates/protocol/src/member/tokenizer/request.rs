@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use nilhaven_crypto::Token;
-use nilhaven_crypto::oprf::{Blinds, Client, Element, Verification};
+use nilhaven_crypto::oprf::{
+    BlindPool, Blinds, ChallengeOutcome, Element, EvaluationLog, OprfError, Verification,
+};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::evaluation::{Evaluation, Partials};
-use super::key_check::KeyChecks;
-use super::{CacheKey, Identifier, Purpose};
+use super::verifier::PendingChallenge;
+use super::{CacheKey, Identifier, JobOutput, Purpose, TokenizerOutput};
 use crate::member::gateway::Ticket;
 use crate::member::links::{AggregatorAddress, Links};
 use crate::member::node::Context;
@@ -21,9 +23,9 @@ use crate::timing::GATEWAY_TIMEOUT;
 /// How long the servers may take for the identifiers of reports.
 const REPORT_TIMEOUT: Micros = 8 * SECOND;
 
-/// The result of a member node's job.
-pub struct TokenizerOutput {
-    pub(super) request_id: u64,
+/// The result of a request's job.
+pub(super) struct RequestOutput {
+    pub request_id: u64,
     /// Lent to the job.
     identifiers: Vec<Identifier>,
     result: JobResult,
@@ -32,7 +34,14 @@ pub struct TokenizerOutput {
 enum JobResult {
     Blinded(Blinds, Vec<Element>),
     /// An error names the server whose evaluation is wrong.
-    Finalized(Result<Vec<Token>, Option<AggregatorAddress>>),
+    Finalized(Result<(Vec<Token>, Box<VerifierInput>), Option<AggregatorAddress>>),
+}
+
+/// What a finalized request gives the verifier.
+#[derive(Default)]
+pub(super) struct VerifierInput {
+    pub evaluations: EvaluationLog,
+    pub outcome: Option<ChallengeOutcome>,
 }
 
 /// A caller that waits for one token of a request.
@@ -64,8 +73,10 @@ pub(super) struct Request {
     identifiers: Vec<Identifier>,
     pub keys: Vec<CacheKey>,
     pub waiters: Vec<Waiter>,
+    /// Its elements follow those of the identifiers.
+    pub challenge: Option<Arc<PendingChallenge>>,
     stage: Stage,
-    /// Whether a server was excluded after the request was blinded.
+    /// Whether unverified tokens were discarded after the request was blinded.
     may_be_wrong: bool,
 }
 
@@ -77,6 +88,7 @@ impl Request {
             identifiers: Vec::new(),
             keys: Vec::new(),
             waiters: Vec::new(),
+            challenge: None,
             stage: Stage::Unsent,
             may_be_wrong: false,
         }
@@ -91,7 +103,13 @@ impl Request {
 
     /// Makes an unverified request start over instead of returning its tokens.
     pub fn discard_evaluations(&mut self) {
-        self.may_be_wrong = self.purpose == Purpose::Query;
+        self.may_be_wrong = self.purpose == Purpose::Query && !self.keys.is_empty();
+    }
+
+    pub fn can_carry_challenge(&self) -> bool {
+        self.purpose == Purpose::Query
+            && matches!(self.stage, Stage::Unsent)
+            && self.challenge.is_none()
     }
 
     /// Takes a server's reply. Returns whether the request must now advance.
@@ -108,15 +126,16 @@ impl Request {
         }
     }
 
-    /// Takes the result of the request's job. Returns a server that it has shown to be wrong.
+    /// Takes the result of the request's job. The error is a server that it has shown to be wrong.
     pub fn handle_job_output(
         &mut self,
-        output: TokenizerOutput,
+        output: RequestOutput,
         now: Micros,
-    ) -> Option<AggregatorAddress> {
+    ) -> Result<VerifierInput, AggregatorAddress> {
         self.identifiers = output.identifiers;
         self.stage = match output.result {
-            JobResult::Blinded(blinds, elements) => {
+            JobResult::Blinded(blinds, mut elements) => {
+                elements.extend(self.challenge.iter().flat_map(|pending| &pending.elements));
                 let (allowance, timeout) = match self.purpose {
                     Purpose::Query => (Allowance::Live, GATEWAY_TIMEOUT),
                     Purpose::Report => (Allowance::Live, REPORT_TIMEOUT),
@@ -133,28 +152,32 @@ impl Request {
             }
             JobResult::Finalized(Err(Some(server))) => {
                 self.stage = Stage::Unsent;
-                return Some(server);
+                return Err(server);
             }
-
-            JobResult::Finalized(result) => Stage::Finished(result.or(Err(Rejection::Unavailable))),
+            JobResult::Finalized(Err(None)) => Stage::Finished(Err(Rejection::Unavailable)),
+            JobResult::Finalized(Ok((tokens, verifier_input))) => {
+                self.stage = Stage::Finished(Ok(tokens));
+                return Ok(*verifier_input);
+            }
         };
-        None
+        Ok(VerifierInput::default())
     }
 
     /// Starts the next stage, if the current one has ended.
     pub fn advance(
         &mut self,
-        client: &Arc<Client>,
+        pool: &Arc<BlindPool>,
+        query_verification: Verification,
         context: &mut Context,
         now: Micros,
     ) -> Progress {
         match std::mem::replace(&mut self.stage, Stage::InJob) {
-            Stage::Unsent => self.start_blinding(Arc::clone(client), context),
+            Stage::Unsent => self.start_blinding(Arc::clone(pool), query_verification, context),
             Stage::InJob => {}
             Stage::Evaluating(blinds, mut evaluation) => {
                 match evaluation.poll(&mut context.links, now, &mut context.outbox) {
                     Some(Ok(partials)) => {
-                        self.start_finalizing(Arc::clone(client), blinds, partials, context)
+                        self.start_finalizing(Arc::clone(pool), blinds, partials, context)
                     }
                     Some(Err(rejection)) => return Progress::Finished(Err(rejection)),
                     None => {
@@ -165,40 +188,49 @@ impl Request {
                 }
             }
             Stage::Finished(_) if self.may_be_wrong => {
-                self.start_blinding(Arc::clone(client), context)
+                self.start_blinding(Arc::clone(pool), query_verification, context)
             }
             Stage::Finished(result) => return Progress::Finished(result),
         }
         Progress::WaitUntil(Micros::MAX)
     }
 
-    fn start_blinding(&mut self, client: Arc<Client>, context: &mut Context) {
+    fn start_blinding(
+        &mut self,
+        pool: Arc<BlindPool>,
+        query_verification: Verification,
+        context: &mut Context,
+    ) {
         self.may_be_wrong = false;
         let verification = match self.purpose {
-            Purpose::Query => KeyChecks::sample_verification(&mut context.rng),
+            Purpose::Query => query_verification,
             Purpose::Report | Purpose::Import => Verification::Checked,
         };
         let mut rng = StdRng::from_rng(&mut context.rng);
         self.start_job(JobKind::Blind, context, move |inputs| {
-            let (blinds, elements) = client.blind(inputs, verification, &mut rng);
+            let (blinds, elements) = pool.blind(inputs, verification, &mut rng);
             JobResult::Blinded(blinds, elements)
         });
     }
 
     fn start_finalizing(
         &mut self,
-        client: Arc<Client>,
+        pool: Arc<BlindPool>,
         blinds: Blinds,
         partials: Partials,
         context: &mut Context,
     ) {
+        let (challenge, mut rng) = (self.challenge.clone(), StdRng::from_rng(&mut context.rng));
         self.start_job(JobKind::Finalize, context, move |inputs| {
-            let evaluations: Vec<(u8, &[Element])> = partials
-                .iter()
-                .map(|(server, elements)| (server.aggregator, elements.as_slice()))
-                .collect();
-            let tokens = client.finalize(&blinds, inputs, &evaluations);
-            JobResult::Finalized(tokens.map_err(|error| {
+            let result = finalize_request(
+                &pool,
+                &blinds,
+                inputs,
+                challenge.as_deref(),
+                &partials,
+                &mut rng,
+            );
+            JobResult::Finalized(result.map_err(|error| {
                 let mut servers = partials.iter().map(|partial| partial.0);
                 servers.find(|server| Some(server.aggregator) == error.faulty_aggregator())
             }))
@@ -220,12 +252,44 @@ impl Request {
                 let result = work(&Vec::from_iter(
                     identifiers.iter().map(|identifier| &identifier.0[..]),
                 ));
-                TokenizerOutput {
+                TokenizerOutput(JobOutput::Request(RequestOutput {
                     request_id,
                     identifiers,
                     result,
-                }
+                }))
             }),
         });
     }
+}
+
+fn finalize_request(
+    pool: &BlindPool,
+    blinds: &Blinds,
+    inputs: &[&[u8]],
+    pending: Option<&PendingChallenge>,
+    partials: &Partials,
+    rng: &mut StdRng,
+) -> Result<(Vec<Token>, Box<VerifierInput>), OprfError> {
+    let challenge_length = pending.map_or(0, |pending| pending.elements.len());
+    let (input_partials, challenge_partials): (Vec<_>, Vec<_>) = partials
+        .iter()
+        .map(|(server, elements)| {
+            let (head, tail) = elements.split_at(elements.len().saturating_sub(challenge_length));
+            ((server.aggregator, head), (server.aggregator, tail))
+        })
+        .unzip();
+    let mut evaluations = EvaluationLog::default();
+    let tokens =
+        pool.client()
+            .finalize_and_log(blinds, inputs, &input_partials, &mut evaluations)?;
+    let outcome = pending
+        .map(|pending| pending.challenge.verify(&challenge_partials, pool, rng))
+        .transpose()?;
+    Ok((
+        tokens,
+        Box::new(VerifierInput {
+            evaluations,
+            outcome,
+        }),
+    ))
 }

@@ -1,0 +1,261 @@
+//! The tokenizer against servers that pass every canary and cheat selectively, in virtual time.
+
+use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
+use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{MemberId, NodeId};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use super::verifier::{MAX_LOG_AGE, MAX_LOG_LENGTH, MAX_SEND_DELAY, VERIFICATION_TIMEOUT};
+use super::*;
+use crate::consortium::{Consortium, Version, Versions};
+use crate::member::links::Links;
+use crate::message::{Evaluate, MemberMessage, Message, Status};
+use crate::time::{MILLISECOND, Now, SECOND};
+use crate::timing::Pacer;
+
+const LOCAL_NODE: NodeId = NodeId::Member {
+    member: MemberId(0),
+    node: 0,
+};
+const STEP_TIME: Micros = 10 * MILLISECOND;
+const DETECTION_TIME: Micros = MAX_LOG_AGE + MAX_SEND_DELAY + 4 * STEP_TIME;
+/// One of the three nearest servers.
+const FAULTY_SERVER: AggregatorAddress = get_address(1);
+
+const fn get_address(aggregator: u8) -> AggregatorAddress {
+    AggregatorAddress {
+        committee: 0,
+        aggregator,
+    }
+}
+
+fn create_status(ping_time: Micros) -> Status {
+    Status {
+        echo: Some(ping_time),
+        now: Now {
+            monotonic: ping_time,
+            unix_ms: 0,
+        },
+        manifest_version: 1,
+        is_voting: true,
+        is_coordinating: true,
+        reaches_fewer_members: false,
+        suspected: 0,
+        peer_round_trips: vec![Some(0); 5],
+        scoring_time: 0,
+        quorum_scoring_time: 0,
+        queue_time: 0,
+        sync_time: 0,
+    }
+}
+
+/// How [`FAULTY_SERVER`] answers requests other than canaries.
+#[derive(Clone, Copy)]
+enum Fault {
+    CorruptFirstElement,
+    RefuseSingleElements,
+}
+
+struct Fixture {
+    tokenizer: Tokenizer,
+    context: Context,
+    key_shares: Vec<KeyShare>,
+    key: CombinedKey,
+    now: Micros,
+    fault: Option<Fault>,
+    /// The size of each request to [`FAULTY_SERVER`], other than canaries.
+    request_sizes: Vec<usize>,
+}
+
+impl Fixture {
+    /// Connects to the first `connected_count` of five servers.
+    fn new(connected_count: u8) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut consortium = generate_consortium(4, 5, 2, 2, &mut rng);
+        let (public_keys, tuning) = (&consortium.manifest.oprf.public_keys, Tuning::default());
+        let mut fixture = Self {
+            tokenizer: Tokenizer::new(public_keys, &tuning),
+            key: CombinedKey::from_shares(public_keys, &consortium.key_shares).unwrap(),
+            key_shares: consortium.key_shares,
+            context: Context {
+                member: MemberId(0),
+                versions: Versions::new(Version {
+                    consortium: Consortium::new(consortium.manifest),
+                    secrets: consortium.member_secrets.remove(0),
+                    installed_at: None,
+                }),
+                links: Links::new(3),
+                siblings: Default::default(),
+                pacer: Pacer::new(&tuning),
+                rng,
+                outbox: Default::default(),
+                events: VecDeque::new(),
+                jobs: VecDeque::new(),
+            },
+            now: SECOND,
+            fault: None,
+            request_sizes: Vec::new(),
+        };
+        for server in (0..connected_count).map(get_address) {
+            fixture.connect_server(server);
+        }
+        fixture
+    }
+
+    fn connect_server(&mut self, server: AggregatorAddress) {
+        self.context.links.remove(server);
+        self.context.links.insert(server);
+        self.tokenizer.key_checks.add_server(server);
+        self.run_step();
+    }
+
+    /// Runs one step of the tokenizer, and answers all of its requests.
+    fn run_step(&mut self) {
+        let (context, now) = (&mut self.context, self.now);
+        self.tokenizer.handle_timeout(context, now);
+        while let Some(job) = context.jobs.pop_front() {
+            self.tokenizer
+                .handle_job_output((job.run)(now), context, now);
+            self.tokenizer.handle_timeout(context, now);
+        }
+        self.now += STEP_TIME;
+        for server in Vec::from_iter(context.links.iter().map(|link| link.node)) {
+            context
+                .links
+                .handle_status(server, create_status(now), self.now);
+        }
+        for frame in std::mem::take(&mut context.outbox).into_frames() {
+            let server = AggregatorAddress::from_node_id(frame.destination).unwrap();
+            for message in Message::decode_frame(LOCAL_NODE, frame.destination, &frame.bytes) {
+                let Ok(Message::Member(MemberMessage::Evaluate(request))) = message else {
+                    panic!("the tokenizer sends only OPRF requests");
+                };
+                let result = self.evaluate_request(server, &request);
+                self.tokenizer.handle_reply(
+                    server,
+                    request.request_id,
+                    result,
+                    &mut self.context,
+                    self.now,
+                );
+            }
+        }
+    }
+
+    fn evaluate_request(
+        &mut self,
+        server: AggregatorAddress,
+        request: &Evaluate,
+    ) -> Result<Vec<Element>, Rejection> {
+        let key_share = &self.key_shares[usize::from(server.aggregator)];
+        let mut elements = key_share.evaluate(&request.elements).unwrap();
+        let is_canary = request.expires_at == Micros::MAX;
+        if server == FAULTY_SERVER && !is_canary {
+            self.request_sizes.push(elements.len());
+            match self.fault {
+                Some(Fault::CorruptFirstElement) => elements[0] = request.elements[0],
+                Some(Fault::RefuseSingleElements) if elements.len() == 1 => {
+                    return Err(Rejection::Overloaded);
+                }
+                _ => {}
+            }
+        }
+        Ok(elements)
+    }
+
+    /// Advances the time, with steps only when the tokenizer has asked for one.
+    fn run_for(&mut self, duration: Micros) {
+        let end = self.now + duration;
+        while self.tokenizer.get_timeout().max(self.now) < end {
+            self.now = self.tokenizer.get_timeout().max(self.now);
+            self.run_step();
+        }
+        self.now = self.now.max(end);
+        self.run_step();
+    }
+
+    /// Returns whether the tokenizer gives the correct tokens for the identifiers in `numbers`.
+    fn check_tokens(&mut self, numbers: std::ops::Range<usize>, purpose: Purpose) -> bool {
+        let encodings = Vec::from_iter(numbers.map(usize::to_le_bytes));
+        let inputs = Vec::from_iter(encodings.iter().map(|bytes| &bytes[..]));
+        let identifiers = Vec::from_iter(inputs.iter().copied().map(Identifier::from));
+        self.tokenizer
+            .request_tokens(self.now, &identifiers, purpose, &mut self.context);
+        while self.tokenizer.finished.is_empty() {
+            self.run_step();
+        }
+        let (_, _, tokens) = self.tokenizer.finished.pop_front().unwrap();
+        tokens.unwrap()[..] == self.key.tokenize(&inputs)
+    }
+
+    fn list_excluded_servers(&self) -> Vec<AggregatorAddress> {
+        Vec::from_iter(self.context.events.iter().map(|event| match event {
+            MemberEvent::ServerExcluded(server) => *server,
+            other => panic!("unexpected event {other:?}"),
+        }))
+    }
+}
+
+#[test]
+fn challenge_is_appended_to_a_query_request_and_keeps_the_cache() {
+    let mut fixture = Fixture::new(5);
+    let request_count = MAX_LOG_LENGTH / 32;
+    for index in 0..=request_count {
+        assert!(fixture.check_tokens(32 * index..32 * (index + 1), Purpose::Query));
+    }
+    fixture.run_for(2 * VERIFICATION_TIMEOUT);
+    assert!(fixture.check_tokens(0..32, Purpose::Query));
+    // The last request is verified by a challenge in a request of its own.
+    assert_eq!(
+        fixture.request_sizes,
+        [vec![32; request_count], vec![33, 1]].concat()
+    );
+    assert_eq!(fixture.list_excluded_servers(), []);
+}
+
+#[test]
+fn one_wrong_element_excludes_its_server_on_an_idle_gateway() {
+    let mut fixture = Fixture::new(5);
+    assert!(fixture.check_tokens(1..4, Purpose::Query));
+    fixture.fault = Some(Fault::CorruptFirstElement);
+    assert!(!fixture.check_tokens(0..1, Purpose::Query));
+    fixture.fault = None;
+    fixture.run_for(DETECTION_TIME);
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
+    assert!(fixture.check_tokens(0..1, Purpose::Query));
+}
+
+#[test]
+fn excluded_server_cannot_corrupt_a_token_after_reconnecting() {
+    let mut fixture = Fixture::new(5);
+    fixture.fault = Some(Fault::CorruptFirstElement);
+    assert!(!fixture.check_tokens(0..2, Purpose::Query));
+    fixture.run_for(DETECTION_TIME);
+    fixture.connect_server(FAULTY_SERVER);
+    assert!(fixture.check_tokens(0..4, Purpose::Query));
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER; 2]);
+}
+
+#[test]
+fn server_that_blocks_the_challenge_cannot_keep_a_wrong_token_cached() {
+    let mut fixture = Fixture::new(3);
+    fixture.fault = Some(Fault::CorruptFirstElement);
+    assert!(!fixture.check_tokens(0..2, Purpose::Query));
+    fixture.fault = Some(Fault::RefuseSingleElements);
+    fixture.run_for(MAX_LOG_AGE + VERIFICATION_TIMEOUT);
+    assert!(fixture.check_tokens(0..2, Purpose::Query));
+    fixture.run_for(DETECTION_TIME);
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
+}
+
+#[test]
+fn report_never_gets_a_wrong_token() {
+    for purpose in [Purpose::Report, Purpose::Import] {
+        let mut fixture = Fixture::new(5);
+        fixture.fault = Some(Fault::CorruptFirstElement);
+        assert!(!fixture.check_tokens(0..1, Purpose::Query));
+        assert!(fixture.check_tokens(0..1, purpose));
+        assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
+    }
+}
