@@ -14,6 +14,7 @@ pub mod oprf;
 pub mod sealing;
 pub mod sharing;
 pub mod signing;
+mod token_hash;
 
 use std::fmt;
 
@@ -23,6 +24,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use encoding::SecretBytes;
 pub use oprf::get_backend_name;
+pub use token_hash::TokenHash;
 
 /// The largest supported committee. A member holds C(n, t - 1) mask seeds, which is 126 for n = 9.
 pub const MAX_AGGREGATORS: u8 = 9;
