@@ -13,7 +13,7 @@ use rustls::AlertDescription;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{Accepted, Acceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
@@ -24,6 +24,7 @@ use crate::endpoint::{Event, Shared};
 use crate::error::{ConnectionError, TrustError};
 use crate::framing::FRAMING_VERSION;
 use crate::link::Link;
+use crate::socket::create_socket;
 use crate::trust::read_node_id;
 
 /// Shorter than the kernel's 1 s SYN retransmission, so that a healed network is noticed sooner.
@@ -48,10 +49,7 @@ struct Session {
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(MAX_CONCURRENT_HANDSHAKES as u32)
@@ -250,10 +248,11 @@ async fn dial_session(
 }
 
 /// Tries each resolved address of `address` in turn, each with its own timeout.
-async fn connect_socket(address: &str) -> Result<TcpStream, ConnectionError> {
+pub(crate) async fn connect_socket(address: &str) -> Result<TcpStream, ConnectionError> {
     let mut last_error = std::io::Error::other("the host name has no address").into();
     for resolved in tokio::net::lookup_host(address).await? {
-        last_error = match timeout(CONNECT_TIMEOUT, TcpStream::connect(resolved)).await {
+        let connection = async { create_socket(resolved)?.connect(resolved).await };
+        last_error = match timeout(CONNECT_TIMEOUT, connection).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => error.into(),
             Err(_) => ConnectionError::Timeout("the TCP handshake"),

@@ -15,6 +15,7 @@ mod frame_queue;
 pub mod framing;
 mod link;
 pub mod signatures;
+mod socket;
 mod tls;
 mod trust;
 mod wake_timer;

@@ -1,0 +1,40 @@
+//! Creates the TCP sockets of links.
+
+use std::io;
+use std::net::SocketAddr;
+
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+use tokio::net::TcpSocket;
+
+/// Creates a socket of the family of `address`. Accepted sockets inherit a listener's options.
+///
+/// BBR limits a connection to four packets in flight for 200 ms every 10 s, which exceeds a query's
+/// deadline (journal/transport.md). Reno replaces it, because every kernel lets any process select Reno.
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    if tcp_congestion(&socket).is_ok_and(|algorithm| algorithm.starts_with("bbr")) {
+        set_tcp_congestion(&socket, "reno")?;
+    }
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::establish::{bind_listener, connect_socket};
+
+    #[tokio::test]
+    async fn neither_end_of_a_link_uses_bbr() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let dialed = connect_socket(&listener.local_addr().unwrap().to_string())
+            .await
+            .unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        for socket in [dialed, accepted] {
+            assert!(!tcp_congestion(&socket).unwrap().starts_with("bbr"));
+        }
+    }
+}
