@@ -14,9 +14,6 @@ use nilhaven_crypto::oprf::{Client, Element, KeyShare, Verification};
 use nilhaven_crypto::{dkg, get_backend_name};
 use rand::{Rng, RngExt, TryCryptoRng, TryRng};
 
-/// Batch compression asserts that a product of nonzero factors is nonzero, which always holds.
-const BRANCHES_PER_COMPRESSION: usize = 1;
-
 fn set_memory_state<T: ?Sized>(value: &mut T, state: MemState) {
     let length = size_of_val(value);
     mark_memory(std::ptr::from_mut(value).cast(), length, state)
@@ -70,15 +67,14 @@ fn assert_secret_uses<T>(name: &str, expected_count: usize, operation: impl FnOn
 fn check_request(client: &Client, shares: &[KeyShare], verification: Verification) {
     let identifiers: [[u8; 24]; 8] = SecretRng.random();
     let inputs = identifiers.each_ref().map(|identifier| &identifier[..]);
-    let (blinds, mut elements) = assert_secret_uses("blind", BRANCHES_PER_COMPRESSION, || {
+    let (blinds, mut elements) = assert_secret_uses("blind", 0, || {
         client.blind(&inputs, verification, &mut SecretRng)
     });
     set_memory_state(&mut elements[..], MemState::Defined);
     let evaluations = [0, 2, 3].map(|aggregator| {
         let share = mark_secret(shares[usize::from(aggregator)].clone());
-        let mut evaluation = assert_secret_uses("evaluate", BRANCHES_PER_COMPRESSION, || {
-            share.evaluate(&elements).unwrap()
-        });
+        let mut evaluation =
+            assert_secret_uses("evaluate", 0, || share.evaluate(&elements).unwrap());
         set_memory_state(&mut evaluation[..], MemState::Defined);
         (aggregator, evaluation)
     });
@@ -86,8 +82,7 @@ fn check_request(client: &Client, shares: &[KeyShare], verification: Verificatio
         .each_ref()
         .map(|(aggregator, evaluation)| (*aggregator, &evaluation[..]));
     // A checked request also branches on whether its check passed, which is public.
-    let expected_count =
-        BRANCHES_PER_COMPRESSION + usize::from(verification == Verification::Checked);
+    let expected_count = usize::from(verification == Verification::Checked);
     assert_secret_uses("finalize", expected_count, || {
         client.finalize(&blinds, &inputs, &partials).unwrap()
     });

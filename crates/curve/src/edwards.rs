@@ -55,43 +55,43 @@ pub struct Cached<F> {
 }
 
 impl<F: Field> Completed<F> {
-    /// Returns twice the point (x : y : z).
+    /// Converts the point (x : y : z).
     #[inline(always)]
-    pub fn from_doubling(x: &F, y: &F, z: &F) -> Self {
+    pub fn from_projective(x: F, y: F, z: F) -> Self {
+        Self {
+            e: x,
+            f: z,
+            g: z,
+            h: y,
+        }
+    }
+
+    /// Multiplies by 2^`count`.
+    pub fn double_repeatedly(&mut self, count: usize) {
         out_of_line!(F, {
-            let (a, b) = (x.square_unreduced(), y.square_unreduced());
-            let sum_squared = x.add(y).reduce().square_unreduced();
-            let z_squared = z.square_unreduced();
-            let (g, h) = (a.sub(&b), a.add(&b));
-            Self {
-                e: h.sub(&sum_squared).reduce(),
-                f: z_squared.add(&z_squared).add(&g).reduce(),
-                g: g.reduce(),
-                h: h.reduce(),
+            for _ in 0..count {
+                let y = self.g.mul_unreduced(&self.h).reduce();
+                let x = self.e.mul_unreduced(&self.f).reduce();
+                let z = self.f.mul_unreduced(&self.g).reduce();
+                let (b, a) = (y.square_unreduced(), x.square_unreduced());
+                let sum_squared = x.add(&y).reduce().square_unreduced();
+                let (g, h) = (a.sub(&b), a.add(&b));
+                (self.g, self.h) = (g.reduce(), h.reduce());
+                let z_squared = z.square_unreduced();
+                self.e = h.sub(&sum_squared).reduce();
+                self.f = z_squared.add(&z_squared).add(&g).reduce();
             }
         })
     }
 
-    /// Multiplies by 2^`count`.
-    #[inline(always)]
-    pub fn double_repeatedly(&mut self, count: usize) {
-        for _ in 0..count {
-            let Self { e, f, g, h } = &*self;
-            let y = g.mul(h);
-            *self = Self::from_doubling(&e.mul(f), &y, &f.mul(g));
-        }
-    }
-
-    #[inline(always)]
     pub fn to_extended(&self) -> Extended<F> {
-        let Self { e, f, g, h } = self;
         out_of_line!(
             F,
             Extended {
-                y: g.mul(h),
-                x: e.mul(f),
-                t: e.mul(h),
-                z: f.mul(g)
+                y: self.g.mul_unreduced(&self.h).reduce(),
+                x: self.e.mul_unreduced(&self.f).reduce(),
+                z: self.f.mul_unreduced(&self.g).reduce(),
+                t: self.e.mul_unreduced(&self.h).reduce(),
             }
         )
     }
@@ -138,7 +138,9 @@ impl<F: Field> Extended<F> {
 
     #[inline(always)]
     pub fn double(&self) -> Completed<F> {
-        Completed::from_doubling(&self.x, &self.y, &self.z)
+        let mut result = Completed::from_projective(self.x, self.y, self.z);
+        result.double_repeatedly(1);
+        result
     }
 
     #[inline(always)]

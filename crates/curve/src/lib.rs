@@ -17,8 +17,10 @@
 macro_rules! out_of_line {
     ($field:ty, $body:expr) => {
         <<$field as $crate::field::Field>::Words as $crate::vector::Words>::call(
+            &(),
+            &(),
             #[inline(always)]
-            || $body,
+            |_, _| $body,
         )
     };
 }

@@ -55,8 +55,8 @@ pub fn decode_points<F: Field>(encodings: &[UncompressedPoint]) -> Vec<Option<Po
                 .mul(&z_squared);
             let right = x_squared.mul(&y_squared).mul(&F::splat(D));
             let is_on_curve = left.is_equal(&right).store();
-            let mut multiple = Completed::from_doubling(&x, &y, &z);
-            multiple.double_repeatedly(2);
+            let mut multiple = Completed::from_projective(x, y, z);
+            multiple.double_repeatedly(3);
             let multiple = multiple.to_extended();
             // The multiple's X is zero for all eight points of small order.
             let is_degenerate = multiple.x.mul(&z).is_zero().store();

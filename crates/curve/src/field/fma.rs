@@ -44,7 +44,7 @@ fn scale_limb<V: Floats>(limb: V, factor: u8) -> V {
 #[derive(Clone, Copy)]
 struct Column<V> {
     high: V,
-    low: V,
+    low: Option<V>,
 }
 
 impl<V: Floats> Column<V> {
@@ -52,10 +52,9 @@ impl<V: Floats> Column<V> {
     /// lower. Only the last bias then has to be subtracted.
     #[inline(always)]
     fn create_all() -> [Self; 6] {
-        // The compiler removes an addition to -0.0, but not to 0.0.
         let mut columns = [Self {
             high: V::splat(get_bias(1)),
-            low: V::splat(-0.0),
+            low: None,
         }; 6];
         unroll!(index in 0..5 {
             let carried_bias = get_bias(index + 1) / get_radix(index + 2);
@@ -68,11 +67,52 @@ impl<V: Floats> Column<V> {
     fn add_product(&mut self, left: V, right: V) {
         let (sum, error) = self.high.add_product_with_error(left, right);
         self.high = sum;
-        self.low = self.low.add(error);
+        self.low = Some(match self.low {
+            Some(low) => low.add_in_order(error),
+            None => error,
+        });
     }
 }
 
 impl<V: Floats> FmaField<V> {
+    #[inline(always)]
+    fn compute_product(&self, other: &Self) -> Self {
+        let mut columns = Column::create_all();
+        // Three columns at a time leave enough registers for `self`. The barrier makes the compiler
+        // read `other` again for the second half, instead of spilling it.
+        unroll!(half in 0..2 {
+            let other = std::hint::black_box(other);
+            unroll!(j in 0..6 { unroll!(offset in 0..3 {
+                let i = (3 * half + offset + 6 - j) % 6;
+                let factor = get_radix_factor(i, j) * if i + j < 6 { 1 } else { 19 };
+                columns[(i + j) % 6].add_product(self.0[i], scale_limb(other.0[j], factor));
+            })});
+        });
+        Self::from_columns(columns)
+    }
+
+    #[inline(always)]
+    fn compute_square(&self) -> Self {
+        let mut columns = Column::create_all();
+        unroll!(half in 0..2 { unroll!(i in 0..6 { unroll!(offset in 0..3 {
+            let j = (3 * half + offset + 6 - i) % 6;
+            if i <= j {
+                // The factors are divided between the operands so that only eight multiples occur.
+                let factor = get_radix_factor(i, j) * if i < j { 2 } else { 1 };
+                let (left_factor, right_factor) = match (i + j < 6, factor) {
+                    (true, _) => (factor, 1),
+                    (false, 1) => (1, 19),
+                    (false, _) => (factor / 2, 38),
+                };
+                columns[(i + j) % 6].add_product(
+                    scale_limb(self.0[i], left_factor),
+                    scale_limb(self.0[j], right_factor),
+                );
+            }
+        })})});
+        Self::from_columns(columns)
+    }
+
     #[inline(always)]
     fn from_columns(mut columns: [Column<V>; 6]) -> Self {
         columns[5].high = columns[5]
@@ -81,7 +121,8 @@ impl<V: Floats> FmaField<V> {
         let mut limbs = [V::splat(0.0); 6];
         unroll!(index in 0..6 {
             let radix = V::splat(get_radix(index + 1));
-            limbs[index] = columns[index].low.mul_add(radix, columns[(index + 5) % 6].high);
+            let low = columns[index].low.expect("every column has a product");
+            limbs[index] = low.mul_add(radix, columns[(index + 5) % 6].high);
         });
         Self::carry_limbs(limbs)
     }
@@ -147,39 +188,22 @@ impl<V: Floats> Field for FmaField<V> {
 
     #[inline(always)]
     fn mul_unreduced(&self, other: &Self) -> Self {
-        out_of_line!(Self, {
-            let mut columns = Column::create_all();
-            unroll!(j in 0..6 { unroll!(i in 0..6 {
-                columns[(i + j) % 6].add_product(
-                    scale_limb(self.0[i], get_radix_factor(i, j)),
-                    scale_limb(other.0[j], if i + j < 6 { 1 } else { 19 }),
-                );
-            })});
-            Self::from_columns(columns)
-        })
+        V::Words::call(
+            self,
+            other,
+            #[inline(always)]
+            |left, right| left.compute_product(right),
+        )
     }
 
     #[inline(always)]
     fn square_unreduced(&self) -> Self {
-        out_of_line!(Self, {
-            let mut columns = Column::create_all();
-            unroll!(i in 0..6 { unroll!(j in 0..6 {
-                if i <= j {
-                    // The factors are divided between the operands so that only eight multiples occur.
-                    let factor = get_radix_factor(i, j) * if i < j { 2 } else { 1 };
-                    let (left_factor, right_factor) = match (i + j < 6, factor) {
-                        (true, _) => (factor, 1),
-                        (false, 1) => (1, 19),
-                        (false, _) => (factor / 2, 38),
-                    };
-                    columns[(i + j) % 6].add_product(
-                        scale_limb(self.0[i], left_factor),
-                        scale_limb(self.0[j], right_factor),
-                    );
-                }
-            })});
-            Self::from_columns(columns)
-        })
+        V::Words::call(
+            self,
+            self,
+            #[inline(always)]
+            |value, _| value.compute_square(),
+        )
     }
 
     /// Products are already carried, and factors can be short sums of them.

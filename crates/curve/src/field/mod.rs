@@ -48,14 +48,25 @@ pub trait Field: Copy {
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.
     fn select(&self, mask: Self::Words, other: &Self) -> Self;
 
+    /// Returns the reduced product. Inner loops inline [`mul_unreduced`](Self::mul_unreduced) instead.
     #[inline(always)]
     fn mul(&self, other: &Self) -> Self {
-        self.mul_unreduced(other).reduce()
+        Self::Words::call(
+            self,
+            other,
+            #[inline(always)]
+            |left, right| left.mul_unreduced(right).reduce(),
+        )
     }
 
     #[inline(always)]
     fn square(&self) -> Self {
-        self.square_unreduced().reduce()
+        Self::Words::call(
+            self,
+            self,
+            #[inline(always)]
+            |value, _| value.square_unreduced().reduce(),
+        )
     }
 
     #[inline(always)]

@@ -6,11 +6,6 @@ use std::mem::transmute;
 
 use super::{Floats, MAX_LANE_COUNT, Words};
 
-#[target_feature(enable = "avx2,fma")]
-fn call_with_features<R>(function: impl FnOnce() -> R) -> R {
-    function()
-}
-
 #[inline]
 #[target_feature(enable = "avx2")]
 fn apply_barrier(mut value: __m256i) -> __m256i {
@@ -21,14 +16,44 @@ fn apply_barrier(mut value: __m256i) -> __m256i {
     value
 }
 
+// Blocks of `asm!` that are not `pure` stay in source order. Given intrinsics, the compiler computes
+// all products of a multiplication before it adds any error, and spills each error to the stack.
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_in_order(mut sum: __m256d, addend: __m256d) -> __m256d {
+    // SAFETY: the instruction is enabled, and writes only its output register.
+    unsafe {
+        asm!("vaddpd {0}, {0}, {1}", inlateout(ymm_reg) sum, in(ymm_reg) addend, options(nomem, nostack));
+    }
+    sum
+}
+
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_product_in_order(addend: __m256d, left: __m256d, right: __m256d) -> (__m256d, __m256d) {
+    let (sum, error);
+    // SAFETY: the instructions are enabled, and write only their output registers.
+    unsafe {
+        asm!(
+            "vmovapd {sum}, {error}",
+            "vfmadd231pd {sum}, {left}, {right}",
+            "vsubpd {error}, {error}, {sum}",
+            "vfmadd231pd {error}, {left}, {right}",
+            sum = out(ymm_reg) sum,
+            error = inout(ymm_reg) addend => error,
+            left = in(ymm_reg) left,
+            right = in(ymm_reg) right,
+            options(nomem, nostack),
+        );
+    }
+    (sum, error)
+}
+
 impl Words for __m256i {
     const LANE_COUNT: usize = 4;
 
-    #[inline(never)]
-    fn call<R>(function: impl FnOnce() -> R) -> R {
-        // SAFETY: the processor has the instructions (see the documentation of `vector`).
-        unsafe { call_with_features(function) }
-    }
+    define_call!("avx2,fma");
 
     define_intrinsic_methods! {
         fn splat(value: u64) -> Self { _mm256_set1_epi64x(value as i64) }
@@ -75,14 +100,15 @@ impl Floats for __m256d {
         fn mul_add(self, factor: Self, addend: Self) -> Self { _mm256_fmadd_pd(self, factor, addend) }
         fn select(self, mask: __m256i, other: Self) -> Self { _mm256_blendv_pd(self, other, Self::from_bits(mask)) }
 
+        fn add_in_order(self, other: Self) -> Self { add_in_order(self, other) }
+
         fn split_integer(self) -> (Self, Self) {
             let integer = _mm256_round_pd::<{ _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC }>(self);
             (integer, self.sub(integer))
         }
 
         fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
-            let sum = _mm256_fmadd_pd(left, right, self);
-            (sum, _mm256_fmadd_pd(left, right, self.sub(sum)))
+            add_product_in_order(self, left, right)
         }
     }
 }

@@ -9,11 +9,6 @@ use super::{IfmaWords, MAX_LANE_COUNT, Words};
 /// The truth table of `a ? b : c`.
 const TERNARY_SELECT: i32 = 0xca;
 
-#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn call_with_features<R>(function: impl FnOnce() -> R) -> R {
-    function()
-}
-
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn apply_barrier(mut value: __m512i) -> __m512i {
@@ -27,11 +22,7 @@ fn apply_barrier(mut value: __m512i) -> __m512i {
 impl Words for __m512i {
     const LANE_COUNT: usize = 8;
 
-    #[inline(never)]
-    fn call<R>(function: impl FnOnce() -> R) -> R {
-        // SAFETY: the processor has the instructions (see the documentation of `vector`).
-        unsafe { call_with_features(function) }
-    }
+    define_call!("avx512f,avx512dq,avx512ifma");
 
     define_intrinsic_methods! {
         fn splat(value: u64) -> Self { _mm512_set1_epi64(value as i64) }

@@ -37,8 +37,8 @@ impl WordBounds {
 impl Words for WordBounds {
     const LANE_COUNT: usize = 2;
 
-    fn call<R>(function: impl FnOnce() -> R) -> R {
-        function()
+    fn call<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R {
+        function(left, right)
     }
 
     fn splat(value: u64) -> Self {

@@ -19,6 +19,29 @@ macro_rules! define_intrinsic_methods {
     )*};
 }
 
+/// Defines [`Words::call`] for `$features`.
+#[cfg(target_arch = "x86_64")]
+macro_rules! define_call {
+    ($features:literal) => {
+        #[inline(always)]
+        fn call<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R {
+            #[inline(never)]
+            #[target_feature(enable = $features)]
+            fn run_kernel<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R {
+                function(left, right)
+            }
+            // `inline(never)` takes effect only if the caller has the same features.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn call_kernel<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R {
+                run_kernel(left, right, function)
+            }
+            // SAFETY: the processor has the instructions (see the documentation of `vector`).
+            unsafe { call_kernel(left, right, function) }
+        }
+    };
+}
+
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -34,8 +57,9 @@ pub const MAX_LANE_COUNT: usize = 8;
 pub trait Words: Copy {
     const LANE_COUNT: usize;
 
-    /// Runs `function` out of line, compiled with this type's instructions.
-    fn call<R>(function: impl FnOnce() -> R) -> R;
+    /// Runs `function` out of line, compiled with this type's instructions. `left` and `right` are
+    /// passed in registers, unlike captured references, which also force a copy of the result.
+    fn call<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R;
 
     fn splat(value: u64) -> Self;
     /// Reads the first `LANE_COUNT` of `values`.
@@ -83,6 +107,11 @@ pub trait Floats: Copy {
     fn mul_add(self, factor: Self, addend: Self) -> Self;
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.
     fn select(self, mask: Self::Words, other: Self) -> Self;
+    /// Adds like [`add`](Self::add), but the compiler cannot move it past a later product.
+    #[inline(always)]
+    fn add_in_order(self, other: Self) -> Self {
+        self.add(other)
+    }
     /// Returns the nearest integer and the remainder.
     fn split_integer(self) -> (Self, Self);
     /// Returns `self + left * right` rounded, and its rounding error. The error is exact if `self`

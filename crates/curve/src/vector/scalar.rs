@@ -8,8 +8,8 @@ impl Words for u64 {
     const LANE_COUNT: usize = 1;
 
     #[inline(never)]
-    fn call<R>(function: impl FnOnce() -> R) -> R {
-        function()
+    fn call<T, R>(left: &T, right: &T, function: impl FnOnce(&T, &T) -> R) -> R {
+        function(left, right)
     }
 
     fn splat(value: u64) -> Self {
