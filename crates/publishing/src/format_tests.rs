@@ -1,7 +1,5 @@
 //! The pinned bytes of the wire format, and the rejection of altered payloads.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use nilhaven_manifest::MemberId;
 use nilhaven_manifest::testing::{Consortium, generate_consortium};
@@ -13,15 +11,18 @@ use crate::message::*;
 use crate::minimum::{Minimum, Session, Stamp};
 use crate::payload::*;
 use crate::testing::HashAuthenticator;
-use crate::{HolderCounts, Topology, Uncovered};
+use crate::{HolderCounts, LeaderTerm, Topology, Uncovered};
 
 const OWNER: MemberId = MemberId(0);
 const ID: PayloadId = PayloadId([1; 16]);
 const DELTA_KEY: [u8; 16] = [2; 16];
 const STAMP: Stamp = Stamp {
     session: Session {
-        epoch: 3,
-        term: 4,
+        term: LeaderTerm {
+            epoch: 2,
+            number: 3,
+            leader: 4,
+        },
         nonce: 5,
     },
     sequence: 6,
@@ -39,7 +40,7 @@ fn seal_sample_payload() -> (Consortium, Topology, SealedPayload) {
         shards: vec![(4096, ShardReference::Key([7; 16]))],
     });
     let part = Part::from_bytes(HolderKind::Key, Bytes::from_static(&DELTA_KEY)).unwrap();
-    let authenticator = Arc::new(HashAuthenticator(OWNER));
+    let authenticator = &HashAuthenticator(OWNER);
     let sealer = Sealer::new(OWNER, HolderKind::Key, &topology, authenticator, rng);
     (
         consortium,
@@ -66,16 +67,14 @@ fn payload_opens_only_unaltered_and_for_holders_of_its_kind() {
             assert_eq!(opened.part.to_bytes(), &DELTA_KEY[..]);
             assert_eq!(opened.reseal_payload(), payload);
         }
-        for index in 0..frame.len() {
+        let is_accepted = |&index: &usize| {
             let mut altered = frame.to_vec();
             altered[index] ^= 1;
-            let altered = decode_value(&altered).ok();
-            assert!(
-                altered
-                    .and_then(|altered| open_payload(holder, altered))
-                    .is_none()
-            );
-        }
+            decode_value(&altered).is_ok_and(|altered| open_payload(holder, altered).is_some())
+        };
+        // A key holder cannot check the 32 bytes of the other key holder's MAC.
+        let expected_count = if kind == HolderKind::Key { 32 } else { 0 };
+        assert_eq!((0..frame.len()).filter(is_accepted).count(), expected_count);
     }
 }
 

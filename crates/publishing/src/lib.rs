@@ -29,5 +29,7 @@ pub use minimum::Authenticator;
 pub use payload::PayloadId;
 pub use publisher::{BuiltShard, ShardBuild};
 pub use sizing::Sizing;
-pub use store::{BUCKET_COUNT, Changes, LogPosition, ShardLabel, StoreReply, StoreRequest};
+pub use store::{
+    BUCKET_COUNT, Changes, LeaderTerm, LogPosition, ShardLabel, StoreReply, StoreRequest,
+};
 pub use topology::{RELAY_COMMITTEE, Topology};

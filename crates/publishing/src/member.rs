@@ -6,8 +6,8 @@ use std::sync::Arc;
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_standby::Holdings;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
@@ -15,12 +15,12 @@ use crate::message::{
     FrameError, MemberMessage, MemberNodeId, Outbox, RelayMessage, Transmit, decode_value,
     encode_value,
 };
-use crate::minimum::Authenticator;
+use crate::minimum::{Authenticator, Session};
 use crate::payload::SealedPayload;
 use crate::publisher::Publisher;
 use crate::relays::Relays;
 use crate::sizing::Sizing;
-use crate::store::{LogPosition, StoreReply, StoreRequest};
+use crate::store::{LeaderTerm, LogPosition, StoreReply, StoreRequest};
 use crate::timing::{INVENTORY_INTERVAL, Micros, URGENT_INVENTORY_DELAY};
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 
@@ -66,6 +66,7 @@ pub struct StandbyMember {
     context: Context,
     holder: Holder,
     publisher: Option<Publisher>,
+    session_nonce: u64,
     aggregators: BTreeSet<NodeId>,
     next_inventory_at: Micros,
 }
@@ -80,7 +81,7 @@ impl StandbyMember {
         sizing: Sizing,
         seed: [u8; 32],
     ) -> Self {
-        let context = Context {
+        let mut context = Context {
             member,
             relays: Relays::new((member.0 % u16::from(topology.aggregator_count)) as u8),
             topology,
@@ -92,6 +93,7 @@ impl StandbyMember {
         };
         Self {
             holder: Holder::new(secret_key, &context),
+            session_nonce: context.rng.random::<u32>().into(),
             context,
             publisher: None,
             aggregators: BTreeSet::new(),
@@ -110,16 +112,19 @@ impl StandbyMember {
     }
 
     /// Sets the term in which this node leads its store and has applied an entry of that term.
-    pub fn set_leader_term(&mut self, term: Option<u64>, now: Micros) {
+    pub fn set_leader_term(&mut self, term: Option<LeaderTerm>, now: Micros) {
         if term != self.get_leader_term() {
             self.context.store_requests.clear();
-            self.publisher = term.map(|term| Publisher::new(term, &mut self.context));
+            self.session_nonce += 1;
+            let nonce = self.session_nonce;
+            self.publisher =
+                term.map(|term| Publisher::new(Session { term, nonce }, &mut self.context));
             self.update_publisher(now, |_, _| {});
         }
     }
 
     /// Returns the argument of the last [`Self::set_leader_term`].
-    pub fn get_leader_term(&self) -> Option<u64> {
+    pub fn get_leader_term(&self) -> Option<LeaderTerm> {
         self.publisher.as_ref().map(Publisher::get_term)
     }
 
@@ -152,7 +157,10 @@ impl StandbyMember {
         frame: &[u8],
         now: Micros,
     ) -> Result<(), FrameError> {
-        let relay = get_relay_index(sender).ok_or(FrameError::Invalid("sender is not a relay"))?;
+        let Some(relay) = get_relay_index(sender) else {
+            // The statuses of other committees only keep their connections alive.
+            return Ok(());
+        };
         match decode_value(frame)? {
             RelayMessage::Status(status) => {
                 self.context.relays.handle_status(relay, &status, now);
@@ -290,6 +298,11 @@ impl StandbyMember {
             return Err(Uncovered::NoHolders);
         }
         (self.context.relays).get_coverage(self.context.topology.majority, now)
+    }
+
+    /// Returns the number of owners of which this node has a complete version.
+    pub fn count_held_owners(&self) -> usize {
+        self.holder.count_owners()
     }
 
     /// Returns the size of the shards and versions that this node holds.

@@ -47,7 +47,7 @@ pub(crate) struct Receipt {
     pub missing_shards: Vec<PayloadId>,
 }
 
-/// An aggregator's reply to an inventory.
+/// An aggregator's reply to an inventory, which it mostly omits if nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Status {
     /// The receiver's holders that the aggregator can reach.
@@ -155,6 +155,8 @@ pub struct Transmit {
     pub destination: NodeId,
     /// The frame.
     pub frame: Bytes,
+    /// How long the frame may wait for others to share a packet with, in milliseconds.
+    pub max_delay_ms: u64,
 }
 
 #[derive(Default)]
@@ -167,7 +169,15 @@ impl Outbox {
 
     pub fn push_frame(&mut self, destination: impl Into<NodeId>, frame: Bytes) {
         let destination = destination.into();
-        self.0.push_back(Transmit { destination, frame });
+        self.0.push_back(Transmit {
+            destination,
+            frame,
+            max_delay_ms: 0,
+        });
+    }
+
+    pub fn push_transmit(&mut self, transmit: Transmit) {
+        self.0.push_back(transmit);
     }
 
     pub fn pop_transmit(&mut self) -> Option<Transmit> {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use nilhaven_manifest::{MemberId, hash_value};
 use serde::{Deserialize, Serialize};
 
+use crate::store::LeaderTerm;
 use crate::topology::Topology;
 
 /// Signs as the local member, and verifies the signatures of all members.
@@ -18,11 +19,8 @@ pub trait Authenticator: Send + Sync {
 /// One node's period as an owner's publisher. A later session compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Session {
-    /// Increases when the store's terms went back, after a restore of all of its disks.
-    pub epoch: u64,
-    /// The store's leader term.
-    pub term: u64,
-    /// Random, because a restored store repeats terms.
+    pub term: LeaderTerm,
+    /// Starts at random in each process, because a restored store repeats terms, and then counts.
     pub nonce: u64,
 }
 

@@ -1,10 +1,11 @@
-//! Shards and versions, encrypted to the holders of one kind and signed by their owner.
+//! Shards and versions, encrypted to the holders of one kind and authenticated by their owner.
 //!
-//! A session has one content key for each kind, which every payload carries in an HPKE envelope
-//! for each holder. A payload is encrypted with AES-256-GCM under a key derived from its random ID.
+//! Every payload carries its session's [`KeyBlock`], in which the owner has signed an HPKE envelope
+//! for each holder. An envelope has the kind's content key and that holder's MAC key. The payload is
+//! encrypted with AES-256-GCM and has one MAC for each holder, so that no holder can forge it for
+//! another, and public-key operations happen only once in a session.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use nilhaven_crypto::envelope::{EncryptionSecretKey, Envelope, decrypt, encrypt_to};
@@ -50,20 +51,35 @@ pub(crate) struct Header {
     pub owner: MemberId,
     pub kind: HolderKind,
     pub id: PayloadId,
-    /// The content key, encrypted to each holder of `kind`.
-    pub envelopes: Vec<(MemberId, Bytes)>,
+    pub keys: KeyBlock,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyBlock {
+    envelopes: Vec<(MemberId, Bytes)>,
+    signature: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SealedPayload {
     pub header: Header,
-    pub signature: Bytes,
-    pub ciphertext: Bytes,
+    /// In the order of the envelopes.
+    macs: Vec<[u8; 32]>,
+    ciphertext: Bytes,
 }
 
-fn compute_digest(consortium: &str, header: &Header, ciphertext: &[u8]) -> [u8; 32] {
-    let signed = (consortium, header, *blake3::hash(ciphertext).as_bytes());
-    hash_value("nilhaven v1 standby payload", &signed)
+type MacKey = [u8; 32];
+
+fn hash_payload(header: &Header, ciphertext: &[u8]) -> [u8; 32] {
+    let hash = *blake3::hash(ciphertext).as_bytes();
+    hash_value(
+        "nilhaven v1 standby payload",
+        &(header.kind, header.id, hash),
+    )
+}
+
+fn hash_envelopes(context: &str, envelopes: &[(MemberId, Bytes)]) -> [u8; 32] {
+    hash_value("nilhaven v1 standby key block", &(context, envelopes))
 }
 
 fn format_envelope_context(consortium: &str, owner: MemberId) -> String {
@@ -105,12 +121,11 @@ impl ContentKey {
 
 /// Seals one owner's payloads for its holders of one kind.
 pub(crate) struct Sealer {
-    authenticator: Arc<dyn Authenticator>,
-    consortium: String,
     owner: MemberId,
     kind: HolderKind,
-    key: ContentKey,
-    envelopes: Vec<(MemberId, Bytes)>,
+    content_key: ContentKey,
+    mac_keys: Vec<MacKey>,
+    key_block: KeyBlock,
 }
 
 impl Sealer {
@@ -119,25 +134,30 @@ impl Sealer {
         owner: MemberId,
         kind: HolderKind,
         topology: &Topology,
-        authenticator: Arc<dyn Authenticator>,
+        authenticator: &dyn Authenticator,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let key = ContentKey(rng.random());
+        let content_key = ContentKey(rng.random());
         let context = format_envelope_context(&topology.consortium, owner);
-        let envelopes = (topology.owners[&owner].holders.iter())
+        let (mac_keys, envelopes): (Vec<_>, Vec<_>) = (topology.owners[&owner].holders.iter())
             .filter(|(_, (holder_kind, _))| *holder_kind == kind)
             .filter_map(|(&holder, (_, public_key))| {
-                let envelope = encrypt_to(public_key, &context, &key.0, rng).ok()?;
-                Some((holder, envelope.0.into()))
+                let mac_key: MacKey = rng.random();
+                let keys = [content_key.0, mac_key];
+                let envelope = encrypt_to(public_key, &context, keys.as_flattened(), rng).ok()?;
+                Some((mac_key, (holder, envelope.0.into())))
             })
-            .collect();
+            .unzip();
+        let signature = authenticator.sign_digest(&hash_envelopes(&context, &envelopes));
         Self {
-            authenticator,
-            consortium: topology.consortium.clone(),
             owner,
             kind,
-            key,
-            envelopes,
+            content_key,
+            mac_keys,
+            key_block: KeyBlock {
+                envelopes,
+                signature,
+            },
         }
     }
 
@@ -148,14 +168,15 @@ impl Sealer {
             owner: self.owner,
             kind: self.kind,
             id,
-            envelopes: self.envelopes.clone(),
+            keys: self.key_block.clone(),
         };
         let ciphertext =
-            (self.key).encrypt_payload(id, &[&encode_value(metadata), &part.to_bytes()]);
-        let digest = compute_digest(&self.consortium, &header, &ciphertext);
+            (self.content_key).encrypt_payload(id, &[&encode_value(metadata), &part.to_bytes()]);
+        let digest = hash_payload(&header, &ciphertext);
+        let compute_mac = |key| blake3::keyed_hash(key, &digest).into();
         SealedPayload {
             header,
-            signature: self.authenticator.sign_digest(&digest),
+            macs: self.mac_keys.iter().map(compute_mac).collect(),
             ciphertext,
         }
     }
@@ -167,8 +188,8 @@ pub(crate) struct OpenPayload {
     /// A table shares its memory with `plaintext`.
     pub part: Part,
     plaintext: Bytes,
-    signature: Bytes,
-    key: ContentKey,
+    macs: Vec<[u8; 32]>,
+    content_key: ContentKey,
 }
 
 impl OpenPayload {
@@ -176,8 +197,8 @@ impl OpenPayload {
     pub fn reseal_payload(&self) -> SealedPayload {
         SealedPayload {
             header: self.header.clone(),
-            signature: self.signature.clone(),
-            ciphertext: self.key.encrypt_payload(self.header.id, &[&self.plaintext]),
+            macs: self.macs.clone(),
+            ciphertext: (self.content_key).encrypt_payload(self.header.id, &[&self.plaintext]),
         }
     }
 
@@ -186,12 +207,20 @@ impl OpenPayload {
     }
 }
 
+/// A verified key block, and the contents of this member's envelope.
+struct OpenKeyBlock {
+    block: KeyBlock,
+    envelope_index: usize,
+    content_key: ContentKey,
+    mac_key: MacKey,
+}
+
 /// Opens the payloads that are sealed to one member.
 pub(crate) struct Opener {
     member: MemberId,
     secret_key: EncryptionSecretKey,
-    /// Each owner's latest envelope and its contents.
-    key_cache: BTreeMap<MemberId, (Bytes, ContentKey)>,
+    /// The latest of each owner.
+    key_blocks: BTreeMap<MemberId, OpenKeyBlock>,
 }
 
 impl Opener {
@@ -199,46 +228,76 @@ impl Opener {
         Self {
             member,
             secret_key,
-            key_cache: Default::default(),
+            key_blocks: BTreeMap::new(),
         }
     }
 
-    /// Returns `None` unless the owner signed `payload`, and it is well formed and for this member.
+    /// Makes each key block be verified again, after a change of the trusted certificates.
+    pub fn forget_key_blocks(&mut self) {
+        self.key_blocks.clear();
+    }
+
+    /// Returns `None` unless `payload` is from its owner, well formed, and for this member.
     pub fn open_payload(
         &mut self,
         payload: SealedPayload,
         authenticator: &dyn Authenticator,
         topology: &Topology,
     ) -> Option<(Metadata, OpenPayload)> {
-        let header = payload.header;
-        let digest = compute_digest(&topology.consortium, &header, &payload.ciphertext);
-        if !authenticator.verify_signature(header.owner, &digest, &payload.signature) {
+        let SealedPayload {
+            header,
+            macs,
+            ciphertext,
+        } = payload;
+        if (self.key_blocks.get(&header.owner)).is_none_or(|keys| keys.block != header.keys) {
+            let keys = self.open_key_block(&header, authenticator, topology)?;
+            self.key_blocks.insert(header.owner, keys);
+        }
+        let keys = &self.key_blocks[&header.owner];
+        let expected_mac = blake3::keyed_hash(&keys.mac_key, &hash_payload(&header, &ciphertext));
+        // `blake3::Hash` compares in constant time.
+        if expected_mac != *macs.get(keys.envelope_index)? {
             return None;
         }
-        let key = self.open_envelope(&header, topology)?;
-        let plaintext = key.decrypt_payload(header.id, payload.ciphertext)?;
+        let plaintext = keys.content_key.decrypt_payload(header.id, ciphertext)?;
         let (metadata, part) = postcard::take_from_bytes(&plaintext).ok()?;
         let opened = OpenPayload {
             part: Part::from_bytes(header.kind, plaintext.slice_ref(part)).ok()?,
             header,
             plaintext,
-            signature: payload.signature,
-            key,
+            macs,
+            content_key: keys.content_key,
         };
         Some((metadata, opened))
     }
 
-    fn open_envelope(&mut self, header: &Header, topology: &Topology) -> Option<ContentKey> {
-        let (_, envelope) = (header.envelopes.iter()).find(|(holder, _)| *holder == self.member)?;
-        if let Some((cached_envelope, key)) = self.key_cache.get(&header.owner)
-            && cached_envelope == envelope
-        {
-            return Some(*key);
-        }
+    fn open_key_block(
+        &self,
+        header: &Header,
+        authenticator: &dyn Authenticator,
+        topology: &Topology,
+    ) -> Option<OpenKeyBlock> {
+        let KeyBlock {
+            envelopes,
+            signature,
+        } = &header.keys;
         let context = format_envelope_context(&topology.consortium, header.owner);
-        let bytes = decrypt(&self.secret_key, &context, &Envelope(envelope.to_vec())).ok()?;
-        let key = ContentKey(bytes[..].try_into().ok()?);
-        self.key_cache.insert(header.owner, (envelope.clone(), key));
-        Some(key)
+        if !authenticator.verify_signature(
+            header.owner,
+            &hash_envelopes(&context, envelopes),
+            signature,
+        ) {
+            return None;
+        }
+        let envelope_index = (envelopes.iter()).position(|(holder, _)| *holder == self.member)?;
+        let envelope = Envelope(envelopes[envelope_index].1.to_vec());
+        let keys = decrypt(&self.secret_key, &context, &envelope).ok()?;
+        let (content_key, mac_key) = keys.split_first_chunk()?;
+        Some(OpenKeyBlock {
+            block: header.keys.clone(),
+            envelope_index,
+            content_key: ContentKey(*content_key),
+            mac_key: mac_key.try_into().ok()?,
+        })
     }
 }

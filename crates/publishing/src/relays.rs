@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::coverage::{Coverage, HolderCounts, Uncovered};
 use crate::message::Status;
-use crate::timing::{INVENTORY_TIMEOUT, Micros};
+use crate::timing::{Micros, STATUS_TIMEOUT};
 
 struct RelayState {
     reachable: HolderCounts,
@@ -30,7 +30,7 @@ impl Relays {
         let state = RelayState {
             reachable: status.reachable,
             coverage: status.coverage,
-            expires_at: now + INVENTORY_TIMEOUT,
+            expires_at: now + STATUS_TIMEOUT,
         };
         self.states.insert(relay, state);
     }

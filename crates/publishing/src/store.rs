@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use nilhaven_standby::LevelChange;
+use serde::{Deserialize, Serialize};
 
 use crate::payload::PayloadId;
 use crate::publisher::{BuiltShard, ShardBuild};
@@ -13,11 +14,22 @@ pub const BUCKET_COUNT: u16 = 4096;
 /// The publisher's record of a shard, which the store replicates. It contains the shard's key.
 pub type ShardLabel = [u8; 48];
 
+/// One node's period as the store's leader. A later one compares greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaderTerm {
+    /// See [`StoreRequest::AdvanceEpoch`].
+    pub epoch: u64,
+    /// The Raft term.
+    pub number: u64,
+    /// Orders the leaders of one Raft term.
+    pub leader: u64,
+}
+
 /// A position in the store's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogPosition {
     /// The term of the leader that appended the entry.
-    pub term: u64,
+    pub term: LeaderTerm,
     /// The entry's index.
     pub index: u64,
 }
@@ -52,8 +64,14 @@ pub enum StoreRequest {
         /// The label to record.
         label: ShardLabel,
     },
-    /// Check with a quorum of the store that this node still leads it.
-    ConfirmLeadership,
+    /// Forget the scan of a build that will not be committed. There is no reply.
+    DiscardShard(PayloadId),
+    /// Remove all labels, because the member does not publish. There is no reply.
+    ClearLabels,
+    /// A relay has a minimum that supersedes this publisher's. If a quorum confirms that this node
+    /// still leads, the store was restored to an earlier term: commit an epoch above the given
+    /// term's, which starts a new leader term.
+    AdvanceEpoch(LeaderTerm),
 }
 
 /// The result of the [`StoreRequest`] with the same name. `None` and `false` report a failure.
@@ -64,6 +82,6 @@ pub enum StoreReply {
     BuildShard(PayloadId, Option<BuiltShard>),
     /// The build's ID, and whether it is committed.
     CommitShard(PayloadId, bool),
-    /// The confirmed term.
-    ConfirmLeadership(Option<u64>),
+    /// The attempt has ended.
+    AdvanceEpoch,
 }

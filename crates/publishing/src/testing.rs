@@ -9,8 +9,8 @@ use nilhaven_manifest::{MemberId, hash_value};
 use nilhaven_standby::{LevelChange, select_shard};
 
 use crate::{
-    Authenticator, BUCKET_COUNT, Changes, LogPosition, PayloadId, ShardLabel, StoreReply,
-    StoreRequest,
+    Authenticator, BUCKET_COUNT, Changes, LeaderTerm, LogPosition, PayloadId, ShardLabel,
+    StoreReply, StoreRequest,
 };
 
 /// Signs as a member with an unkeyed hash, which detects corruption but not forgery.
@@ -44,10 +44,14 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    /// Starts the next leader term, and returns it.
-    pub fn start_term(&mut self) -> u64 {
-        self.position.term += 1;
+    /// Starts the next Raft term.
+    pub fn start_term(&mut self) {
+        self.position.term.number += 1;
         self.position.index += 1;
+    }
+
+    /// Returns the current leader's term.
+    pub fn get_term(&self) -> LeaderTerm {
         self.position.term
     }
 
@@ -58,10 +62,18 @@ impl MemoryStore {
         self.position
     }
 
-    /// Executes `request` for the publisher of `term`. Only reads succeed after that term.
-    pub fn handle_request(&mut self, request: StoreRequest, term: u64) -> StoreReply {
+    /// Executes `request` for the publisher of `term`. After that term, no shard can be rebuilt.
+    pub fn handle_request(
+        &mut self,
+        request: StoreRequest,
+        term: LeaderTerm,
+    ) -> Option<StoreReply> {
         let is_leader = term == self.position.term;
-        match request {
+        Some(match request {
+            StoreRequest::DiscardShard(id) => {
+                self.scans.remove(&id);
+                return None;
+            }
             StoreRequest::ReadChanges { limit } => {
                 StoreReply::ReadChanges(Some(self.read_changes(limit)))
             }
@@ -80,10 +92,17 @@ impl MemoryStore {
             StoreRequest::CommitShard { id, label } => {
                 StoreReply::CommitShard(id, is_leader && self.commit_shard(id, label))
             }
-            StoreRequest::ConfirmLeadership => {
-                StoreReply::ConfirmLeadership(is_leader.then_some(term))
+            StoreRequest::ClearLabels => {
+                self.labels.clear();
+                return None;
             }
-        }
+            StoreRequest::AdvanceEpoch(other) => {
+                if is_leader {
+                    self.position.term.epoch = other.epoch + 1;
+                }
+                StoreReply::AdvanceEpoch
+            }
+        })
     }
 
     fn commit_shard(&mut self, id: PayloadId, label: ShardLabel) -> bool {

@@ -27,8 +27,12 @@ pub(crate) const IMPORT_IDLE_TIMEOUT: Micros = 2 * SECOND;
 pub(crate) const INVENTORY_INTERVAL: Micros = SECOND;
 /// The delay of the inventory that lists a session's first version.
 pub(crate) const URGENT_INVENTORY_DELAY: Micros = 50 * MILLISECOND;
-/// An inventory, or the reply to one, is disregarded after this long.
+/// An inventory or an offer is disregarded after this long.
 pub(crate) const INVENTORY_TIMEOUT: Micros = 2_500 * MILLISECOND;
+/// How often a relay repeats a status that has not changed.
+pub(crate) const STATUS_INTERVAL: Micros = 3_500 * MILLISECOND;
+/// A member node gives up on an aggregator node that has sent nothing for this long.
+pub const STATUS_TIMEOUT: Micros = 6 * SECOND;
 /// How long a holder waits for a payload before it requests it again.
 pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
 
@@ -48,6 +52,7 @@ pub(crate) const RECOVERY_DELAY: Micros = 1_500 * MILLISECOND;
 pub(crate) const HELD_VERSION_COUNT: usize = 5;
 
 const _: () = {
+    assert!(STATUS_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);
     assert!(QUORUM_TIMEOUT < RECOVERY_DELAY);
     assert!(MINIMUM_LEASE + VERSION_INTERVAL < HELD_VERSION_COUNT as Micros * VERSION_INTERVAL);
     assert!(VERSION_INTERVAL + 3 * VERSION_RECEIPT_TIMEOUT < WITHDRAWAL_TIMEOUT);

@@ -23,7 +23,7 @@ use crate::message::{
 };
 use crate::minimum::{Authenticator, Session, SignedMinimum};
 use crate::payload::PayloadId;
-use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, RECOVERY_DELAY};
+use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, RECOVERY_DELAY, STATUS_INTERVAL};
 use crate::topology::{Topology, get_relay_id, get_relay_index};
 use choice::{Choice, choose_version};
 use inventories::{Inventories, count_holders};
@@ -40,6 +40,7 @@ pub struct StandbyAggregator {
     rng: StdRng,
     outbox: Outbox,
     inventories: Inventories,
+    sent_statuses: BTreeMap<MemberNodeId, (Status, Micros)>,
     minimums: MinimumTable,
     reads: Reads,
     next_read_at: Micros,
@@ -66,6 +67,7 @@ impl StandbyAggregator {
             rng: StdRng::from_seed(seed),
             outbox: Outbox::default(),
             inventories: Inventories::default(),
+            sent_statuses: BTreeMap::new(),
             minimums: MinimumTable::default(),
             reads: Reads::default(),
             next_read_at: now,
@@ -104,6 +106,7 @@ impl StandbyAggregator {
     /// Handles the end of the connection to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         if let NodeId::Member { member, node } = peer {
+            self.sent_statuses.remove(&MemberNodeId { member, node });
             self.inventories.remove_node(MemberNodeId { member, node });
             self.choose_versions(now);
         }
@@ -191,14 +194,17 @@ impl StandbyAggregator {
         {
             return Err(FrameError::Invalid("inventory lists too many versions"));
         }
-        if self.is_relay() {
-            let nodes = (self.inventories).list_holder_nodes(sender.member, &self.topology);
-            let reachable = count_holders(&nodes);
-            let status = Status {
-                reachable,
-                coverage: self.get_coverage(sender.member, reachable),
-                offers: self.list_offers(&inventory),
-            };
+        let nodes = (self.inventories).list_holder_nodes(sender.member, &self.topology);
+        let reachable = count_holders(&nodes);
+        let status = Status {
+            reachable,
+            coverage: self.get_coverage(sender.member, reachable),
+            offers: self.list_offers(&inventory),
+        };
+        let is_known = (self.sent_statuses.get(&sender))
+            .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
+        if !is_known || !status.offers.is_empty() {
+            self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
         self.inventories.insert_inventory(sender, inventory, now);

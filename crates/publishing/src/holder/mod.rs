@@ -77,6 +77,7 @@ impl Holder {
 
     /// Discards the data that this member may no longer hold.
     pub fn apply_topology(&mut self, context: &Context) {
+        self.opener.forget_key_blocks();
         let get_kind = |owner| context.topology.get_kind(owner, context.member);
         (self.owners).retain(|&owner, state| get_kind(owner) == Some(state.kind));
         for &owner in context.topology.owners.keys() {
@@ -168,6 +169,11 @@ impl Holder {
             }
             holdings
         })
+    }
+
+    pub fn count_owners(&self) -> usize {
+        let owners = self.owners.keys();
+        owners.filter_map(|&owner| self.get_session(owner)).count()
     }
 
     pub fn count_bytes(&self) -> usize {

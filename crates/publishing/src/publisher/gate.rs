@@ -65,15 +65,6 @@ impl WriteGate {
         self.unpublished_writes.push((position, withdraw_at));
     }
 
-    /// Forgets the minimums of a session that has been superseded.
-    pub(super) fn reset_session(&mut self, now: Micros) {
-        if let Some(version) = self.latest.take().and_then(|latest| latest.version) {
-            self.add_write(version.position, now);
-        }
-        self.requests.clear();
-        self.stored_sequence = None;
-    }
-
     pub(super) fn handle_confirmed(
         &mut self,
         version: ConfirmedVersion,

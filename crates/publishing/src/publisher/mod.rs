@@ -18,7 +18,7 @@ use crate::message::{MemberMessage, Receipt, encode_value};
 use crate::minimum::{Session, SignedMinimum, Stamp};
 use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
 use crate::sizing::Layout;
-use crate::store::{Changes, LogPosition, StoreReply, StoreRequest};
+use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
 use crate::timing::{
     IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, VERSION_RECEIPT_TIMEOUT, WITHDRAWAL_TIMEOUT,
 };
@@ -41,8 +41,7 @@ struct SentVersion {
 pub(crate) struct Publisher {
     pub gate: WriteGate,
     session: Session,
-    /// The epoch to enter if the outstanding leadership check succeeds.
-    proposed_epoch: Option<u64>,
+    is_advancing_epoch: bool,
     sealers: Parts<Arc<Sealer>>,
     shards: ShardScheduler,
     budget: ChangeBudget,
@@ -62,7 +61,7 @@ pub(crate) struct Publisher {
 
 fn create_sealers(context: &mut Context) -> Parts<Arc<Sealer>> {
     let [table, key] = [HolderKind::Table, HolderKind::Key].map(|kind| {
-        let authenticator = context.authenticator.clone();
+        let authenticator = &*context.authenticator;
         let (topology, rng) = (&context.topology, &mut context.rng);
         Arc::new(Sealer::new(
             context.member,
@@ -76,15 +75,11 @@ fn create_sealers(context: &mut Context) -> Parts<Arc<Sealer>> {
 }
 
 impl Publisher {
-    pub fn new(term: u64, context: &mut Context) -> Self {
+    pub fn new(session: Session, context: &mut Context) -> Self {
         Self {
             gate: WriteGate::default(),
-            session: Session {
-                epoch: 0,
-                term,
-                nonce: context.rng.random(),
-            },
-            proposed_epoch: None,
+            session,
+            is_advancing_epoch: false,
             sealers: create_sealers(context),
             shards: ShardScheduler::default(),
             budget: ChangeBudget::default(),
@@ -101,7 +96,7 @@ impl Publisher {
         }
     }
 
-    pub fn get_term(&self) -> u64 {
+    pub fn get_term(&self) -> LeaderTerm {
         self.session.term
     }
 
@@ -112,23 +107,20 @@ impl Publisher {
     /// Abandons everything that is addressed to the previous holders.
     pub fn handle_new_holders(&mut self, context: &mut Context) {
         self.sealers = create_sealers(context);
-        self.shards = ShardScheduler::default();
+        self.shards.reset_state(context);
         self.sent_versions.clear();
         self.next_read_at = 0;
     }
 
-    /// Either another node now leads the store, or the minimum is from before a restore of all the
-    /// store's disks. A leadership check that starts after the minimum was signed tells which.
     pub fn handle_superseded(&mut self, signed: &SignedMinimum, context: &mut Context) {
         let other = signed.minimum.stamp.session;
         if other > self.session
-            && self.proposed_epoch.is_none()
+            && !self.is_advancing_epoch
             && signed.minimum.owner == context.member
             && signed.is_authentic(&*context.authenticator, &context.topology)
         {
-            let has_term_regressed = other.term >= self.session.term;
-            self.proposed_epoch = Some(other.epoch.saturating_add(has_term_regressed.into()));
-            (context.store_requests).push_back(StoreRequest::ConfirmLeadership);
+            self.is_advancing_epoch = true;
+            (context.store_requests).push_back(StoreRequest::AdvanceEpoch(other.term));
         }
     }
 
@@ -178,25 +170,23 @@ impl Publisher {
                     self.next_read_at = now;
                 }
             }
-            StoreReply::ConfirmLeadership(term) => {
-                let epoch = self.proposed_epoch.take();
-                if let Some(epoch) = epoch.filter(|_| term == Some(self.session.term)) {
-                    self.session.epoch = epoch;
-                    self.gate.reset_session(now);
-                    self.sent_versions.clear();
-                    self.next_read_at = now;
-                }
-            }
+            StoreReply::AdvanceEpoch => self.is_advancing_epoch = false,
         }
     }
 
     fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
+        if !context.has_holders() {
+            if view.shards.iter().any(|(_, label)| label.is_some()) {
+                context.store_requests.push_back(StoreRequest::ClearLabels);
+            }
+            return;
+        }
         let capacity = (view.token_count).max(context.get_assignment().declared_capacity);
         let layout = *self.layout.insert(context.sizing.compute_layout(capacity));
         self.shards.set_labels(&view.shards, context);
         self.invalidate_lost_shards(|_| true);
         let follows_import = self.import_ends_at.take().is_some();
-        if !context.has_holders() || self.shards.has_stale_buckets() {
+        if self.shards.has_stale_buckets() {
             return;
         }
         // An import says nothing about the rate of later changes, so it must not grow the budget.
@@ -247,9 +237,8 @@ impl Publisher {
         self.import_ends_at.is_some_and(|end| now < end)
     }
 
-    /// An owner without holders still rotates its shards, because that is when levels decay.
-    fn is_active(&self, context: &Context, now: Micros) -> bool {
-        !self.is_importing(now) && (context.relays.can_reach_holders(now) || !context.has_holders())
+    fn can_publish(&self, context: &Context, now: Micros) -> bool {
+        context.has_holders() && context.relays.can_reach_holders(now) && !self.is_importing(now)
     }
 
     pub fn start_flush(&mut self) {
@@ -259,8 +248,7 @@ impl Publisher {
 
     pub fn is_flushed(&self, context: &Context, now: Micros) -> bool {
         self.gate.get_stored_sequence() >= Some(self.flush_sequence)
-            || !context.has_holders()
-            || !self.is_active(context, now)
+            || !self.can_publish(context, now)
     }
 
     /// Does whatever the last event or the time has made due.
@@ -269,7 +257,8 @@ impl Publisher {
         self.gate.advance_state(self.session, context, now);
         self.shards.advance_deliveries(context, now);
         self.schedule_shards(context, now);
-        if now >= self.next_read_at && !self.is_reading && self.is_active(context, now) {
+        let is_read_due = now >= self.next_read_at && !self.is_reading;
+        if is_read_due && (self.can_publish(context, now) || !context.has_holders()) {
             self.start_read(context, now);
         }
         let versions = self.sent_versions.iter();
@@ -312,13 +301,11 @@ impl Publisher {
     }
 
     fn schedule_shards(&mut self, context: &mut Context, now: Micros) {
-        let Some(layout) = self.layout.filter(|_| self.is_active(context, now)) else {
+        let Some(layout) = self.layout.filter(|_| self.can_publish(context, now)) else {
             return;
         };
         let sealer = &self.sealers.table;
-        if context.has_holders() {
-            self.shards.rebuild_stale_shards(layout, sealer, context);
-        }
+        self.shards.rebuild_stale_shards(layout, sealer, context);
         let interval = self.budget.get_rotation_interval(layout, &context.sizing);
         // With a random phase, frequent leader changes neither stop nor speed up the rotation.
         let next_rotation_at = (self.next_rotation_at)

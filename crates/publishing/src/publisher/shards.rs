@@ -55,6 +55,12 @@ pub(super) struct ShardScheduler {
 }
 
 impl ShardScheduler {
+    /// Abandons all jobs, and forgets the records until the next read.
+    pub fn reset_state(&mut self, context: &mut Context) {
+        let ids = std::mem::take(self).jobs.into_keys();
+        (context.store_requests).extend(ids.map(StoreRequest::DiscardShard));
+    }
+
     pub fn handle_read_start(&mut self) {
         for job in self.jobs.values_mut() {
             if let Phase::Finished { is_read_started } = &mut job.phase {
@@ -182,14 +188,11 @@ impl ShardScheduler {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.phase = shard.map_or(FINISHED, |BuiltShard { key, frame }| {
                 let frames = vec![(HolderKind::Table, frame)];
-                let frames = if context.has_holders() {
-                    frames
-                } else {
-                    Vec::new()
-                };
                 let delivery = Delivery::start(frames, SHARD_RECEIPT_TIMEOUT, context, now);
                 Phase::Delivering { key, delivery }
             });
+        } else {
+            (context.store_requests).push_back(StoreRequest::DiscardShard(id));
         }
     }
 
@@ -225,6 +228,7 @@ impl ShardScheduler {
                 (context.store_requests).push_back(StoreRequest::CommitShard { id, label });
                 job.phase = Phase::Committing;
             } else if delivery.get_deadline().is_none() {
+                (context.store_requests).push_back(StoreRequest::DiscardShard(id));
                 job.phase = FINISHED;
             }
         }

@@ -67,10 +67,10 @@ enum Input {
     Connect(NodeId),
     Disconnect(NodeId),
     Frame(NodeId, Bytes),
-    Store(u64, StoreReply),
+    Store(LeaderTerm, StoreReply),
     Synced(Bytes),
     Topology,
-    LeaderTerm(Option<u64>),
+    LeaderTerm(Option<LeaderTerm>),
     Write(LogPosition, bool),
 }
 
@@ -101,7 +101,7 @@ pub struct Cluster {
     topology: Arc<Topology>,
     processes: BTreeMap<NodeId, Process>,
     /// What the leader of each past term still reads.
-    deposed_stores: BTreeMap<u64, MemoryStore>,
+    deposed_stores: BTreeMap<LeaderTerm, MemoryStore>,
     paused_until: BTreeMap<NodeId, Micros>,
     last_arrivals: BTreeMap<(NodeId, NodeId), Micros>,
     inputs: BTreeMap<(Micros, u64), (NodeId, Input)>,
@@ -199,13 +199,14 @@ impl Cluster {
     /// Starts a new term on the owner's `node`. The previous leader does not notice.
     pub fn elect_leader(&mut self, node: u8) {
         let previous = self.store.clone();
-        let term = self.store.start_term();
+        self.store.start_term();
+        let term = self.store.get_term();
         self.deposed_stores.retain(|&other, _| other < term);
-        self.deposed_stores.insert(term - 1, previous);
+        self.deposed_stores.insert(previous.get_term(), previous);
         self.set_leader_term(node, Some(term));
     }
 
-    pub fn set_leader_term(&mut self, node: u8, term: Option<u64>) {
+    pub fn set_leader_term(&mut self, node: u8, term: Option<LeaderTerm>) {
         let node = list_nodes(OWNER)[usize::from(node)];
         self.schedule_input(self.now, node, Input::LeaderTerm(term));
     }
@@ -365,12 +366,17 @@ impl Cluster {
         while let Some(request) = state.poll_store_request() {
             self.shard_build_count += usize::from(matches!(request, StoreRequest::BuildShard(_)));
             let term = state.get_leader_term().unwrap();
+            let is_leader = term == self.store.get_term();
             let is_local_read = matches!(request, StoreRequest::ReadChanges { .. });
             let deposed = self.deposed_stores.get_mut(&term).filter(|_| is_local_read);
             let store = deposed.unwrap_or(&mut self.store);
-            let reply = store.handle_request(request, term);
-            let delay = self.rng.random_range(0..10 * MILLISECOND);
-            self.schedule_input(now + delay, node, Input::Store(term, reply));
+            if let Some(reply) = store.handle_request(request, term) {
+                let delay = self.rng.random_range(0..10 * MILLISECOND);
+                self.schedule_input(now + delay, node, Input::Store(term, reply));
+            }
+            if is_leader {
+                state.set_leader_term(Some(self.store.get_term()), now);
+            }
         }
         for write in &mut self.writes {
             if state.get_write_outcome(write.position) == Some(true) {
@@ -413,7 +419,13 @@ impl Cluster {
         }
     }
 
-    fn send_frame(&mut self, sender: NodeId, Transmit { destination, frame }: Transmit) {
+    fn send_frame(
+        &mut self,
+        sender: NodeId,
+        Transmit {
+            destination, frame, ..
+        }: Transmit,
+    ) {
         self.traffic.push((self.now, destination, frame.len()));
         let link = (sender, destination);
         let delay = self.rng.random_range(5 * MILLISECOND..22 * MILLISECOND)

@@ -215,3 +215,20 @@ fn owner_that_is_restored_to_an_earlier_term_is_covered_again() {
         assert!(cluster.is_covered());
     }
 }
+
+#[test]
+fn minority_of_relays_neither_acknowledges_nor_covers() {
+    let mut cluster = Cluster::start(10);
+    let (owner, relays) = (list_nodes(OWNER), list_aggregators());
+    block_links(&mut cluster, &owner, &relays[2..]);
+    cluster.write_level(0, 1, false);
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.is_acknowledged());
+
+    cluster.blocked_links.clear();
+    block_links(&mut cluster, &relays[..2], &relays[2..]);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.is_acknowledged());
+    assert_eq!(cluster.count_planned_nodes(relays[0]), Some(0));
+    assert_eq!(cluster.count_planned_nodes(relays[2]), Some(16));
+}

@@ -113,7 +113,7 @@ fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
 }
 
 #[test]
-fn owner_without_holders_acknowledges_writes_and_rotates_its_shards() {
+fn owner_without_holders_withdraws_and_acknowledges_writes() {
     let mut cluster = Cluster::start(6);
     name_holders(&mut cluster, &[], &[]);
     cluster.run_until(MINIMUM_LEASE + SECOND, |cluster| !cluster.is_covered());
@@ -121,22 +121,25 @@ fn owner_without_holders_acknowledges_writes_and_rotates_its_shards() {
     cluster.run_until(300 * MILLISECOND, Cluster::is_acknowledged);
     cluster.shard_build_count = 0;
     cluster.run_for(SIZING.rotation_period);
-    assert_eq!(cluster.shard_build_count, 4);
+    assert_eq!(cluster.shard_build_count, 0);
     assert_eq!(cluster.get_coverage(), Err(Uncovered::NoHolders));
 }
 
 #[test]
-fn holders_that_exchange_kinds_get_only_new_shards() {
+fn table_holder_that_becomes_a_key_holder_gets_only_keys_of_new_shards() {
     let mut cluster = Cluster::start(7);
     cluster.write_level(0, 3, false);
-    for (table, key) in [("m01", "m02"), ("m02", "m01")] {
+    for (table, key) in [(&["m01", "m02"][..], "m03"), (&["m01"], "m02")] {
         cluster.shard_build_count = 0;
-        name_holders(&mut cluster, &[table], &[key]);
+        name_holders(&mut cluster, table, &[key]);
         cluster.run_for(MINIMUM_LEASE + 3 * SECOND);
         assert!(cluster.shard_build_count >= 4);
         assert_eq!(
             cluster.get_coverage(),
-            Ok(HolderCounts { table: 1, key: 1 })
+            Ok(HolderCounts {
+                table: table.len() as u8,
+                key: 1
+            })
         );
     }
 }
