@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,14 +16,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
-use crate::capture::Direction;
+use crate::connection::release_delayed_frames;
+use crate::counters::Counters;
+use crate::delay_queue::DelayQueue;
 use crate::error::{ConnectionError, StartError, TrustError};
 use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
-use crate::link::{Link, SendError};
+use crate::link::{DelayedFrame, Link, Writer};
 use crate::trust::{Organization, Trust, read_node_id};
-use crate::wake_timer::{Tick, WakeTimer};
 
 /// A connection that receives nothing for this long is closed, at most a third of it later.
 /// Users of an endpoint must send something in each direction at least once a second.
@@ -62,8 +63,7 @@ pub enum Event {
 
 /// Receives an endpoint's events.
 pub trait Handler: Send + Sync {
-    /// Runs on the connection's task with no transport lock held, so it may call the endpoint.
-    /// It must not block.
+    /// Runs on a task of the endpoint's runtime, and may call the endpoint. It must not block.
     fn handle_event(&self, event: Event);
 }
 
@@ -86,12 +86,6 @@ pub struct ByteCounts {
     pub internal_received: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct ByteCounters {
-    pub(crate) sent: AtomicU64,
-    pub(crate) received: AtomicU64,
-}
-
 /// A node's connections for one protocol. Clones share them. It runs until [`Endpoint::shutdown`]
 /// or the end of its runtime.
 #[derive(Clone)]
@@ -112,14 +106,14 @@ pub(crate) struct Shared {
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
-    pub(crate) wake_timer: WakeTimer,
+    pub(crate) delay_queue: DelayQueue<DelayedFrame>,
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
     pub(crate) dial_errors: Mutex<HashMap<NodeId, String>>,
     background_tasks: Mutex<JoinSet<()>>,
-    external_bytes: ByteCounters,
-    internal_bytes: ByteCounters,
+    external_counters: Counters,
+    internal_counters: Counters,
 }
 
 impl Endpoint {
@@ -161,20 +155,19 @@ impl Endpoint {
             links: RwLock::default(),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
-            wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
+            delay_queue: DelayQueue::new().map_err(StartError::Timer)?,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
             dial_errors: Mutex::default(),
             background_tasks: Mutex::default(),
-            external_bytes: ByteCounters::default(),
-            internal_bytes: ByteCounters::default(),
+            external_counters: Counters::default(),
+            internal_counters: Counters::default(),
         });
         {
             let mut tasks = shared.background_tasks.lock();
             tasks.spawn(shared.clone().close_idle_links());
             tasks.spawn(shared.clone().apply_faults());
-            let timer_owner = shared.clone();
-            tasks.spawn(async move { timer_owner.wake_timer.dispatch_wakes().await });
+            tasks.spawn(release_delayed_frames(shared.clone()));
             if let Some(listener) = listener {
                 tasks.spawn(accept_connections(shared.clone(), listener));
             }
@@ -200,33 +193,24 @@ impl Endpoint {
     /// Returns false, and drops the frame, if the peer is not connected, the queue holds
     /// [`crate::MAX_QUEUED_BYTES`], or the frame exceeds [`MAX_FRAME_BYTES`].
     pub fn send(&self, peer: NodeId, frame: Bytes) -> bool {
-        self.send_paced(peer, frame, 0)
+        self.send_frame(peer, frame, Writer::ConnectionTask)
     }
 
-    /// Like [`Self::send`], but `frame` causes no write until `interval_ms` after the link's previous one.
-    /// An idle link writes it at once, and it leaves with any write that another frame causes.
-    pub fn send_paced(&self, peer: NodeId, frame: Bytes, interval_ms: u64) -> bool {
-        let shared = &*self.0;
+    /// Like [`Self::send`], but encrypts and writes in the calling thread, still without blocking.
+    /// This costs less for a caller that already merges its messages for `peer` into one frame.
+    pub fn send_now(&self, peer: NodeId, frame: Bytes) -> bool {
+        self.send_frame(peer, frame, Writer::Caller)
+    }
+
+    fn send_frame(&self, peer: NodeId, frame: Bytes, writer: Writer) -> bool {
         if frame.len() > MAX_FRAME_BYTES {
             tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
             return false;
         }
-        let links = shared.links.read();
-        let Some(link) = links.get(&peer) else {
-            return false;
-        };
-        let mut due_tick = 0;
-        let timer = &shared.wake_timer;
-        if let Some(faults) = &shared.faults {
-            faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
-            due_tick = timer
-                .compute_due_tick(link.outbound_delay.sample_delay() + faults.get_extra_delay());
-        }
-        let result = link.queue_frame(frame, due_tick, interval_ms, timer);
-        if let Err(SendError::QueueFull) = result {
-            metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
-        }
-        result.is_ok()
+        let links = self.0.links.read();
+        links
+            .get(&peer)
+            .is_some_and(|link| link.send_frame(&self.0, frame, writer))
     }
 
     /// Replaces the set of peers to dial, each with its `host:port`. Unchanged targets keep their
@@ -300,28 +284,29 @@ impl Endpoint {
     /// Returns the traffic so far.
     pub fn get_byte_counts(&self) -> ByteCounts {
         ByteCounts {
-            external_sent: self.0.external_bytes.sent.load(Relaxed),
-            external_received: self.0.external_bytes.received.load(Relaxed),
-            internal_sent: self.0.internal_bytes.sent.load(Relaxed),
-            internal_received: self.0.internal_bytes.received.load(Relaxed),
+            external_sent: self.0.external_counters.bytes_sent.load(Relaxed),
+            external_received: self.0.external_counters.bytes_received.load(Relaxed),
+            internal_sent: self.0.internal_counters.bytes_sent.load(Relaxed),
+            internal_received: self.0.internal_counters.bytes_received.load(Relaxed),
         }
     }
 }
 
 impl Shared {
-    pub(crate) fn get_byte_counters(&self, peer: NodeId) -> &ByteCounters {
+    pub(crate) fn get_counters(&self, peer: NodeId) -> &Counters {
         if Organization::from(peer) == Organization::from(self.local) {
-            &self.internal_bytes
+            &self.internal_counters
         } else {
-            &self.external_bytes
+            &self.external_counters
         }
     }
 
-    pub(crate) fn compute_inbound_due_tick(&self, link: &Link) -> Tick {
-        self.faults.as_ref().map_or(0, |faults| {
-            let delay = link.inbound_delay.sample_delay() + faults.get_extra_delay();
-            self.wake_timer.compute_due_tick(delay)
-        })
+    pub(crate) fn is_inbound_partitioned(&self, peer: NodeId) -> bool {
+        (self.faults.as_ref()).is_some_and(|faults| faults.is_inbound_partitioned(peer))
+    }
+
+    pub(crate) fn is_outbound_partitioned(&self, peer: NodeId) -> bool {
+        (self.faults.as_ref()).is_some_and(|faults| faults.is_outbound_partitioned(peer))
     }
 
     pub(crate) fn close_link_if(&self, peer: NodeId, should_close: impl Fn(&Link) -> bool) {
@@ -339,7 +324,7 @@ impl Shared {
     }
 
     /// Counts checks instead of elapsed time, so a process that resumes from a pause reads its
-    /// sockets before it considers any peer idle.
+    /// sockets before it considers any peer idle. Each check also updates the metrics.
     async fn close_idle_links(self: Arc<Self>) {
         let mut idle_timeout = self.idle_timeout.subscribe();
         loop {
@@ -348,6 +333,8 @@ impl Shared {
             if has_changed.is_ok() {
                 continue;
             }
+            self.external_counters.flush_metrics(self.protocol);
+            self.internal_counters.flush_metrics(self.protocol);
             for link in self.links.read().values() {
                 if link.count_idle_check() > IDLE_CHECKS_PER_TIMEOUT {
                     link.close(ConnectionError::Idle);

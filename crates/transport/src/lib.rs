@@ -7,18 +7,19 @@
 pub mod capture;
 pub mod certificates;
 mod connection;
+mod counters;
+mod delay_queue;
 mod endpoint;
 mod error;
 mod establish;
 mod faults;
-mod frame_queue;
 pub mod framing;
 mod link;
 pub mod signatures;
 mod socket;
+mod stream;
 mod tls;
 mod trust;
-mod wake_timer;
 
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};

@@ -181,25 +181,3 @@ async fn capture_records_decrypted_frames_of_both_directions() {
         ]
     );
 }
-
-#[tokio::test]
-async fn paced_frame_waits_for_its_interval_or_for_another_write() {
-    let (mut member, mut aggregator, _) = start_pair(LinkDelays::default());
-    member.connect(&mut aggregator).await;
-    let start = Instant::now();
-    aggregator.send_text(MEMBER, "first");
-    member.expect_text(AGGREGATOR, "first").await;
-    assert!(aggregator.endpoint.send_paced(MEMBER, "paced".into(), 60));
-    member.expect_text(AGGREGATOR, "paced").await;
-    assert!(start.elapsed() >= Duration::from_millis(59));
-
-    assert!(
-        aggregator
-            .endpoint
-            .send_paced(MEMBER, "held".into(), 3_600_000)
-    );
-    member.expect_no_event().await;
-    aggregator.send_text(MEMBER, "immediate");
-    member.expect_text(AGGREGATOR, "held").await;
-    member.expect_text(AGGREGATOR, "immediate").await;
-}
