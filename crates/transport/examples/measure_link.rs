@@ -71,7 +71,7 @@ impl Side {
             yield_now().await;
             yield_now().await;
             for (endpoint, peer) in &self.links {
-                endpoint.send_now(*peer, frame.clone());
+                endpoint.send(*peer, frame.clone());
             }
             yield_now().await;
         });

@@ -1,153 +1,215 @@
-//! The tasks of the data path: one per established connection, and one for delayed frames.
+//! The data path of an established connection.
+//!
+//! It drives rustls directly instead of through `tokio_rustls`, whose 4 KiB reads cost one system
+//! call each. A burst of frames takes one `send` at the sender and one `recv` at the receiver.
 
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::io::{self, BufRead, IoSlice, Write};
+use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 
 use crate::capture::Direction;
-use crate::delay_queue::Tick;
+use crate::counters::Counters;
 use crate::endpoint::{Event, Shared};
 use crate::error::ConnectionError;
+use crate::frame_queue::FrameQueue;
 use crate::framing::decode_frame;
-use crate::link::{DelayedFrame, Link, MAX_QUEUED_BYTES, get_queued_size};
-use crate::stream::{CHUNK_BYTES, TlsStream};
+use crate::link::{Link, MAX_QUEUED_BYTES};
 
-const STREAM_IS_PRESENT: &str = "only the end of a `Connection` takes the link's stream";
+/// The size of one socket read, and the plaintext size at which a write stops gathering frames.
+const CHUNK_BYTES: usize = 64 << 10;
 
-/// Reads a link's frames, and writes those that senders left queued.
+thread_local! {
+    // Shared by all connections of a thread, so that they stay in the CPU cache.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
+    static WRITE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
 pub(crate) struct Connection<'a> {
     shared: &'a Shared,
-    link: &'a Arc<Link>,
-    /// Decrypted bytes that are not yet decoded.
+    link: &'a Link,
+    counters: &'a Counters,
+    socket: &'a mut TcpStream,
+    tls: rustls::Connection,
+    /// Decrypted bytes that do not yet form a whole frame.
     plaintext: BytesMut,
-    last_due_tick: Tick,
+    /// Received frames that an injected delay still holds.
+    delayed_inbound: FrameQueue,
+    has_read_eof: bool,
 }
 
 impl<'a> Connection<'a> {
-    pub(crate) fn new(shared: &'a Shared, link: &'a Arc<Link>, stream: TlsStream) -> Self {
-        link.state.lock().stream = Some(stream);
+    pub(crate) fn new(
+        shared: &'a Shared,
+        link: &'a Link,
+        socket: &'a mut TcpStream,
+        mut tls: rustls::Connection,
+    ) -> Self {
+        // `write_frames` encrypts more only when rustls's buffer is empty, which bounds it.
+        tls.set_buffer_limit(None);
         Self {
             shared,
             link,
+            counters: shared.get_counters(link.peer),
+            socket,
+            tls,
             plaintext: BytesMut::new(),
-            last_due_tick: 0,
+            delayed_inbound: FrameQueue::new(link.get_waker().clone()),
+            has_read_eof: false,
         }
     }
 
-    /// Transfers frames until the connection ends. Returns the reason, and the stream, which is
-    /// still open. No frame is delivered afterwards.
-    pub(crate) async fn transfer_frames(mut self) -> (ConnectionError, TlsStream) {
+    /// Transfers frames until the connection ends, and returns the reason.
+    pub(crate) async fn transfer_frames(&mut self) -> ConnectionError {
         // The handshake's last read may have included frames.
-        let result = (self.link.state.lock().stream.as_mut())
-            .expect(STREAM_IS_PRESENT)
-            .decrypt_records(&mut self.plaintext);
-        let reason = match result {
-            Err(error) => error,
-            Ok(()) => {
-                std::future::poll_fn(|context| match self.make_progress(context) {
-                    Ok(()) => Poll::Pending,
-                    Err(error) => Poll::Ready(error),
-                })
-                .await
-            }
-        };
-        self.link.close(ConnectionError::ClosedLocally);
-        // Waits for a delayed frame that another thread is delivering.
-        drop(self.link.delayed_inbound_bytes.lock());
-        let stream = self.link.state.lock().stream.take();
-        (reason, stream.expect(STREAM_IS_PRESENT))
+        if let Err(error) = self.decrypt_records().and_then(|()| self.decode_frames()) {
+            return error;
+        }
+        std::future::poll_fn(|context| match self.make_progress(context) {
+            Ok(()) => Poll::Pending,
+            Err(error) => Poll::Ready(error),
+        })
+        .await
     }
 
     fn make_progress(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
-        let result = self.transfer_bytes(context);
-        // Frames that arrived before an error are still delivered.
-        self.decode_frames()?;
-        if self.link.has_read_eof.load(Relaxed) && *self.link.delayed_inbound_bytes.lock() == 0 {
-            return result.and(Err(ConnectionError::ClosedByPeer));
-        }
-        result
-    }
-
-    fn transfer_bytes(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
-        let (shared, link) = (self.shared, self.link);
-        let may_read = !shared.is_inbound_partitioned(link.peer)
-            && *link.delayed_inbound_bytes.lock() < MAX_QUEUED_BYTES;
-        let mut state = link.state.lock();
-        if let Some(reason) = state.close_reason.take() {
+        if let Some(reason) = self.link.take_close_reason() {
             return Err(reason);
         }
-        if may_read {
-            self.read_socket(state.stream.as_mut().expect(STREAM_IS_PRESENT), context)?;
+        let faults = self.shared.faults.as_ref();
+        if !faults.is_some_and(|faults| faults.is_inbound_partitioned(self.link.peer)) {
+            self.read_frames(context)?;
         }
-        if state.write_chunk(shared, link.peer)? {
-            let stream = state.stream.as_ref().expect(STREAM_IS_PRESENT);
-            if stream.poll_write_ready(context)?.is_ready() {
-                context.waker().wake_by_ref();
-            }
+        if !faults.is_some_and(|faults| faults.is_outbound_partitioned(self.link.peer)) {
+            self.write_frames(context)?;
         }
         Ok(())
     }
 
-    fn read_socket(
-        &mut self,
-        stream: &mut TlsStream,
-        context: &mut Context<'_>,
-    ) -> Result<(), ConnectionError> {
-        let counters = self.shared.get_counters(self.link.peer);
-        let mut total_bytes = 0;
-        while !self.link.has_read_eof.load(Relaxed)
-            && let Some(byte_count) = stream.read_socket(context, &mut self.plaintext, counters)?
-        {
-            self.link.has_read_eof.store(byte_count == 0, Relaxed);
+    fn read_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
+        self.deliver_delayed_frames();
+        while !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES {
+            let Some(byte_count) = self.read_socket(context)? else {
+                break;
+            };
+            self.has_read_eof = byte_count == 0;
             self.link.record_activity();
-            total_bytes += byte_count;
-            if total_bytes >= CHUNK_BYTES {
+            self.counters.socket_reads.fetch_add(1, Relaxed);
+            self.counters
+                .bytes_received
+                .fetch_add(byte_count as u64, Relaxed);
+            self.decode_frames()?;
+            if byte_count == CHUNK_BYTES {
                 // Yield, so that a bulk transfer does not delay the other connections.
                 context.waker().wake_by_ref();
                 break;
             }
         }
+        if self.has_read_eof && self.delayed_inbound.is_empty() {
+            return Err(ConnectionError::ClosedByPeer);
+        }
+        Ok(())
+    }
+
+    /// Reads once and decrypts. Returns the byte count, or `None` if the socket is not readable.
+    ///
+    /// Tokio clears readiness after a short read, so the following call makes no system call.
+    fn read_socket(&mut self, context: &mut Context<'_>) -> Result<Option<usize>, ConnectionError> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            let poll = Pin::new(&mut *self.socket).poll_read(context, &mut buffer)?;
+            if poll.is_pending() {
+                return Ok(None);
+            }
+            let mut ciphertext = buffer.filled();
+            while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
+                self.decrypt_records()?;
+            }
+            Ok(Some(buffer.filled().len()))
+        })
+    }
+
+    fn decrypt_records(&mut self) -> Result<(), ConnectionError> {
+        let mut remaining_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+        let mut reader = self.tls.reader();
+        while remaining_bytes > 0 {
+            let chunk = reader.fill_buf()?;
+            let chunk_bytes = chunk.len();
+            self.plaintext.extend_from_slice(chunk);
+            reader.consume(chunk_bytes);
+            remaining_bytes -= chunk_bytes;
+        }
         Ok(())
     }
 
     fn decode_frames(&mut self) -> Result<(), ConnectionError> {
-        let (shared, link) = (self.shared, self.link);
         while let Some(frame) = decode_frame(&mut self.plaintext)? {
+            self.counters.frames_received.fetch_add(1, Relaxed);
+            let due_tick = self.shared.compute_inbound_due_tick(self.link);
             if frame.len() > CHUNK_BYTES {
                 // Detach from the large allocation, which later small frames would keep alive.
                 self.plaintext = BytesMut::from(&self.plaintext[..]);
             }
-            let delay = (shared.faults.as_ref()).map_or(Duration::ZERO, |faults| {
-                faults.sample_delay(&link.inbound_delay)
-            });
-            let mut delayed_bytes = link.delayed_inbound_bytes.lock();
-            if delay.is_zero() && *delayed_bytes == 0 {
-                deliver_frame(shared, link, frame);
+            if due_tick == 0 && self.delayed_inbound.is_empty() {
+                deliver_frame(self.shared, self.link, frame);
             } else {
-                *delayed_bytes += get_queued_size(&frame);
-                let delayed = DelayedFrame {
-                    link: link.clone(),
-                    direction: Direction::Received,
-                    frame,
-                };
-                self.last_due_tick =
-                    shared
-                        .delay_queue
-                        .push_item(delayed, delay, self.last_due_tick);
+                self.delayed_inbound
+                    .push_frame(frame, due_tick, &self.shared.wake_timer);
             }
         }
         Ok(())
     }
-}
 
-impl Drop for Connection<'_> {
-    /// Closes the socket if the runtime ends first, since the link can outlive it.
-    fn drop(&mut self) {
-        self.link.close(ConnectionError::ClosedLocally);
-        self.link.state.lock().stream = None;
+    fn deliver_delayed_frames(&mut self) {
+        let (shared, link) = (self.shared, self.link);
+        self.delayed_inbound
+            .release_frames(&shared.wake_timer, |frame| {
+                deliver_frame(shared, link, frame);
+                true
+            });
+    }
+
+    fn write_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
+        if !self.flush_records(context)? {
+            return Ok(());
+        }
+        let plaintext_bytes = WRITE_BUFFER.with_borrow_mut(|buffer| {
+            let timer = &self.shared.wake_timer;
+            self.link.encode_due_frames(timer, CHUNK_BYTES, buffer);
+            let result = self.tls.writer().write_all(buffer).map(|()| buffer.len());
+            buffer.clear();
+            buffer.shrink_to(4 * CHUNK_BYTES);
+            result
+        })?;
+        if self.flush_records(context)? && plaintext_bytes >= CHUNK_BYTES {
+            context.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Writes pending TLS records. Returns false if the socket is full; it then wakes the task later.
+    fn flush_records(&mut self, context: &mut Context<'_>) -> Result<bool, ConnectionError> {
+        let mut writer = SocketWriter {
+            socket: self.socket,
+            context,
+        };
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut writer) {
+                Ok(byte_count) => self
+                    .counters
+                    .bytes_sent
+                    .fetch_add(byte_count as u64, Relaxed),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error.into()),
+            };
+            self.counters.socket_writes.fetch_add(1, Relaxed);
+        }
+        Ok(true)
     }
 }
 
@@ -159,43 +221,34 @@ fn deliver_frame(shared: &Shared, link: &Link, frame: Bytes) {
     if let Some(faults) = &shared.faults {
         faults.capture_frame(Direction::Received, link.peer, shared.protocol, &frame);
     }
-    shared
-        .get_counters(link.peer)
-        .frames_received
-        .fetch_add(1, Relaxed);
     shared.handler.handle_event(Event::Frame(link.peer, frame));
 }
 
-/// Writes or delivers each delayed frame when it is due, until the runtime shuts down.
-pub(crate) async fn release_delayed_frames(shared: Arc<Shared>) {
-    let mut links_to_write = Vec::new();
-    while let Ok(frames) = shared.delay_queue.take_due_items().await {
-        for DelayedFrame {
-            link,
-            direction,
-            frame,
-        } in frames
-        {
-            match direction {
-                Direction::Received => deliver_delayed_frame(&shared, &link, frame),
-                Direction::Sent => {
-                    link.release_frame(frame);
-                    links_to_write.push(link);
-                }
-            }
-        }
-        for link in links_to_write.drain(..) {
-            link.write_due_frames(&shared);
-        }
-    }
+/// Adapts an asynchronous socket to `io::Write`, mapping `Pending` to `WouldBlock`.
+struct SocketWriter<'a, 'b> {
+    socket: &'a mut TcpStream,
+    context: &'a mut Context<'b>,
 }
 
-fn deliver_delayed_frame(shared: &Shared, link: &Link, frame: Bytes) {
-    let mut delayed_bytes = link.delayed_inbound_bytes.lock();
-    let is_task_waiting = *delayed_bytes >= MAX_QUEUED_BYTES || link.has_read_eof.load(Relaxed);
-    *delayed_bytes -= get_queued_size(&frame);
-    deliver_frame(shared, link, frame);
-    if is_task_waiting {
-        link.wake_task();
+impl Write for SocketWriter<'_, '_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        let socket = Pin::new(&mut *self.socket);
+        let poll = match buffers {
+            // `send` skips the file layer that `writev` goes through.
+            [buffer] => socket.poll_write(self.context, buffer),
+            _ => socket.poll_write_vectored(self.context, buffers),
+        };
+        match poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -16,15 +16,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
-use crate::connection::release_delayed_frames;
+use crate::capture::Direction;
 use crate::counters::Counters;
-use crate::delay_queue::DelayQueue;
 use crate::error::{ConnectionError, StartError, TrustError};
 use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
-use crate::link::{DelayedFrame, Link, Writer};
+use crate::link::{Link, SendError};
 use crate::trust::{Organization, Trust, read_node_id};
+use crate::wake_timer::{Tick, WakeTimer};
 
 /// A connection that receives nothing for this long is closed, at most a third of it later.
 /// Users of an endpoint must send something in each direction at least once a second.
@@ -63,7 +63,8 @@ pub enum Event {
 
 /// Receives an endpoint's events.
 pub trait Handler: Send + Sync {
-    /// Runs on a task of the endpoint's runtime, and may call the endpoint. It must not block.
+    /// Runs on the connection's task with no transport lock held, so it may call the endpoint.
+    /// It must not block.
     fn handle_event(&self, event: Event);
 }
 
@@ -106,7 +107,7 @@ pub(crate) struct Shared {
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
-    pub(crate) delay_queue: DelayQueue<DelayedFrame>,
+    pub(crate) wake_timer: WakeTimer,
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
@@ -155,7 +156,7 @@ impl Endpoint {
             links: RwLock::default(),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
-            delay_queue: DelayQueue::new().map_err(StartError::Timer)?,
+            wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
             dial_errors: Mutex::default(),
@@ -167,7 +168,8 @@ impl Endpoint {
             let mut tasks = shared.background_tasks.lock();
             tasks.spawn(shared.clone().close_idle_links());
             tasks.spawn(shared.clone().apply_faults());
-            tasks.spawn(release_delayed_frames(shared.clone()));
+            let timer_owner = shared.clone();
+            tasks.spawn(async move { timer_owner.wake_timer.dispatch_wakes().await });
             if let Some(listener) = listener {
                 tasks.spawn(accept_connections(shared.clone(), listener));
             }
@@ -193,24 +195,31 @@ impl Endpoint {
     /// Returns false, and drops the frame, if the peer is not connected, the queue holds
     /// [`crate::MAX_QUEUED_BYTES`], or the frame exceeds [`MAX_FRAME_BYTES`].
     pub fn send(&self, peer: NodeId, frame: Bytes) -> bool {
-        self.send_frame(peer, frame, Writer::ConnectionTask)
-    }
-
-    /// Like [`Self::send`], but encrypts and writes in the calling thread, still without blocking.
-    /// This costs less for a caller that already merges its messages for `peer` into one frame.
-    pub fn send_now(&self, peer: NodeId, frame: Bytes) -> bool {
-        self.send_frame(peer, frame, Writer::Caller)
-    }
-
-    fn send_frame(&self, peer: NodeId, frame: Bytes, writer: Writer) -> bool {
+        let shared = &*self.0;
         if frame.len() > MAX_FRAME_BYTES {
             tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
             return false;
         }
-        let links = self.0.links.read();
-        links
-            .get(&peer)
-            .is_some_and(|link| link.send_frame(&self.0, frame, writer))
+        let links = shared.links.read();
+        let Some(link) = links.get(&peer) else {
+            return false;
+        };
+        let mut due_tick = 0;
+        let timer = &shared.wake_timer;
+        if let Some(faults) = &shared.faults {
+            faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
+            due_tick = timer
+                .compute_due_tick(link.outbound_delay.sample_delay() + faults.get_extra_delay());
+        }
+        let result = link.queue_frame(frame, due_tick, timer);
+        if let Err(SendError::QueueFull) = result {
+            metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
+        }
+        shared
+            .get_counters(peer)
+            .frames_sent
+            .fetch_add(result.is_ok().into(), Relaxed);
+        result.is_ok()
     }
 
     /// Replaces the set of peers to dial, each with its `host:port`. Unchanged targets keep their
@@ -301,12 +310,11 @@ impl Shared {
         }
     }
 
-    pub(crate) fn is_inbound_partitioned(&self, peer: NodeId) -> bool {
-        (self.faults.as_ref()).is_some_and(|faults| faults.is_inbound_partitioned(peer))
-    }
-
-    pub(crate) fn is_outbound_partitioned(&self, peer: NodeId) -> bool {
-        (self.faults.as_ref()).is_some_and(|faults| faults.is_outbound_partitioned(peer))
+    pub(crate) fn compute_inbound_due_tick(&self, link: &Link) -> Tick {
+        self.faults.as_ref().map_or(0, |faults| {
+            let delay = link.inbound_delay.sample_delay() + faults.get_extra_delay();
+            self.wake_timer.compute_due_tick(delay)
+        })
     }
 
     pub(crate) fn close_link_if(&self, peer: NodeId, should_close: impl Fn(&Link) -> bool) {

@@ -25,7 +25,6 @@ use crate::error::{ConnectionError, TrustError};
 use crate::framing::FRAMING_VERSION;
 use crate::link::Link;
 use crate::socket::create_socket;
-use crate::stream::TlsStream;
 use crate::trust::read_node_id;
 
 /// Shorter than the kernel's 1 s SYN retransmission, so that a healed network is noticed sooner.
@@ -294,7 +293,7 @@ fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'st
 async fn run_session(shared: &Shared, session: Session) {
     let Session {
         sequence,
-        socket,
+        mut socket,
         tls,
     } = session;
     let link = match register_link(shared, sequence, &tls).await {
@@ -306,16 +305,18 @@ async fn run_session(shared: &Shared, session: Session) {
         metrics::gauge!("nilhaven_transport_connections", "protocol" => shared.protocol);
     connections.increment(1);
     tracing::debug!(%peer, "connected");
-    let connection = Connection::new(shared, &link, TlsStream::new(socket, tls));
     shared.handler.handle_event(Event::Connected(peer));
 
-    let (reason, _stream) = connection.transfer_frames().await;
+    let reason = Connection::new(shared, &link, &mut socket, tls)
+        .transfer_frames()
+        .await;
 
     if reason.is_rejection() {
         tracing::warn!(%peer, %reason, "disconnected");
     } else {
         tracing::info!(%peer, %reason, "disconnected");
     }
+    link.close(reason);
     connections.decrement(1);
     shared.handler.handle_event(Event::Disconnected(peer));
     shared.links.write().remove(&peer);

@@ -52,6 +52,12 @@ pub(crate) struct LinkDelay {
     max_jitter: Duration,
 }
 
+impl LinkDelay {
+    pub(crate) fn sample_delay(&self) -> Duration {
+        self.base + self.max_jitter.mul_f64(rand::random())
+    }
+}
+
 /// The faults injected at one node. Clones share their state, so one handle controls all of the
 /// node's endpoints.
 #[derive(Clone, Debug)]
@@ -155,13 +161,8 @@ impl Faults {
         }
     }
 
-    /// Returns the delay of one frame on a link with `delay`, including jitter and the extra delay.
-    pub(crate) fn sample_delay(&self, delay: &LinkDelay) -> Duration {
-        let jitter_us = match delay.max_jitter.as_micros() as u64 {
-            0 => 0,
-            max_jitter_us => rand::random_range(0..max_jitter_us),
-        };
-        delay.base + Duration::from_micros(jitter_us + self.0.extra_delay_us.load(Relaxed))
+    pub(crate) fn get_extra_delay(&self) -> Duration {
+        Duration::from_micros(self.0.extra_delay_us.load(Relaxed))
     }
 
     pub(crate) fn is_inbound_partitioned(&self, peer: NodeId) -> bool {

@@ -80,3 +80,23 @@ fn status_names_why_an_aggregator_is_disconnected() {
         is_cleared.then_some(()).ok_or(text)
     });
 }
+
+#[test]
+fn metrics_count_frames_and_socket_operations() {
+    let cluster = TestCluster::start();
+    for name in [
+        "sent_frames",
+        "received_frames",
+        "socket_writes",
+        "socket_reads",
+    ] {
+        let prefix = format!("nilhaven_transport_{name}_total{{protocol=\"nilhaven-query/");
+        wait_until(&prefix, || {
+            let text = cluster.send("m00-0", "GET", "/metrics", "").text;
+            let is_positive = text
+                .lines()
+                .any(|line| line.starts_with(&prefix) && !line.ends_with(" 0"));
+            is_positive.then_some(()).ok_or(text)
+        });
+    }
+}

@@ -1,4 +1,4 @@
-//! Holds the frames of all of an endpoint's links until their injected delays end.
+//! One timer per endpoint that wakes connections when their queued frames are due.
 //!
 //! Due times are rounded to the *nearest* tick and fired by a `timerfd`, so the mean error is zero.
 //! Tokio's own timer rounds up twice (journal/transport.md).
@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -16,20 +17,19 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// The number of whole milliseconds since the queue was created.
+/// The number of whole milliseconds since the timer was created. Tick 0 is always due.
 pub(crate) type Tick = u64;
 
 const HALF_TICK: Duration = Duration::from_micros(500);
-const INITIAL_ITEMS_PER_TICK: usize = 32;
 
-pub(crate) struct DelayQueue<T> {
+pub(crate) struct WakeTimer {
     origin: Instant,
     timer: AsyncFd<OwnedFd>,
     /// The timer is always armed for the first key.
-    items: Mutex<BTreeMap<Tick, Vec<T>>>,
+    wakers: Mutex<BTreeMap<Tick, Vec<Waker>>>,
 }
 
-impl<T> DelayQueue<T> {
+impl WakeTimer {
     pub(crate) fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
@@ -38,22 +38,36 @@ impl<T> DelayQueue<T> {
         Ok(Self {
             origin: Instant::now(),
             timer,
-            items: Mutex::default(),
+            wakers: Mutex::default(),
         })
     }
 
-    /// Adds `item`, to be due after `delay` but not before `min_tick`. Returns its tick.
-    pub(crate) fn push_item(&self, item: T, delay: Duration, min_tick: Tick) -> Tick {
-        let tick = min_tick.max((self.origin.elapsed() + delay + HALF_TICK).as_millis() as Tick);
-        let mut items = self.items.lock();
-        if items.first_key_value().is_none_or(|(&key, _)| tick < key) {
+    pub(crate) fn is_due(&self, tick: Tick) -> bool {
+        tick == 0 || tick <= self.get_current_tick()
+    }
+
+    fn get_current_tick(&self) -> Tick {
+        self.origin.elapsed().as_millis() as Tick
+    }
+
+    /// Returns the tick nearest to `delay` from now, or 0 if `delay` is zero.
+    pub(crate) fn compute_due_tick(&self, delay: Duration) -> Tick {
+        if delay.is_zero() {
+            return 0;
+        }
+        (self.origin.elapsed() + delay + HALF_TICK).as_millis() as Tick
+    }
+
+    /// Wakes `waker` at `tick`, or at once if that has passed.
+    pub(crate) fn schedule_wake(&self, tick: Tick, waker: &Waker) {
+        if self.is_due(tick) {
+            return waker.wake_by_ref();
+        }
+        let mut wakers = self.wakers.lock();
+        if wakers.first_key_value().is_none_or(|(&key, _)| tick < key) {
             self.arm_timer(tick);
         }
-        items
-            .entry(tick)
-            .or_insert_with(|| Vec::with_capacity(INITIAL_ITEMS_PER_TICK))
-            .push(item);
-        tick
+        wakers.entry(tick).or_default().push(waker.clone());
     }
 
     fn arm_timer(&self, tick: Tick) {
@@ -72,18 +86,25 @@ impl<T> DelayQueue<T> {
             .expect("the descriptor is a timerfd and the setting is in range");
     }
 
-    /// Waits for the next tick that has items, and returns all due items, ordered by tick and then
-    /// by insertion. Fails when the runtime shuts down.
-    pub(crate) async fn take_due_items(&self) -> io::Result<impl Iterator<Item = T> + use<T>> {
+    /// Wakes due tasks until the runtime shuts down.
+    pub(crate) async fn dispatch_wakes(&self) {
         // Readiness is edge-triggered and arming resets the expiry count, so no read is needed.
-        self.timer.readable().await?.clear_ready();
-        let mut items = self.items.lock();
-        let later = items.split_off(&(self.origin.elapsed().as_millis() as Tick + 1));
+        while let Ok(mut readiness) = self.timer.readable().await {
+            readiness.clear_ready();
+            // A wake may make a system call, so it happens outside the lock.
+            self.take_due_wakers()
+                .into_values()
+                .flatten()
+                .for_each(Waker::wake);
+        }
+    }
+
+    fn take_due_wakers(&self) -> BTreeMap<Tick, Vec<Waker>> {
+        let mut wakers = self.wakers.lock();
+        let later = wakers.split_off(&(self.get_current_tick() + 1));
         if let Some((&tick, _)) = later.first_key_value() {
             self.arm_timer(tick);
         }
-        Ok(std::mem::replace(&mut *items, later)
-            .into_values()
-            .flatten())
+        std::mem::replace(&mut wakers, later)
     }
 }
