@@ -69,6 +69,24 @@ Only the first two columns were large enough to act on.
 Left alone, each at about 2 us or less: the two histograms, the `Date` header, the token comparison, the
 idle timer, and borrowing strings from the JSON body, which would need a second request type.
 
+## Isolating queries from other clients
+
+| Fault in 0.2.0 | Change | Rejected |
+|---|---|---|
+| 64 report batches starved a node's queries | All routes but queries and health checks run on up to four threads of niceness 10 | `spawn_blocking` per step: it leaves the steps between on the query thread, and each new route must remember it |
+| unfinished HTTP/2 bodies took 1.9 GB | Shared byte budgets, and 8 KiB reserved per connection | One budget alone: whoever exhausts it would block every client whose body follows its header in a second packet |
+| idle connections locked out clients | At the limit, a new connection evicts the oldest that never sent a valid token | A shorter timeout: `/healthz` needs no token, and would keep a connection open |
+| a reconnecting pool waited a second | A backlog of 8,192 | |
+| a waiting store failed the load balancer's check | `/readyz/queries` | Relaxing `/readyz`: existing restart scripts would then stop a second replica too early |
+
+Low priority has a hazard: a backend method that holds the node's lock on such a thread stalls queries while it waits for
+a core.
+
+A query's identifiers stay unparsed JSON until the node has admitted it, so a refusal neither copies nor normalizes them,
+and `skip_invalid` also covers an entry of an unknown type. A body that arrives with its header sets no timer. Neither was
+timed by itself. In a cluster profile, hyper, `http`, h2, httparse, serde_json and this crate together took about 16 us per
+query, which bounds what a parser of our own could gain.
+
 ## Behaviour that needed care
 
 - **Early errors.** Closing a socket with unread data resets it, so a client that is still sending would

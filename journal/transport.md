@@ -7,7 +7,7 @@ At that size the kernel dominates, so the number of system calls per frame is th
 `send`, one `recv` and one `epoll_wait` return per burst. The benchmarks also inject link delays here, seven times per
 query, so an error of one millisecond per hop would be 3.5% of the 200 ms deadline.
 
-All figures are from `cargo run --release -p nilhaven-transport --example measure_link`: sender and receiver on one
+The next two sections have figures from the `measure_link` example of release 0.2.0: sender and receiver on one
 thread over loopback, CPU time of both sides together. They are four runs on a 32-core virtual machine that other
 builds kept at a load average near 30, which explains the spread.
 
@@ -51,6 +51,66 @@ One timer per endpoint serves all connections, with one `timerfd_settime` per ti
 1 ms tick bounds wake-ups at 1,000 a second per process. It has a side effect on benchmarks: frames for one peer that
 fall due in the same tick share a write, which undelayed traffic would not always do. Each endpoint's ticks have their
 own phase, so the processes of a cluster do not wake together.
+
+## Cost per packet with cold caches
+
+At 60,000 queries/s the cluster sends about 150,000 link packets a second, so 1 us per packet is 0.7% of its CPU. A profile
+of 0.2.0 charged this crate, Tokio, rustls and the allocator nearly as much as `send` and `recv`. The guess was that the
+second task wake-up per frame and the per-link delay queues were much of that. It was wrong.
+
+`measure_link` evicts the data caches, and then times one turn in which a node reads one frame from each link and sends
+one. The table gives that time as a multiple of plain `recv` and `send` calls in the same process, without `epoll_wait`:
+the median and range of five runs, with all variants running at once on a loaded build machine. A member has 3 links; an
+aggregator has 30, and applies both injected delays. The first row is 41, 18, 63 and 36 us per link.
+
+| variant | member, 300 B | aggregator, 300 B | member, 30 kB | aggregator, 30 kB |
+|---|---|---|---|---|
+| **a task and two queues per link** | 2.42 (2.09-2.82) | 1.76 (1.75-1.82) | 2.99 (2.55-3.28) | 2.69 (2.66-2.79) |
+| one delay queue, whose task writes and delivers | 2.49 (2.09-2.86) | 1.73 (1.63-1.75) | 3.00 (2.51-3.22) | 2.67 (2.52-2.72) |
+| that, and the caller writes | 2.85 (1.92-3.01) | 1.70 (1.67-1.75) | 2.84 (2.55-3.40) | 2.76 (2.61-2.85) |
+| the third row with one copy fewer each way | 2.61 (2.18-2.74) | 1.72 (1.67-1.77) | 2.94 (2.40-3.24) | 2.70 (2.54-2.82) |
+| the third row with ChaCha20 for AES-128-GCM | 2.66 (2.19-3.01) | 1.76 (1.68-1.81) | 4.15 (3.20-4.40) | 4.58 (4.05-4.69) |
+| the third row with records encrypted in place | 2.19 (1.65-2.45) | 1.53 (1.44-1.54) | 2.32 (2.02-2.52) | 2.19 (2.18-2.32) |
+
+Rows two to four are within the noise, and were not kept. The third is the commit "Write frames from the caller, and delay
+them in one queue per endpoint". Three cluster runs each of rows one and three fell into a load average of 130, gave almost
+no verdicts, and showed no difference in their profiles. A quiet machine might still resolve a small one.
+
+Only the last row gains: 10 to 20%, or about 2 to 6 us per small packet. It was a prototype that took the traffic secrets
+from rustls and called `ring` itself, without partial records, alerts or key updates. Finishing it means owning a TLS record
+layer for an estimated 2 to 3% of the cluster's CPU, so it was dropped. rustls's unbuffered API was not built: by the source of
+0.23.49 it still allocates and copies each record in both directions.
+
+Plain sockets, with `epoll_wait`, in us per link and turn; three interleaved runs:
+
+| | 3 links, 300 B | 30 links, 300 B | 30 links, 30 kB |
+|---|---|---|---|
+| `recv` and `send`, BBR | 8.9, 11.7, 14.4 | 7.3, 9.3, 10.2 | 11.4, 14.4, 15.3 |
+| **the same with Reno** | 8.5, 10.6, 13.1 | 6.9, 9.0, 9.9 | 10.5, 14.0, 14.6 |
+| sends in one io_uring submission | 9.7, 13.1, 16.4 | 7.1, 9.5, 10.5 | 11.1, 14.3, 15.4 |
+| io_uring for receives too | 10.9, 13.7, 18.5 | 8.0, 10.2, 11.7 | 12.5, 16.0, 17.3 |
+
+io_uring is slower: the cost is in TCP, not in entering the kernel. In the profile of 0.2.0 at 8,000 queries/s, `sendto` took
+196 us per query, pure ACKs 1.8 and `timerfd_settime` 1.0, so those two were left alone. Only fewer packets and wake-ups
+remain as a large gain.
+
+## Congestion control
+
+The expected problem was slow start after idle. The larger one was BBR, which is the default of some kernels. The figures
+are the delivery times of frames over a TUN device with a 25 ms round trip, an MTU of 1,500 and no loss, one 35 s run each.
+Every link also carries 300 B each 5 ms. The lower bound is 12.5 ms.
+
+| traffic | BBR | CUBIC | Reno |
+|---|---|---|---|
+| 10 to 40 kB each 20 ms: p99 and maximum, ms | 48, **234** | 14, 17 | 14, 20 |
+| 120 kB each 5 s: the first, and the worst of the next six | 68, 59 | 66, 14 | 64, 14 |
+| 30 kB each 20 ms, starting after 20 s: median and maximum | 17, 31 | 13, 38 | 13, 38 |
+
+The stall matches BBR's PROBE_RTT state: four packets in flight for 200 ms, every 10 s. A link therefore selects Reno where
+the default is BBR. CUBIC would need a privilege there. Links with packet loss were not measured.
+
+`tcp_slow_start_after_idle = 0` made no difference to CUBIC or Reno, and BBR's maximum stayed at 205 ms. The first large
+burst on a connection still takes two extra round trips. No socket option avoids that; a route's `initcwnd` should.
 
 ## Partitions
 
