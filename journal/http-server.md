@@ -80,7 +80,10 @@ idle timer, and borrowing strings from the JSON body, which would need a second 
 | a waiting store failed the load balancer's check | `/readyz/queries` | Relaxing `/readyz`: existing restart scripts would then stop a second replica too early |
 
 Low priority has a hazard: a backend method that holds the node's lock on such a thread stalls queries while it waits for
-a core.
+a core. Starting a batch's tokenization hashes up to 8,000 identifiers under that lock. With 64 clients sending full batches
+to one node of a six-member cluster, 38, 27 and 20% of that node's queries got a verdict in time. Starting the tokenization on
+the query thread, in bounded chunks, gave 99, 90 and 86% (alternating 6 s runs, debug builds, load average above 100).
+Release 0.2.0 lost no verdict to this client in three runs at a load average of 70, so the original fault was not reproduced.
 
 A query's identifiers stay unparsed JSON until the node has admitted it, so a refusal neither copies nor normalizes them,
 and `skip_invalid` also covers an entry of an unknown type. A body that arrives with its header sets no timer. Neither was

@@ -66,10 +66,6 @@ async fn unread_responses_without_a_token_are_refused_past_the_memory_budget() {
 }
 
 #[tokio::test]
-#[expect(
-    clippy::await_holding_lock,
-    reason = "the lock blocks the batch's thread"
-)]
 async fn queries_and_health_checks_proceed_while_a_batch_blocks_its_thread() {
     let node = TestNode::start_member().await;
     let save_guard = node.backend.save_lock.lock();
