@@ -6,6 +6,7 @@
 mod aggregator;
 mod error;
 pub mod files;
+mod key_share;
 mod keys;
 mod manifest_directory;
 mod member;
@@ -14,6 +15,7 @@ mod sections;
 
 pub use aggregator::AggregatorConfig;
 pub use error::ConfigError;
+pub use key_share::{activate_staged_share, get_staged_share_path};
 pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles};
 pub use manifest_directory::{ManifestDirectory, read_manifest};
 pub use member::{MemberConfig, StorePeer, StoreSection};

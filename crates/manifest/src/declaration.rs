@@ -33,4 +33,38 @@ impl Declaration {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+
+    /// Returns the budget for the declared volumes, or for the default ones.
+    pub fn compute_oprf_budget(&self) -> OprfBudget {
+        let per_day = self
+            .identifiers_per_day
+            .unwrap_or(DEFAULT_IDENTIFIERS_PER_DAY);
+        let import_total = self
+            .import_identifiers
+            .unwrap_or(DEFAULT_IMPORT_IDENTIFIERS);
+        OprfBudget {
+            per_day: per_day
+                .saturating_mul(BUDGET_FACTOR)
+                .saturating_add(CANARIES_PER_DAY),
+            import_total: import_total.saturating_mul(BUDGET_FACTOR),
+        }
+    }
+}
+
+/// An even share of 12,000 queries/s, with 2.3 identifiers each, among 40 members.
+const DEFAULT_IDENTIFIERS_PER_DAY: u64 = 60_000_000;
+/// Five times an even share of 2 billion identifiers among 40 members.
+const DEFAULT_IMPORT_IDENTIFIERS: u64 = 250_000_000;
+/// Allows for retries, and for the extra element of each checked request.
+const BUDGET_FACTOR: u64 = 2;
+/// One canary every 5 s from each node.
+const CANARIES_PER_DAY: u64 = crate::MAX_MEMBER_NODES as u64 * 86_400 / 5;
+
+/// The most OPRF elements that one aggregator organization evaluates for a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OprfBudget {
+    /// Elements per day for queries, live reports and canaries.
+    pub per_day: u64,
+    /// Elements for imports, over the member's whole membership.
+    pub import_total: u64,
 }

@@ -91,6 +91,16 @@ pub enum SuccessionError {
     /// A field changed that stored tokens or decisions depend on.
     #[error("{0} cannot change between manifest versions")]
     ImmutableField(&'static str),
+    /// The roster number does not count the refreshes of the key shares.
+    #[error(
+        "roster {found} cannot follow roster {previous}: it increases by 1 exactly when the key shares are refreshed"
+    )]
+    WrongRoster {
+        /// The roster of the previous version.
+        previous: u32,
+        /// The roster of the candidate.
+        found: u32,
+    },
     /// An organization's name or long-term keys changed.
     #[error("the name and keys of {0:?} cannot change between manifest versions")]
     IdentityChanged(String),

@@ -20,9 +20,10 @@ mod statement;
 mod succession;
 pub mod testing;
 mod validation;
+mod weakening;
 
 pub use blob::Blob;
-pub use declaration::{Declaration, NamedHolders};
+pub use declaration::{Declaration, NamedHolders, OprfBudget};
 pub use enrolment::{Enrolment, OrganizationKeys, Role, SecretKeys};
 pub use error::{ManifestError, SuccessionError};
 pub use holders::{Holders, MAX_HOLDERS_PER_KIND};
@@ -37,3 +38,4 @@ pub use statement::{Signed, Statement, hash_value};
 pub use validation::{
     AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, is_host_and_port, validate_name,
 };
+pub use weakening::Weakening;

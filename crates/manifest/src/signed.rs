@@ -188,6 +188,9 @@ impl Manifest {
         for entry in &self.aggregators {
             entry.to_enrolment(&self.consortium).verify_enrolment()?;
         }
+        // Seeds are signed together with the aggregators' keys, so a replacement invalidates all.
+        let previous =
+            previous.filter(|previous| self.find_replaced_aggregator(previous).is_none());
         for entry in &self.members {
             // An unchanged entry was verified with the previous version, against the same
             // consortium name and aggregator keys.

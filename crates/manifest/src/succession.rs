@@ -15,14 +15,18 @@ impl Manifest {
             return Err(SuccessionError::WrongPreviousHash(previous.version));
         }
         // Stored tokens depend on the key and on normalization. Quorums of different versions
-        // intersect only while the aggregators stay the same.
+        // intersect only while the aggregator count stays the same.
         let immutable_fields = [
             ("consortium", self.consortium == previous.consortium),
             (
                 "the aggregator count",
                 self.aggregators.len() == previous.aggregators.len(),
             ),
-            ("the OPRF key", self.oprf == previous.oprf),
+            (
+                "the OPRF key",
+                self.oprf.key_version == previous.oprf.key_version
+                    && self.oprf.public_keys.group_key() == previous.oprf.public_keys.group_key(),
+            ),
             (
                 "normalization_version",
                 self.normalization_version == previous.normalization_version,
@@ -39,16 +43,46 @@ impl Manifest {
                 self.next_member_id,
             )));
         }
-        for (new, old) in self.aggregators.iter().zip(&previous.aggregators) {
-            check_enrolment_revision(
-                &new.to_enrolment(&self.consortium).statement,
-                &old.to_enrolment(&self.consortium).statement,
-            )?;
-        }
+        self.check_roster_succession(previous)?;
         for entry in &self.members {
             self.check_member_succession(entry, previous)?;
         }
         self.check_sealing_key_succession(previous)
+    }
+
+    /// Returns the index of the aggregator of `previous` that this version replaces.
+    pub fn find_replaced_aggregator(&self, previous: &Manifest) -> Option<usize> {
+        (self.aggregators.iter().zip(&previous.aggregators)).position(|(new, old)| {
+            self.roster != previous.roster
+                && new.keys.signing != old.keys.signing
+                && new.keys.encryption != old.keys.encryption
+        })
+    }
+
+    /// A newcomer recovers from t aggregators that have voted, so one roster replaces at most one.
+    fn check_roster_succession(&self, previous: &Manifest) -> Result<(), SuccessionError> {
+        let is_refreshed = self.oprf != previous.oprf;
+        if previous.roster.checked_add(is_refreshed.into()) != Some(self.roster) {
+            return Err(SuccessionError::WrongRoster {
+                previous: previous.roster,
+                found: self.roster,
+            });
+        }
+        let replaced = self.find_replaced_aggregator(previous);
+        for (index, (new, old)) in self
+            .aggregators
+            .iter()
+            .zip(&previous.aggregators)
+            .enumerate()
+        {
+            if Some(index) != replaced {
+                check_enrolment_revision(
+                    &new.to_enrolment(&self.consortium).statement,
+                    &old.to_enrolment(&self.consortium).statement,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     fn check_member_succession(

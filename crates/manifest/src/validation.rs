@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::{Enrolment, Manifest, ManifestError, Role, hash_value};
+use crate::{Enrolment, MAX_HOLDERS_PER_KIND, Manifest, ManifestError, Role, hash_value};
 
 /// The supported numbers of aggregator organizations.
 pub const AGGREGATOR_COUNTS: [usize; 3] = [3, 5, 7];
@@ -13,6 +13,8 @@ pub const MAX_CA_CERTIFICATES: usize = 2;
 const MAX_CERTIFICATE_BYTES: usize = 2048;
 const MAX_NAME_BYTES: usize = 63;
 const MAX_COMMITTEES: usize = 64;
+/// The tables of this capacity take 24 GB at each table holder.
+const MAX_DECLARED_CAPACITY: u64 = 1 << 32;
 const MAX_RETENTION_S: u32 = 7 * 86_400;
 
 /// Returns [`ManifestError::InvalidField`] with the formatted reason unless the condition holds.
@@ -52,7 +54,7 @@ pub fn is_host_and_port(address: &str) -> bool {
 }
 
 impl Enrolment {
-    /// Checks the names, the certificate count and the addresses.
+    /// Checks the names, the certificate count, the addresses and the declaration.
     pub fn validate(&self) -> Result<(), ManifestError> {
         validate_name("consortium", &self.consortium)?;
         validate_name("name", &self.name)?;
@@ -85,6 +87,41 @@ impl Enrolment {
                 is_host_and_port(address),
                 "addresses",
                 "{address:?} is not host:port"
+            );
+        }
+        self.validate_declaration()
+    }
+
+    fn validate_declaration(&self) -> Result<(), ManifestError> {
+        let (name, declaration) = (&self.name, &self.declaration);
+        require!(
+            self.role == Role::Member || declaration.is_empty(),
+            "declaration",
+            "aggregator {name} must declare nothing"
+        );
+        require!(
+            declaration
+                .table_capacity
+                .is_none_or(|capacity| capacity <= MAX_DECLARED_CAPACITY),
+            "table_capacity",
+            "that of {name} exceeds {MAX_DECLARED_CAPACITY}"
+        );
+        let Some(holders) = &declaration.holders else {
+            return Ok(());
+        };
+        require!(
+            holders.table.len().max(holders.key.len()) <= MAX_HOLDERS_PER_KIND
+                && holders.table.is_empty() == holders.key.is_empty(),
+            "holders",
+            "{name} must name 1 to {MAX_HOLDERS_PER_KIND} of each kind, or none at all"
+        );
+        let mut names = HashSet::from([name]);
+        for holder in holders.table.iter().chain(&holders.key) {
+            validate_name("holders", holder)?;
+            require!(
+                names.insert(holder),
+                "holders",
+                "{holder} is named twice, or is the owner"
             );
         }
         Ok(())

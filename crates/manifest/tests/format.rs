@@ -17,6 +17,26 @@ fn format_1_keeps_its_hash_signatures_and_bytes() {
 }
 
 #[test]
+fn format_2_keeps_its_hash_signatures_and_bytes() {
+    let bytes = include_bytes!("fixtures/v2-genesis.json");
+    let genesis = SignedManifest::from_bytes(bytes).unwrap();
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), bytes);
+    let text = String::from_utf8_lossy(bytes);
+    for (field, edited) in [
+        ("\"roster\": 1", "\"roster\": 2"),
+        ("\"runs_aggregator\": true", "\"runs_aggregator\": false"),
+        ("\"format\": 2", "\"format\": 1"),
+    ] {
+        let result = SignedManifest::from_bytes(text.replace(field, edited).as_bytes());
+        assert!(
+            result.and_then(|signed| signed.verify_genesis()).is_err(),
+            "{edited}"
+        );
+    }
+}
+
+#[test]
 fn reformatting_the_json_keeps_the_hash() {
     let json: serde_json::Value = serde_json::from_slice(GENESIS).unwrap();
     let compact = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();

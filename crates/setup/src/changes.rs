@@ -4,7 +4,7 @@ use nilhaven_manifest::{
     AggregatorEntry, Manifest, MemberEntry, Quotas, Role, RoutingEntry, Terms,
 };
 
-use crate::{Exchange, SetupError, exchange::check_enrolment};
+use crate::{Exchange, SetupError, exchange::check_enrolment, refresh::read_refreshed_keys};
 
 /// The differences of a draft from the previous version, or from the defaults for a genesis.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -14,12 +14,17 @@ pub struct ManifestChanges {
     pub add_members: Vec<String>,
     /// Names of members to remove.
     pub remove_members: Vec<String>,
-    /// Names of organizations whose revised enrolment (CAs, addresses) is taken from the exchange.
+    /// Names of organizations whose revised enrolment is taken from the exchange.
     pub update_enrolments: Vec<String>,
     /// Names of members that must contribute new mask seeds.
     pub rotate_seeds: Vec<String>,
     /// Requires a new sealing key. Adding or removing a member implies it.
     pub rotate_sealing_key: bool,
+    /// Lists the key shares of the refresh in the exchange.
+    pub refresh_shares: bool,
+    /// The names of an aggregator and of the enrolled organization that takes its index. It implies
+    /// `refresh_shares`, and new mask seeds from every member.
+    pub replace_aggregator: Option<(String, String)>,
     /// A new k.
     pub min_responders: Option<u16>,
     /// A new cohort size.
@@ -82,6 +87,31 @@ fn find_member_index(draft: &Manifest, name: &str) -> Result<usize, SetupError> 
     })
 }
 
+pub(crate) fn find_aggregator(manifest: &Manifest, name: &str) -> Result<u8, SetupError> {
+    let found = (0..)
+        .zip(&manifest.aggregators)
+        .find(|(_, entry)| entry.name == name);
+    found
+        .map(|(index, _)| index)
+        .ok_or_else(|| SetupError::NotListed {
+            name: name.to_owned(),
+            list: "the aggregators",
+        })
+}
+
+/// Returns the indices of the aggregators `names`, in ascending order.
+pub(crate) fn find_aggregators(
+    manifest: &Manifest,
+    names: &[String],
+) -> Result<Vec<u8>, SetupError> {
+    let mut indices = names
+        .iter()
+        .map(|name| find_aggregator(manifest, name))
+        .collect::<Result<Vec<_>, _>>()?;
+    indices.sort_unstable();
+    Ok(indices)
+}
+
 impl ManifestChanges {
     /// Edits `draft`, and clears each secret that members must contribute again.
     pub(crate) fn apply_to(
@@ -89,6 +119,9 @@ impl ManifestChanges {
         draft: &mut Manifest,
         exchange: &Exchange,
     ) -> Result<(), SetupError> {
+        if self.refresh_shares || self.replace_aggregator.is_some() {
+            self.advance_roster(draft, exchange)?;
+        }
         for name in &self.remove_members {
             draft.members.remove(find_member_index(draft, name)?);
         }
@@ -124,6 +157,26 @@ impl ManifestChanges {
         draft.routing.extend(self.add_routing);
         draft.reassign_cohorts();
         self.quotas.apply_to(draft)
+    }
+
+    fn advance_roster(&self, draft: &mut Manifest, exchange: &Exchange) -> Result<(), SetupError> {
+        let replaced_name = self
+            .replace_aggregator
+            .as_ref()
+            .map(|names| names.0.as_str());
+        draft.oprf.public_keys = read_refreshed_keys(draft, exchange, replaced_name)?;
+        draft.roster += 1;
+        if let Some((old_name, new_name)) = &self.replace_aggregator {
+            let index = find_aggregator(draft, old_name)?;
+            let enrolment = exchange.read_enrolment(new_name)?;
+            check_enrolment(&enrolment.statement, &draft.consortium, Role::Aggregator)?;
+            draft.aggregators[usize::from(index)] = AggregatorEntry::new(enrolment);
+            draft
+                .members
+                .iter_mut()
+                .for_each(|entry| entry.seeds = None);
+        }
+        Ok(())
     }
 }
 

@@ -117,6 +117,25 @@ pub enum SetupError {
     /// The manifest's OPRF key is not the one that this aggregator holds a share of.
     #[error("the key share does not belong to this aggregator under the manifest's OPRF key")]
     WrongKeyShare,
+    /// An aggregator cannot be replaced while it has a valid key share.
+    #[error(
+        "{0} took part in the refresh and would keep a valid key share; repeat the refresh with --exclude {0}"
+    )]
+    ReplacedAggregatorHasShare(String),
+    /// A member's operator has not confirmed a version that weakens its privacy.
+    #[error(
+        "version {version} weakens this member's privacy: {}; to accept it, pass --hash {}",
+        .changes.join(", "),
+        hex::encode(.hash)
+    )]
+    UnconfirmedWeakening {
+        /// The latest version in the exchange.
+        version: u32,
+        /// Its hash.
+        hash: [u8; 32],
+        /// How it is weaker than the accepted version.
+        changes: Vec<String>,
+    },
     /// The manifest does not list the node's committee.
     #[error("{0} has no address in the manifest")]
     UnknownCommittee(NodeId),
@@ -154,6 +173,14 @@ pub enum Prerequisite {
     /// Round 2 has been run.
     #[error("round 2 has not been run")]
     Round2Completed,
+    /// Round 1 of a refresh has been run.
+    #[error("no refresh is in progress; run `nilhaven refresh round1` first")]
+    RefreshStarted,
+    /// A refresh has produced new key shares.
+    #[error(
+        "there is no refreshed key share; every participant, and so every signer, must run `nilhaven refresh finish` first"
+    )]
+    RefreshFinished,
     /// No manifest depends on the key share.
     #[error("the ceremony cannot restart, because a manifest was signed or accepted with its key")]
     KeyUnused,

@@ -13,6 +13,7 @@ mod messages;
 mod organization;
 pub mod proposal;
 mod provision;
+pub mod refresh;
 pub mod repair;
 pub mod review;
 

@@ -10,7 +10,7 @@ use std::{
 
 use nilhaven_config::{ApiToken, ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDirectory};
 use nilhaven_crypto::oprf::KeyShare;
-use nilhaven_manifest::{ManifestError, NodeId, Role, SignedManifest, Terms};
+use nilhaven_manifest::{Declaration, ManifestError, NodeId, Role, SignedManifest, Terms};
 use rayon::prelude::*;
 
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const CONSORTIUM_NAME: &str = "local";
+/// What every member declares, so that no benchmark exhausts an OPRF budget.
+const DECLARED_VOLUME: u64 = 1_000_000_000_000;
 
 /// A directory with `exchange/` and one `organizations/NAME/` per organization.
 #[derive(Clone, Debug)]
@@ -40,11 +42,17 @@ fn enrol_organization(
     role: Role,
     addresses: &[String],
 ) -> Result<Organization, SetupError> {
+    let volume = (role == Role::Member).then_some(DECLARED_VOLUME);
     let profile = Profile {
         consortium: CONSORTIUM_NAME.to_owned(),
         name: name.to_owned(),
         role,
         addresses: addresses.to_vec(),
+        declaration: Declaration {
+            identifiers_per_day: volume,
+            import_identifiers: volume,
+            ..Declaration::default()
+        },
     };
     let organization = Organization::create(&get_organization_path(directory, name), profile)?;
     organization.publish_enrolment(&get_exchange(directory))?;

@@ -1,4 +1,4 @@
-//! Signed messages between aggregators, for the key ceremony and for share repair.
+//! Signed messages between aggregators, for the key ceremony, share refresh and share repair.
 
 use std::{
     collections::BTreeMap,
@@ -6,6 +6,7 @@ use std::{
 };
 
 use nilhaven_config::files::{Access, Document};
+use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{AggregatorEntry, Blob, Signed, Statement, decrypt_secret, encrypt_secret};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -128,11 +129,21 @@ impl Channel<'_> {
         recipient: &Organization,
     ) -> Result<BTreeMap<u8, S>, SetupError> {
         let own_index = recipient.find_own_index(self.aggregators)?;
+        self.decrypt_secrets(senders, own_index, &recipient.keys.encryption)
+    }
+
+    /// Like [`Self::read_secrets`], for the aggregator `own_index` with the secret `key`.
+    pub fn decrypt_secrets<S: Body>(
+        &self,
+        senders: &[u8],
+        own_index: u8,
+        key: &EncryptionSecretKey,
+    ) -> Result<BTreeMap<u8, S>, SetupError> {
         let decrypt_message = |(index, message): (u8, Encrypted<S>)| {
             let sender = self.aggregators[usize::from(index)].name.clone();
             let context = self.format_context::<S>(&sender);
             let secret = (message.0.get(&own_index))
-                .and_then(|blob| decrypt_secret(&recipient.keys.encryption, &context, blob))
+                .and_then(|blob| decrypt_secret(key, &context, blob))
                 .ok_or(SetupError::InvalidMessage {
                     kind: S::KIND,
                     sender,

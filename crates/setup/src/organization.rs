@@ -6,13 +6,14 @@ use std::{
 };
 
 use nilhaven_config::{
-    ApiToken, ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDirectory,
+    ApiToken, ConfigError, MANIFEST_DIRECTORY_NAME, ManifestDirectory, activate_staged_share,
     files::{Access, Document, create_private_directory},
+    get_staged_share_path,
 };
 use nilhaven_crypto::{FingerprintKey, oprf::KeyShare};
 use nilhaven_manifest::{
-    AggregatorEntry, Blob, Enrolment, MAX_CA_CERTIFICATES, Manifest, MemberId, Role, SecretKeys,
-    Signed, SignedManifest, Statement, hash_value,
+    AggregatorEntry, Blob, Declaration, Enrolment, MAX_CA_CERTIFICATES, Manifest, MemberId, Role,
+    SecretKeys, Signed, SignedManifest, Statement, hash_value,
 };
 use nilhaven_transport::certificates::{CertifiedKey, generate_ca, parse_certificate_chain};
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ pub struct Profile {
     pub role: Role,
     /// See [`Enrolment::addresses`].
     pub addresses: Vec<String>,
+    /// See [`Enrolment::declaration`].
+    pub declaration: Declaration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +75,7 @@ impl Organization {
             role: profile.role,
             name: profile.name,
             serial: 1,
-            declaration: Default::default(),
+            declaration: profile.declaration,
             keys: keys.derive_public_keys(),
             ca_certificates: vec![ca_certificate.clone()],
             addresses: profile.addresses,
@@ -141,6 +144,11 @@ impl Organization {
         self.directory.join(KEY_SHARE_FILE)
     }
 
+    /// Returns the path of a refreshed key share that no accepted manifest lists yet.
+    pub fn get_staged_share_path(&self) -> PathBuf {
+        get_staged_share_path(&self.get_key_share_path())
+    }
+
     /// Writes the enrolment to `exchange`, unless another organization has taken the name there.
     pub fn publish_enrolment(&self, exchange: &Exchange) -> Result<(), SetupError> {
         let path = exchange.get_enrolment_path(self.get_name())?;
@@ -178,6 +186,11 @@ impl Organization {
         self.revise_enrolment(|enrolment| enrolment.addresses = addresses)
     }
 
+    /// Replaces a member's declaration in the enrolment.
+    pub fn set_declaration(&mut self, declaration: Declaration) -> Result<(), SetupError> {
+        self.revise_enrolment(|enrolment| enrolment.declaration = declaration)
+    }
+
     /// Opens the chain of manifests that this organization accepted.
     pub fn open_manifests(&self) -> Result<ManifestDirectory, SetupError> {
         Ok(ManifestDirectory::open(
@@ -195,7 +208,8 @@ impl Organization {
     /// version, which must list this organization.
     ///
     /// Anyone can create a self-consistent chain, so the first call needs `confirmed_hash`: the
-    /// hash of any of its versions, obtained over a channel other than the exchange.
+    /// hash of any of its versions, obtained over a channel other than the exchange. A member
+    /// also needs it to accept a version that weakens its privacy.
     pub fn accept_manifests(
         &self,
         exchange: &Exchange,
@@ -212,11 +226,47 @@ impl Organization {
             }
             _ => {}
         }
-        self.check_own_secrets(chain.last().expect("a chain is never empty").manifest())?;
+        let latest = chain.last().expect("a chain is never empty");
+        self.check_own_secrets(latest.manifest())?;
+        let accepted_version = accepted.find_latest_version()?;
+        let confirmed = chain.iter().rfind(|signed| {
+            Some(signed.hash()) == confirmed_hash || signed.manifest().version <= accepted_version
+        });
+        self.check_not_weakened(
+            latest,
+            confirmed
+                .expect("a version is confirmed or accepted")
+                .manifest(),
+        )?;
         for manifest in &chain {
             accepted.install(manifest)?;
         }
-        self.read_accepted_manifest()
+        let latest = self.read_accepted_manifest()?;
+        activate_staged_share(
+            &self.get_key_share_path(),
+            &latest.manifest().oprf.public_keys,
+        )?;
+        Ok(latest)
+    }
+
+    fn check_not_weakened(
+        &self,
+        latest: &SignedManifest,
+        confirmed: &Manifest,
+    ) -> Result<(), SetupError> {
+        let manifest = latest.manifest();
+        let Some(entry) = manifest.find_member(self.get_name()) else {
+            return Ok(());
+        };
+        let weakenings = manifest.list_weakenings(confirmed, entry.id);
+        if weakenings.is_empty() {
+            return Ok(());
+        }
+        Err(SetupError::UnconfirmedWeakening {
+            version: manifest.version,
+            hash: latest.hash(),
+            changes: weakenings.iter().map(ToString::to_string).collect(),
+        })
     }
 
     /// Checks that `manifest` lists this organization's keys, and that its secrets decrypt.

@@ -20,6 +20,7 @@ use crate::{
     Exchange, ManifestChanges, Organization, Prerequisite, SetupError,
     ceremony::{Roster, hash_roster, read_own_outcome},
     messages::get_message_path,
+    refresh::check_refresh,
 };
 
 const DRAFT_FILE: &str = "draft.json";
@@ -265,7 +266,12 @@ impl Proposal {
     ) -> Result<(), SetupError> {
         if self.previous.is_some() {
             let accepted = aggregator.accept_manifests(&self.exchange, None)?;
-            return Ok(manifest.check_succession(accepted.manifest())?);
+            let previous = accepted.manifest();
+            manifest.check_succession(previous)?;
+            if manifest.roster != previous.roster {
+                check_refresh(aggregator, &self.exchange, manifest, previous)?;
+            }
+            return Ok(());
         }
         if aggregator.open_manifests()?.find_latest_version()? > 0 {
             return Err(ConfigError::ConflictingManifest(1).into());

@@ -8,9 +8,11 @@ use std::{
 use nilhaven_config::{
     AggregatorConfig, AggregatorKeyFiles, CONFIG_FILE_NAME, ConfigError, HttpSection,
     MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig,
-    StoreSection, TlsFiles,
+    StoreSection, TlsFiles, activate_staged_share,
     files::{Access, Document, create_private_directory, replace_file},
+    get_staged_share_path,
 };
+use nilhaven_crypto::oprf::KeyShare;
 use nilhaven_manifest::{Manifest, NodeId, Role};
 use nilhaven_transport::certificates::issue_node_certificate;
 
@@ -192,11 +194,17 @@ impl Organization {
                     .write_to(&node_directory.join(paths.fingerprint_key))?;
             }
             NodeId::Aggregator { aggregator, .. } => {
+                activate_staged_share(&self.get_key_share_path(), &manifest.oprf.public_keys)?;
                 let share = self.read_key_share()?;
                 if share.aggregator() != aggregator || !share.matches(&manifest.oprf.public_keys) {
                     return Err(SetupError::WrongKeyShare);
                 }
-                share.write_to(&node_directory.join(AggregatorKeyFiles::default().key_share))?;
+                let path = node_directory.join(AggregatorKeyFiles::default().key_share);
+                share.write_to(&path)?;
+                if self.get_staged_share_path().exists() {
+                    KeyShare::read_from(&self.get_staged_share_path())?
+                        .write_to(&get_staged_share_path(&path))?;
+                }
             }
         }
         self.keys

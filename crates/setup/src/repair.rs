@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 use nilhaven_config::files::Document;
 use nilhaven_crypto::dkg::{self, DkgError, RepairDelta, RepairSigma};
-use nilhaven_manifest::{Manifest, SignedManifest, hash_value};
+use nilhaven_manifest::{SignedManifest, hash_value};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Exchange, Organization, SetupError,
+    changes::{find_aggregator, find_aggregators},
     messages::{Body, Channel},
 };
 
@@ -97,18 +98,6 @@ impl Repair {
     }
 }
 
-fn find_aggregator(manifest: &Manifest, name: &str) -> Result<u8, SetupError> {
-    let found = (0..)
-        .zip(&manifest.aggregators)
-        .find(|(_, entry)| entry.name == name);
-    found
-        .map(|(index, _)| index)
-        .ok_or_else(|| SetupError::NotListed {
-            name: name.to_owned(),
-            list: "the aggregators",
-        })
-}
-
 /// Publishes `target`'s signed request that the aggregators `helper_names` repair its share.
 pub fn request_repair(
     target: &Organization,
@@ -116,12 +105,7 @@ pub fn request_repair(
     helper_names: &[String],
 ) -> Result<(), SetupError> {
     let repair = Repair::open(target, exchange, target.get_name())?;
-    let find_helper = |name: &String| find_aggregator(repair.accepted.manifest(), name);
-    let mut helpers = helper_names
-        .iter()
-        .map(find_helper)
-        .collect::<Result<Vec<_>, _>>()?;
-    helpers.sort_unstable();
+    let helpers = find_aggregators(repair.accepted.manifest(), helper_names)?;
     repair.check_helpers(&helpers)?;
     let request = Request {
         helpers,

@@ -3,7 +3,8 @@
 use std::fmt::{self, Display};
 
 use nilhaven_manifest::{
-    Enrolment, Manifest, MemberId, Quotas, RoutingEntry, cohorts::count_tolerated_absences,
+    Declaration, Enrolment, Manifest, MemberId, Quotas, Role, RoutingEntry,
+    cohorts::count_tolerated_absences,
 };
 
 use crate::SetupError;
@@ -74,7 +75,23 @@ pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
             changes.push(format!("{name}: {old} -> {new}"));
         }
     }
+    if manifest.roster != previous.roster {
+        changes.push(format!("refreshed key shares: roster {}", manifest.roster));
+    }
+    if let Some(index) = manifest.find_replaced_aggregator(previous) {
+        let new = &manifest.aggregators[index];
+        changes.push(format!(
+            "replace aggregator {} with {}: fingerprint {}, addresses {}",
+            previous.aggregators[index].name,
+            new.name,
+            new.keys.format_fingerprint(),
+            new.addresses.join(" ")
+        ));
+    }
     list_member_changes(manifest, previous, &mut changes);
+    let old_holders = list_holders(previous);
+    let new_holders = list_holders(manifest).into_iter();
+    changes.extend(new_holders.filter(|line| !old_holders.contains(line)));
 
     let old_enrolments: Vec<_> = previous
         .list_enrolments()
@@ -128,8 +145,9 @@ fn list_member_changes(manifest: &Manifest, previous: &Manifest, changes: &mut V
         let (name, quotas) = (&new.name, format_quotas(new.quotas));
         let Some(old) = previous.get_member(new.id) else {
             changes.push(format!(
-                "add member {name}: fingerprint {}, quotas {quotas}",
-                new.keys.format_fingerprint()
+                "add member {name}: fingerprint {}, quotas {quotas}, {}",
+                new.keys.format_fingerprint(),
+                format_declaration(&new.declaration)
             ));
             continue;
         };
@@ -151,7 +169,47 @@ fn format_enrolment(enrolment: &Enrolment) -> String {
         format!("{} CA", enrolment.ca_certificates.len()),
     ];
     fields.extend(enrolment.addresses.iter().cloned());
+    if enrolment.role == Role::Member {
+        fields.push(format_declaration(&enrolment.declaration));
+    }
     format!("[{}]", fields.join(", "))
+}
+
+fn format_declaration(declaration: &Declaration) -> String {
+    let budget = declaration.compute_oprf_budget();
+    let mut text = format!(
+        "OPRF budget {} per day and {} for imports",
+        budget.per_day, budget.import_total
+    );
+    if let Some(capacity) = declaration.table_capacity {
+        text += &format!(", table capacity {capacity}");
+    }
+    if declaration.runs_aggregator {
+        text += ", runs an aggregator";
+    }
+    text
+}
+
+/// Returns one line for each member.
+fn list_holders(manifest: &Manifest) -> Vec<String> {
+    let format_names = |indices: &[usize]| {
+        let mut names: Vec<_> = indices
+            .iter()
+            .map(|&index| manifest.members[index].name.as_str())
+            .collect();
+        names.sort_unstable();
+        names.join("+")
+    };
+    (manifest.members.iter().zip(manifest.assign_holders()))
+        .map(|(entry, holders)| {
+            let name = &entry.name;
+            if holders.table.is_empty() {
+                return format!("holders of {name}: none");
+            }
+            let (table, key) = (format_names(&holders.table), format_names(&holders.key));
+            format!("holders of {name}: tables {table}, keys {key}")
+        })
+        .collect()
 }
 
 fn format_quotas(quotas: Quotas) -> String {
@@ -190,6 +248,7 @@ impl Display for Summary<'_> {
             count_tolerated_absences(&manifest.cohorts, manifest.min_responders).unwrap_or(0);
         writeln!(output, "consortium: {}", manifest.consortium)?;
         writeln!(output, "version: {}", manifest.version)?;
+        writeln!(output, "roster: {}", manifest.roster)?;
         writeln!(
             output,
             "min_responders: {} of {member_count} members",
@@ -238,10 +297,14 @@ impl Display for Summary<'_> {
                 (entry.keys.format_fingerprint(), format_quotas(entry.quotas));
             writeln!(
                 output,
-                "{:>5}  {:<20}  {fingerprint}  {quotas}",
-                entry.id, entry.name
+                "{:>5}  {:<20}  {fingerprint}  {quotas}, {}",
+                entry.id,
+                entry.name,
+                format_declaration(&entry.declaration)
             )?;
         }
-        Ok(())
+        list_holders(manifest)
+            .iter()
+            .try_for_each(|line| writeln!(output, "{line}"))
     }
 }

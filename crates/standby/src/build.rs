@@ -100,7 +100,7 @@ fn build_parts(
             return Err(BuildError::InvalidLevel);
         }
         if let Some(code) = codes[usize::from(change.base_level)][usize::from(change.level)] {
-            entries.push((change.token, key.compute_pad(change.token) ^ code as u64));
+            entries.push((change.token, key.compute_pad(change.token) ^ code));
         }
     }
     Ok(Parts {

@@ -23,7 +23,7 @@ pub struct Round1Secret {
 /// An aggregator's public commitment and proof of knowledge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Round1Package(round1::Package);
+pub struct Round1Package(pub(super) round1::Package);
 
 /// An aggregator's secret state between rounds 2 and 3.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct Round2Secret {
 /// A secret polynomial evaluation from one aggregator for one other.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Round2Package(round2::Package);
+pub struct Round2Package(pub(super) round2::Package);
 
 /// One aggregator's result of the ceremony.
 #[derive(Clone, Debug)]

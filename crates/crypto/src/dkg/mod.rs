@@ -1,4 +1,4 @@
-//! Distributed generation of the OPRF key, and repair of a lost share, on `frost-ristretto255`.
+//! Distributed generation of the OPRF key, and refresh and repair of its shares, on `frost-ristretto255`.
 //!
 //! Every aggregator runs [`run_round1`], [`run_round2`] and [`run_round3`]. Round 1 packages are
 //! broadcast. A round 2 package is secret and needs a confidential, authenticated channel to its
@@ -7,12 +7,14 @@
 
 mod ceremony;
 mod conversion;
+mod refresh;
 mod repair;
 
 pub use ceremony::{
     CeremonyOutput, Round1Package, Round1Secret, Round2Package, Round2Secret,
     compute_transcript_hash, run_local_ceremony, run_round1, run_round2, run_round3,
 };
+pub use refresh::Refresh;
 pub use repair::{
     RepairDelta, RepairSigma, create_repair_deltas, recover_share, sum_repair_deltas,
 };
@@ -20,7 +22,7 @@ pub use repair::{
 use crate::MAX_AGGREGATORS;
 use crate::oprf::OprfError;
 
-/// A step of key generation or share repair failed.
+/// A step of key generation, share refresh or share repair failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DkgError {
     /// The committee size or the aggregator index is out of range.
@@ -51,6 +53,14 @@ pub enum DkgError {
     )]
     InvalidHelpers {
         /// The smallest number of helpers.
+        threshold: u8,
+    },
+    /// The participant set of a refresh is invalid.
+    #[error(
+        "a refresh needs at least {threshold} aggregators of the committee, including this one"
+    )]
+    InvalidParticipants {
+        /// The smallest number of participants.
         threshold: u8,
     },
     /// A key share does not match the public keys.

@@ -13,6 +13,7 @@ mod manifest;
 mod node;
 mod organization;
 mod query;
+mod refresh;
 mod repair;
 mod report;
 mod status;
@@ -64,6 +65,9 @@ pub enum Command {
     /// Recover an aggregator's lost key share with the help of other aggregators.
     #[command(subcommand)]
     Repair(repair::RepairCommand),
+    /// Replace the aggregators' key shares, keeping the OPRF key and every token.
+    #[command(subcommand)]
+    Refresh(refresh::RefreshCommand),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -87,5 +91,6 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Manifest(command) => manifest::run_manifest(command),
         Command::Config(command) => config::run_config(command),
         Command::Repair(command) => repair::run_repair(command),
+        Command::Refresh(command) => refresh::run_refresh(command),
     }
 }

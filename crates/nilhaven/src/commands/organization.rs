@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use nilhaven_manifest::Role;
+use nilhaven_manifest::{Declaration, NamedHolders, Role};
 use nilhaven_setup::{Exchange, Organization, Profile};
 
 /// The private directory of the operator's organization.
@@ -64,6 +64,68 @@ pub enum RoleName {
     Aggregator,
 }
 
+/// What a member states about itself. An option that is not given keeps its value.
+#[derive(clap::Args)]
+pub struct DeclarationOptions {
+    /// The most identifiers that this member queries and reports in a day [default: 60000000]
+    #[arg(long, value_name = "COUNT")]
+    identifiers_per_day: Option<u64>,
+    /// The total number of identifiers in all of its imports [default: 250000000]
+    #[arg(long, value_name = "COUNT")]
+    import_identifiers: Option<u64>,
+    /// Size its standby tables for at least this many identifiers, which hides their growth
+    #[arg(long, value_name = "COUNT")]
+    table_capacity: Option<u64>,
+    /// Whether this organization also runs an aggregator; it is then nobody's holder
+    #[arg(long, value_name = "BOOL")]
+    runs_aggregator: Option<bool>,
+    /// The members that hold its tables, up to 4
+    #[arg(
+        long,
+        value_name = "NAME,..",
+        value_delimiter = ',',
+        requires = "key_holders"
+    )]
+    table_holders: Vec<String>,
+    /// The members that hold its tables' keys, up to 4
+    #[arg(
+        long,
+        value_name = "NAME,..",
+        value_delimiter = ',',
+        requires = "table_holders"
+    )]
+    key_holders: Vec<String>,
+    /// Use the holders that the manifest assigns, or none [default: assigned]
+    #[arg(long, conflicts_with = "table_holders")]
+    holders: Option<HolderChoice>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum HolderChoice {
+    Assigned,
+    None,
+}
+
+impl DeclarationOptions {
+    fn apply_to(self, previous: Declaration) -> Declaration {
+        Declaration {
+            identifiers_per_day: self.identifiers_per_day.or(previous.identifiers_per_day),
+            import_identifiers: self.import_identifiers.or(previous.import_identifiers),
+            table_capacity: self.table_capacity.or(previous.table_capacity),
+            runs_aggregator: self.runs_aggregator.unwrap_or(previous.runs_aggregator),
+            holders: match self.holders {
+                Some(HolderChoice::Assigned) => None,
+                Some(HolderChoice::None) => Some(NamedHolders::default()),
+                None if self.table_holders.is_empty() => previous.holders,
+                None => Some(NamedHolders {
+                    table: self.table_holders,
+                    key: self.key_holders,
+                }),
+            },
+        }
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum OrganizationCommand {
     /// Generate keys and a CA, and write the public enrolment to the exchange
@@ -86,6 +148,15 @@ pub enum OrganizationCommand {
             required_if_eq("role", "aggregator")
         )]
         addresses: Vec<String>,
+        #[command(flatten)]
+        declaration: DeclarationOptions,
+    },
+    /// Change a member's declared volumes or holders in the enrolment
+    Declare {
+        #[command(flatten)]
+        step: StepOptions,
+        #[command(flatten)]
+        declaration: DeclarationOptions,
     },
     /// Write the enrolment to the exchange again, and print its fingerprint
     Enrol(StepOptions),
@@ -113,6 +184,7 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
             name,
             role,
             addresses,
+            declaration,
         } => {
             let role = match role {
                 RoleName::Member => Role::Member,
@@ -123,10 +195,17 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
                 name,
                 role,
                 addresses,
+                declaration: declaration.apply_to(Declaration::default()),
             };
             Exchange::new(&step.exchange.exchange_directory).check_name_available(&profile.name)?;
             Organization::create(&step.organization.organization_directory, profile)?;
             publish_revision(&step, |_| Ok(()))
+        }
+        OrganizationCommand::Declare { step, declaration } => {
+            publish_revision(&step, |organization| {
+                let previous = organization.get_enrolment().declaration.clone();
+                organization.set_declaration(declaration.apply_to(previous))
+            })
         }
         OrganizationCommand::Enrol(step) => publish_revision(&step, |_| Ok(())),
         OrganizationCommand::Token(organization) => {

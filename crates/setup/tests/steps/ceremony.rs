@@ -12,6 +12,7 @@ use crate::{copy_directory, create_consortium, list_files};
 
 fn build_profile(name: &str) -> Profile {
     Profile {
+        declaration: Default::default(),
         consortium: "test".to_owned(),
         name: name.to_owned(),
         role: Role::Aggregator,

@@ -36,8 +36,9 @@ fn a_review_lists_exactly_the_requested_changes() {
     successor.verify_successor(&genesis).unwrap();
     let added_member = successor.manifest().find_member("new-member").unwrap();
     assert_eq!(added_member.id, MemberId(6));
+    let budget = "OPRF budget 2000000276480 per day and 2000000000000 for imports";
     let addition = format!(
-        "add member new-member: fingerprint {}, quotas 12000/48000/100000",
+        "add member new-member: fingerprint {}, quotas 12000/48000/100000, {budget}",
         added_member.keys.format_fingerprint()
     );
     assert_eq!(
@@ -49,7 +50,13 @@ fn a_review_lists_exactly_the_requested_changes() {
             "quotas of m00: 12000/48000/100000 -> 12000/48000/0",
             "new mask seeds of m01",
             &addition,
-            "update m04: [serial 1, 1 CA] -> [serial 2, 2 CA]",
+            "holders of m00: tables m01+m04+m05, keys m03+new-member",
+            "holders of m01: tables m00+m03+new-member, keys m04+m05",
+            "holders of m03: tables m00+m05+new-member, keys m01+m04",
+            "holders of m04: tables m01+m03+new-member, keys m00+m05",
+            "holders of m05: tables m01+m03+m04, keys m00+new-member",
+            "holders of new-member: tables m00+m04+m05, keys m01+m03",
+            &format!("update m04: [serial 1, 1 CA, {budget}] -> [serial 2, 2 CA, {budget}]"),
             "new sealing key",
             "new cohort m03+new-member",
         ]

@@ -4,6 +4,7 @@ mod ceremony;
 mod changes;
 mod format;
 mod nodes;
+mod refresh;
 mod repair;
 
 use std::{

@@ -19,7 +19,7 @@ pub struct DraftOptions {
     /// Remove members
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     remove: Vec<String>,
-    /// Take these organizations' revised enrolments (CAs, addresses) from the exchange
+    /// Take these organizations' revised enrolments (CAs, addresses, declarations) from the exchange
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     update: Vec<String>,
     /// Require new mask seeds from these members
@@ -28,6 +28,12 @@ pub struct DraftOptions {
     /// Require a new sealing key; --add and --remove imply it
     #[arg(long)]
     rotate_sealing_key: bool,
+    /// Switch to the key shares of the finished `nilhaven refresh`
+    #[arg(long)]
+    refresh_shares: bool,
+    /// Give the index of an aggregator that the refresh excluded to a newly enrolled one
+    #[arg(long, value_name = "OLD=NEW", value_parser = parse_replacement)]
+    replace_aggregator: Option<(String, String)>,
     /// k, the fewest members in a verdict [default for version 1: half]
     #[arg(long, value_name = "COUNT")]
     min_responders: Option<u16>,
@@ -63,6 +69,11 @@ pub struct DraftOptions {
     committees_from: Option<jiff::Timestamp>,
 }
 
+fn parse_replacement(text: &str) -> Result<(String, String), &'static str> {
+    let (old_name, new_name) = text.split_once('=').ok_or("expected OLD=NEW")?;
+    Ok((old_name.to_owned(), new_name.to_owned()))
+}
+
 pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
     let add_routing = match options.committees.zip(options.committees_from) {
         Some((committee_count, start)) => Some(RoutingEntry {
@@ -78,6 +89,8 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
         update_enrolments: options.update,
         rotate_seeds: options.rotate_seeds,
         rotate_sealing_key: options.rotate_sealing_key,
+        refresh_shares: options.refresh_shares,
+        replace_aggregator: options.replace_aggregator,
         min_responders: options.min_responders,
         cohort_size: options.cohort_size,
         known_fraud_score_sum: options.known_fraud_score_sum,

@@ -42,7 +42,8 @@ pub enum ManifestCommand {
     Accept {
         #[command(flatten)]
         step: StepOptions,
-        /// A manifest hash, confirmed outside the exchange; required the first time
+        /// A manifest hash, confirmed outside the exchange; required the first time, and for a
+        /// version that weakens this member's privacy
         #[arg(long, value_parser = parse_hash)]
         hash: Option<Hash>,
     },
