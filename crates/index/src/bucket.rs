@@ -56,6 +56,11 @@ impl Bucket {
         Entry::new(key, Features::from_bits(self.values[slot].load(Relaxed)))
     }
 
+    /// Calls [`Bucket::read_slot`] for each slot.
+    pub fn iter_slots(&self) -> impl Iterator<Item = Entry> {
+        (0..SLOTS_PER_BUCKET).map(|slot| self.read_slot(slot))
+    }
+
     /// Returns a mask of the empty slots.
     pub fn find_empty_slots(&self) -> u32 {
         (0..SLOTS_PER_BUCKET).fold(0, |mask, slot| {

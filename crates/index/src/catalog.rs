@@ -12,7 +12,9 @@ use crate::IndexError;
 use crate::entry::{ENTRY_BYTES, SHARD_COUNT};
 
 /// Version of the checkpoint directory and of the snapshot stream.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// Version 1 differs only in bits of the features that version 2 ignores.
+const MIN_FORMAT_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 8] = b"NHINDEX\0";
 const CATALOG_FILE_NAME: &str = "catalog";
@@ -116,7 +118,7 @@ impl Catalog {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or_else(|| create_error("invalid catalog magic number"))?;
         let version = u32::from_le_bytes(*version);
-        if version != FORMAT_VERSION {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(IndexError::UnsupportedVersion { version });
         }
         postcard::from_bytes_exact::<Self>(body)

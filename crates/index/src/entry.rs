@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::{Token, TokenHash};
 
 use crate::Features;
 use crate::bucket::BUCKETS_PER_PAGE;
@@ -13,19 +13,24 @@ pub(crate) const SHARD_COUNT: usize = 1 << SHARD_BITS;
 /// Encoded size of an [`Entry`].
 pub(crate) const ENTRY_BYTES: usize = 20;
 
-/// A 96-bit hash of a token, most significant word first.
+/// A [`TokenHash`] in machine words, most significant first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Key([u32; 3]);
 
 impl Key {
-    /// Permutes the token and keeps 96 bits. OPRF outputs are uniform already; the permutation
-    /// makes structured tokens, such as counters, uniform too. It is part of the disk format.
     pub fn from_token(token: &Token) -> Self {
-        let bits = u128::from_le_bytes(token.0);
-        let (left, right) = ((bits >> 64) as u64, bits as u64);
-        let high = mix_bits(left ^ mix_bits(right));
-        let low = mix_bits(right ^ high);
-        Self::from_parts(high, low as u32)
+        let (high, low) = token.to_hash().to_parts();
+        Self::from_parts(high, low)
+    }
+
+    pub fn to_hash(self) -> TokenHash {
+        let (high, low) = self.to_parts();
+        TokenHash::from_parts(high, low)
+    }
+
+    /// Returns the 32 high bits.
+    pub fn get_prefix(self) -> u32 {
+        self.0[0]
     }
 
     pub fn from_parts(high: u64, low: u32) -> Self {
@@ -53,15 +58,13 @@ impl Key {
     }
 
     pub fn get_shard(self) -> usize {
-        (self.0[0] >> (32 - SHARD_BITS)) as usize
+        select_shard(self.get_prefix())
     }
 }
 
-/// The SplitMix64 finalizer, a permutation of `u64`.
-fn mix_bits(value: u64) -> u64 {
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
+/// Returns the shard of the keys whose 32 high bits are `prefix`.
+pub(crate) fn select_shard(prefix: u32) -> usize {
+    (prefix >> (32 - SHARD_BITS)) as usize
 }
 
 /// A key with its features. An entry without features is a deletion, or an empty slot.

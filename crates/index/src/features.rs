@@ -15,11 +15,14 @@ pub const MAX_AMOUNT_DIGITS: u8 = 15;
 const SECONDS_PER_DAY: i64 = 86_400;
 const CATEGORY_BITS: u8 = (1 << CATEGORY_COUNT) - 1;
 
-// Bits 0-4: report count. 5-11: categories. 12-15: amount digits. 16-31: day. 32-63: store time.
+// Bits 0-4: report count. 5-11: categories. 12-15: amount digits. 16-31: day.
+// 61-63: service level. Format version 1 had a save time in bits 32-60, which readers ignore.
 const CATEGORY_SHIFT: u32 = 5;
 const AMOUNT_SHIFT: u32 = 12;
 const DAY_SHIFT: u32 = 16;
-const SAVED_AT_SHIFT: u32 = 32;
+const SERVICE_LEVEL_SHIFT: u32 = 61;
+const REPORT_BITS: u64 = u32::MAX as u64;
+const USED_BITS: u64 = REPORT_BITS | u64::MAX << SERVICE_LEVEL_SHIFT;
 
 /// Summary of one or more reports, packed in 8 bytes. `Option<Features>` is 8 bytes too.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,18 +38,17 @@ impl Features {
         category_index: u8,
         confirmed_unix_s: i64,
         amount_minor: Option<u64>,
-        saved_at_s: u32,
     ) -> Self {
         let day = (confirmed_unix_s / SECONDS_PER_DAY).clamp(0, i64::from(u16::MAX)) as u16;
         let digits = amount_minor
             .and_then(u64::checked_ilog10)
             .map_or(0, |log| log as u8 + 1);
         let category_mask = 1 << category_index.min(CATEGORY_COUNT as u8 - 1);
-        Self::from_parts(1, category_mask, digits, day, saved_at_s)
+        Self::from_parts(1, category_mask, digits, day)
     }
 
     /// Summarizes the reports of both operands. Commutative and associative, but not idempotent:
-    /// the report counts are added.
+    /// the report counts are added. The result has no service level.
     #[must_use]
     pub fn merge(self, other: Self) -> Self {
         Self::from_parts(
@@ -54,7 +56,6 @@ impl Features {
             self.category_mask() | other.category_mask(),
             self.amount_digits().max(other.amount_digits()),
             self.confirmed_unix_day().max(other.confirmed_unix_day()),
-            self.saved_at_s().max(other.saved_at_s()),
         )
     }
 
@@ -78,9 +79,16 @@ impl Features {
         (self.0.get() >> DAY_SHIFT) as u16
     }
 
-    /// Store time, in seconds, at which the newest report was saved.
-    pub fn saved_at_s(self) -> u32 {
-        (self.0.get() >> SAVED_AT_SHIFT) as u32
+    /// The level that the member's scoring service last returned, or 0 if it has returned none.
+    pub fn service_level(self) -> u8 {
+        (self.0.get() >> SERVICE_LEVEL_SHIFT) as u8
+    }
+
+    /// Returns a copy whose [`Features::service_level`] is the low three bits of `level`.
+    #[must_use]
+    pub fn with_service_level(self, level: u8) -> Self {
+        let bits = self.0.get() & REPORT_BITS | u64::from(level) << SERVICE_LEVEL_SHIFT;
+        Self::from_bits(bits).unwrap_or(self)
     }
 
     /// Returns the packed form, which is never 0.
@@ -90,7 +98,7 @@ impl Features {
 
     /// Inverse of [`Features::to_bits`]; 0 gives `None`.
     pub fn from_bits(bits: u64) -> Option<Self> {
-        NonZeroU64::new(bits).map(Self)
+        NonZeroU64::new(bits & USED_BITS).map(Self)
     }
 
     /// Inverse of the getters. `report_count` and `amount_digits` saturate, and a `report_count`
@@ -100,13 +108,11 @@ impl Features {
         category_mask: u8,
         amount_digits: u8,
         confirmed_unix_day: u16,
-        saved_at_s: u32,
     ) -> Self {
         let bits = u64::from(report_count.clamp(1, MAX_REPORT_COUNT))
             | u64::from(category_mask & CATEGORY_BITS) << CATEGORY_SHIFT
             | u64::from(amount_digits.min(MAX_AMOUNT_DIGITS)) << AMOUNT_SHIFT
-            | u64::from(confirmed_unix_day) << DAY_SHIFT
-            | u64::from(saved_at_s) << SAVED_AT_SHIFT;
+            | u64::from(confirmed_unix_day) << DAY_SHIFT;
         Self::from_bits(bits).expect("report_count is at least 1")
     }
 }

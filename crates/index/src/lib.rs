@@ -1,7 +1,6 @@
 //! The in-memory index from [`Token`] to [`Features`], with incremental checkpoints.
 //!
-//! The index keeps a 96-bit hash of each token, so it cannot list its tokens. Among 2 billion
-//! entries a lookup matches falsely with probability 2.5e-20.
+//! The index keeps only the [`TokenHash`] of each token.
 
 mod bucket;
 mod catalog;
@@ -16,11 +15,12 @@ mod table;
 mod tables;
 mod worker;
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::{Token, TokenHash};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
@@ -137,6 +137,17 @@ impl Index {
         let mut output = [None];
         self.lookup_all(std::slice::from_ref(token), &mut output);
         output[0]
+    }
+
+    /// Visits each entry whose hash starts with 32 bits in `prefixes`, once and in no order. An
+    /// entry that is updated during the call has its old or its new value. Updates wait for the
+    /// scan of at most 1/64 of the index; lookups do not wait.
+    pub fn scan_prefixes(
+        &self,
+        prefixes: RangeInclusive<u32>,
+        visit: impl FnMut(TokenHash, Features),
+    ) {
+        self.tables.scan_prefixes(prefixes, visit);
     }
 
     /// Makes the current state durable in the background, by appending the updates since the last

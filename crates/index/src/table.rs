@@ -130,13 +130,16 @@ impl Table {
         let mut entries =
             Vec::with_capacity(range.len().min(COPY_BLOCK_BUCKETS) * SLOTS_PER_BUCKET);
         for buckets in self.buckets[range].chunks(COPY_BLOCK_BUCKETS) {
-            let slots = buckets
-                .iter()
-                .flat_map(|bucket| (0..SLOTS_PER_BUCKET).map(|slot| bucket.read_slot(slot)));
+            let slots = buckets.iter().flat_map(Bucket::iter_slots);
             entries.clear();
             entries.extend(slots.filter(|entry| entry.get_features().is_some()));
             target.insert_entries(&entries);
         }
+    }
+
+    /// Returns every slot, empty ones included. The caller must exclude the writer.
+    pub fn iter_slots(&self) -> impl Iterator<Item = Entry> {
+        self.buckets.iter().flat_map(Bucket::iter_slots)
     }
 
     pub fn get_bucket_array(&self) -> &BucketArray {

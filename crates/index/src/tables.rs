@@ -1,15 +1,16 @@
 //! The set of shards. A shard is resized by building a copy and swapping one pointer.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
 
 use arc_swap::ArcSwap;
-use nilhaven_crypto::Token;
-use parking_lot::Mutex;
+use nilhaven_crypto::{Token, TokenHash};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::Features;
 use crate::bucket::{BucketArray, find_features};
-use crate::entry::{Entry, Key, SHARD_COUNT};
+use crate::entry::{Entry, Key, SHARD_COUNT, select_shard};
 use crate::resize::Resize;
 use crate::table::{PREFETCH_DISTANCE, Table};
 
@@ -87,6 +88,26 @@ impl Tables {
             for (output, (buckets, key)) in output.iter_mut().zip(lookups.iter().flatten()) {
                 *output = find_features(*buckets, *key);
             }
+        }
+    }
+
+    pub fn scan_prefixes(
+        &self,
+        prefixes: RangeInclusive<u32>,
+        mut visit: impl FnMut(TokenHash, Features),
+    ) {
+        for shard in select_shard(*prefixes.start())..=select_shard(*prefixes.end()) {
+            // A writer could move an entry to a bucket that the scan has passed.
+            let writer = self.resize.lock();
+            self.shards.load().tables[shard]
+                .iter_slots()
+                .filter(|entry| prefixes.contains(&entry.key.get_prefix()))
+                .for_each(|entry| {
+                    if let Some(features) = entry.get_features() {
+                        visit(entry.key.to_hash(), features);
+                    }
+                });
+            MutexGuard::unlock_fair(writer);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The deterministic scorers.
 
 use nilhaven_index::{CATEGORY_COUNT, Features, MAX_AMOUNT_DIGITS};
+use serde::{Deserialize, Serialize};
 
 use crate::{Level, ScorerConfig, ScorerConfigError, Thresholds};
 
@@ -12,19 +13,19 @@ pub fn convert_to_unix_day(unix_ms: u64) -> u32 {
 }
 
 /// The feature that a scorer reads, as a number that does not decrease when its raw score rises.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Input {
     ReportCount,
     /// The age of the latest confirmation in days, negated.
     NegatedAge,
-    /// The sum of weights for each category mask.
-    CategoryWeight(Box<[f64; 1 << CATEGORY_COUNT]>),
+    /// The sum of these weights over the reported categories.
+    CategoryWeight([f64; CATEGORY_COUNT]),
     AmountDigits,
 }
 
 /// A pure function from features to a level. The thresholds are converted once to the unit of the
 /// stored feature, so scoring is three comparisons and takes the same time for every input.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BuiltInScorer {
     input: Input,
     thresholds: Thresholds,
@@ -46,16 +47,7 @@ impl BuiltInScorer {
             ScorerConfig::CategoryWeights {
                 weights,
                 thresholds,
-            } => {
-                let weights = weights.to_array();
-                let sums = std::array::from_fn(|mask| {
-                    (0..CATEGORY_COUNT)
-                        .filter(|index| mask >> index & 1 == 1)
-                        .map(|index| weights[index])
-                        .sum()
-                });
-                (Input::CategoryWeight(Box::new(sums)), thresholds)
-            }
+            } => (Input::CategoryWeight(weights.to_array()), thresholds),
             ScorerConfig::Amount { thresholds } => {
                 (Input::AmountDigits, thresholds.map(find_min_digits))
             }
@@ -70,13 +62,16 @@ impl BuiltInScorer {
     }
 
     /// Returns a level from 1 to 4. A confirmation after `today_unix_day` has age 0.
+    #[inline]
     pub fn score(&self, features: &Features, today_unix_day: u32) -> Level {
         let value = match &self.input {
             Input::ReportCount => f64::from(features.report_count()),
             Input::NegatedAge => {
                 -f64::from(today_unix_day.saturating_sub(features.confirmed_unix_day().into()))
             }
-            Input::CategoryWeight(sums) => sums[usize::from(features.category_mask())],
+            Input::CategoryWeight(weights) => (0..CATEGORY_COUNT)
+                .map(|index| weights[index] * f64::from(features.category_mask() >> index & 1))
+                .sum(),
             Input::AmountDigits => f64::from(features.amount_digits()),
         };
         Level(
@@ -99,17 +94,24 @@ impl BuiltInScorer {
         features: &[Option<Features>],
         today_unix_day: u32,
     ) -> impl Iterator<Item = Level> {
-        let placeholder = Features::from_report(0, 0, None, 0);
-        let score_one = move |features: &Option<Features>| {
-            let is_match = features.is_some();
-            let input = std::hint::select_unpredictable(is_match, *features, Some(placeholder));
-            // `black_box` keeps the compiler from skipping the computation for a miss.
-            let level =
-                std::hint::black_box(self.score(&input.unwrap_or(placeholder), today_unix_day));
-            Level(level.0 * u8::from(is_match))
-        };
-        features.iter().map(score_one)
+        features.iter().map(move |features| {
+            score_in_constant_time(*features, |features| self.score(&features, today_unix_day))
+        })
     }
+}
+
+/// Returns `score(features)`, or level 0 for `None` after the same work.
+#[inline]
+pub(crate) fn score_in_constant_time(
+    features: Option<Features>,
+    score: impl FnOnce(Features) -> Level,
+) -> Level {
+    let placeholder = Features::from_parts(1, 0, 0, 0);
+    let is_match = features.is_some();
+    let input = std::hint::select_unpredictable(is_match, features, Some(placeholder));
+    // `black_box` keeps the compiler from skipping the computation for a miss.
+    let level = std::hint::black_box(score(input.unwrap_or(placeholder)));
+    Level(level.0 * u8::from(is_match))
 }
 
 /// Returns the fewest digits for which every amount is at least `amount_minor`.

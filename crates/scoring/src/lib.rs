@@ -5,6 +5,7 @@ mod config;
 mod injection;
 mod level;
 mod service;
+mod settings;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -21,6 +22,7 @@ pub use crate::injection::{DelaySampler, ScoringInjection};
 pub use crate::level::Level;
 use crate::service::ServiceScorer;
 pub use crate::service::{ScoringError, ServiceConfig, messages};
+pub use crate::settings::ScorerSettings;
 
 /// Mean time by which `tokio::time::sleep` overshoots: it rounds both the deadline and the
 /// `epoll_wait` timeout up to a millisecond. Measured in journal/scoring.md.

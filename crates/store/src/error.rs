@@ -22,6 +22,9 @@ pub enum StoreError {
     /// `StoreConfig` is inconsistent.
     #[error("invalid store configuration: {0}")]
     InvalidConfig(String),
+    /// The `[scorer]` table is invalid.
+    #[error(transparent)]
+    Scorer(#[from] nilhaven_scoring::ScorerConfigError),
     /// The data directory cannot be used.
     #[error("cannot use data directory {path}: {source}")]
     DataDirectory {
@@ -71,6 +74,9 @@ pub enum Unavailability {
     /// The store has been shut down.
     #[error("the store has been shut down")]
     Stopped,
+    /// The write is durable, but standby answers might not include it yet.
+    #[error("the write is saved, but a majority of aggregators has not confirmed its publication")]
+    Unpublished,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

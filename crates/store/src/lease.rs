@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
 
 use crate::clock::get_boot_time_ms;
 use crate::error::{Stale, Unavailability};
-use crate::network::messages::{ReadIndex, Request};
+use crate::network::messages::Request;
 use crate::node::Node;
+use crate::raft_types::LogId;
 use crate::replica::Replica;
 use crate::storage::state::State;
 
@@ -38,13 +39,13 @@ impl Grant {
 
 #[derive(Default)]
 pub(crate) struct Lease {
-    grant: RwLock<Option<Grant>>,
+    grant: ArcSwapOption<Grant>,
 }
 
 impl Lease {
     /// Runs `read` on the state if the lease is valid.
     pub(crate) fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Result<T, Stale> {
-        match &*self.grant.read() {
+        match &*self.grant.load() {
             Some(grant) if grant.get_age_ms() < LEASE_DURATION.as_millis() as u64 => {
                 Ok(read(&grant.state))
             }
@@ -53,20 +54,29 @@ impl Lease {
     }
 
     pub(crate) fn get_age_ms(&self) -> Option<u64> {
-        self.grant.read().as_ref().map(Grant::get_age_ms)
+        self.grant.load().as_deref().map(Grant::get_age_ms)
     }
 
     pub(crate) fn revoke(&self) {
-        let previous = self.grant.write().take();
-        drop(previous);
+        if let Some(previous) = self.grant.swap(None) {
+            drop_after_readers(previous);
+        }
     }
 
     fn extend(&self, grant: Grant) {
-        let previous = self.grant.write().replace(grant);
+        let state = Arc::as_ptr(&grant.state);
+        let previous = self.grant.swap(Some(Arc::new(grant)));
         // After a snapshot, dropping the last reference closes and deletes the superseded state.
-        if let Some(state) = previous.and_then(|previous| Arc::into_inner(previous.state)) {
-            tokio::task::spawn_blocking(move || drop(state));
+        if let Some(previous) = previous.filter(|previous| Arc::as_ptr(&previous.state) != state) {
+            tokio::task::spawn_blocking(move || drop_after_readers(previous));
         }
+    }
+}
+
+/// Outlives the lookups in progress, so that none of them closes a database.
+fn drop_after_readers(grant: Arc<Grant>) {
+    while Arc::strong_count(&grant) > 1 {
+        std::thread::yield_now();
     }
 }
 
@@ -77,17 +87,11 @@ pub(crate) async fn read_current_state(
     is_urgent: bool,
 ) -> Result<Arc<State>, Unavailability> {
     let request = Request::ReadIndex { is_urgent };
-    let read_index: ReadIndex = replica
+    let read_index: LogId = replica
         .call_leader(|leader| node.links.call(leader, request, READ_INDEX_TIMEOUT))
         .await?;
     replica.record_leader_contact();
-    if !replica.raft.is_leader() {
-        node.clock.set_time_ms(read_index.store_time_ms);
-    }
-    let applied = replica
-        .storage
-        .machine
-        .wait_until_applied(read_index.log_id);
+    let applied = replica.storage.machine.wait_until_applied(read_index);
     tokio::time::timeout(LEASE_DURATION, applied)
         .await
         .map_err(|_| Unavailability::Recovering)

@@ -16,10 +16,12 @@ mod maintenance;
 mod network;
 mod node;
 mod pacing;
+mod publishing;
 mod raft_types;
 mod recovery;
 mod replica;
 mod report;
+mod scorer_agreement;
 mod status;
 mod storage;
 mod store;
@@ -32,10 +34,13 @@ pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
 pub use lease::LEASE_DURATION;
 pub use node::UnixClock;
+pub use publishing::{Changes, ShardScan, WriteGate};
+pub use raft_types::LogPosition;
 pub use report::{
     MAX_IDENTIFIERS_PER_REPORT, MAX_REPORT_ID_BYTES, ReportRecord, ReportState, RetractOutcome,
     SaveOutcome, StoredReport,
 };
 pub use status::{Role, StoreStatus};
 pub use storage::initial::{Filler, build_initial_state, copy_initial_state};
+pub use storage::shards::{BUCKET_COUNT, ShardLabel};
 pub use store::{MAX_EXPORT_PAGE_SIZE, Store};

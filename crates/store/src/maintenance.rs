@@ -12,8 +12,6 @@ use crate::replica::Replica;
 
 const LEADER_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
-/// An idle leader logs its store time this often, which bounds what a group restart rewinds.
-const CLOCK_ENTRY_INTERVAL_MS: u64 = 60_000;
 /// While a learner catches up, the log may grow to this multiple of `retained_log_bytes`, so that
 /// the entries after its snapshot are still there when it has installed it.
 const CATCH_UP_RETENTION_FACTOR: u64 = 16;
@@ -37,7 +35,7 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
             }
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
-                log_clocks(node, replica).await;
+                log_clock(node, replica).await;
             }
         };
         let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;
@@ -51,15 +49,14 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
     }
 }
 
-/// Commits empty commands while expiry is due or the logged store time is old.
-async fn log_clocks(node: &Node, replica: &Replica) {
+/// Commits empty commands while expiry is due or the logged day is outdated.
+async fn log_clock(node: &Node, replica: &Replica) {
     loop {
         let command = replica.create_command(node, Arc::default());
         let is_needed = replica.storage.machine.inspect_progress(|progress| {
-            command.store_time_ms >= progress.store_time_ms + CLOCK_ENTRY_INTERVAL_MS
-                || command
-                    .unix_time_ms
-                    .is_some_and(|unix_time_ms| progress.is_expiry_due(unix_time_ms))
+            command.unix_time_ms.is_some_and(|time_ms| {
+                progress.is_expiry_due(time_ms) || progress.is_day_outdated(time_ms)
+            })
         });
         // Without the lease check, an isolated leader would add an entry on every pass.
         if !is_needed

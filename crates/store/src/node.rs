@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
+use nilhaven_scoring::ScorerSettings;
 use parking_lot::RwLock;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::clock::StoreClock;
 use crate::config::StoreOptions;
 use crate::error::Unavailability;
 use crate::lease::Lease;
 use crate::network::links::Links;
-use crate::raft_types::RaftId;
+use crate::publishing::WriteGate;
+use crate::raft_types::{LogPosition, RaftId};
 use crate::recovery::rules;
 use crate::replica::Replica;
 use crate::status::{Role, StoreStatus};
@@ -22,6 +23,8 @@ use crate::storage::directory::DataDirectory;
 use crate::supervisor::Control;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// Covers a change of leader and the withdrawal of a publisher that is behind.
+pub(crate) const GATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the Unix time in milliseconds, or `None` if it is not known.
 pub type UnixClock = Arc<dyn Fn() -> Option<u64> + Send + Sync>;
@@ -36,7 +39,9 @@ pub(crate) struct Node {
     pub lease: Lease,
     /// Notified when the lease could not be renewed.
     pub renewal_failures: Notify,
-    pub clock: StoreClock,
+    /// The scorer in this node's configuration, which may differ from the replicated one.
+    pub scorer: ScorerSettings,
+    pub write_gate: RwLock<Option<WriteGate>>,
     pub unix_clock: RwLock<UnixClock>,
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,
@@ -64,8 +69,22 @@ impl Node {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.lease.read_state(|_| ()).is_ok()
+        self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
             && self.get_replica().is_ok_and(|replica| replica.is_voter())
+    }
+
+    pub(crate) async fn wait_for_gate(
+        &self,
+        position: LogPosition,
+        is_import: bool,
+    ) -> Result<(), Unavailability> {
+        let Some(gate) = self.write_gate.read().clone() else {
+            return Ok(());
+        };
+        match tokio::time::timeout(GATE_TIMEOUT, gate(position, is_import)).await {
+            Ok(true) => Ok(()),
+            _ => Err(Unavailability::Unpublished),
+        }
     }
 
     /// Sends a step of group recovery to the supervisor, which refuses it by dropping the sender.

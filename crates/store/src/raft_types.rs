@@ -1,13 +1,16 @@
 //! The types that the store plugs into `openraft`.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
+use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::machine::StateMachine;
+use crate::storage::shards::{BuildId, ShardLabel};
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -70,10 +73,40 @@ pub(crate) fn create_log_id(term: u64, leader: RaftId, index: u64) -> LogId {
     )
 }
 
-/// The payload of one log entry: a batch of operations and the leader's clocks.
+/// The position of a log entry, totally ordered across leaders, generations and restores.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    /// Starts at 0, and is raised by [`crate::Store::advance_past`].
+    pub epoch: u64,
+    /// The Raft term, whose upper half is the generation.
+    pub term: u64,
+    /// The leader's Raft ID. One term can have several leaders, in ascending order of ID.
+    pub leader: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+impl LogPosition {
+    pub(crate) fn new(epoch: u64, log_id: LogId) -> Self {
+        Self {
+            epoch,
+            term: log_id.leader_id.term,
+            leader: log_id.leader_id.node_id.0,
+            index: log_id.index,
+        }
+    }
+
+    /// Returns whether one leader wrote both entries, in one term.
+    pub fn has_same_leader(self, other: Self) -> bool {
+        (self.term, self.leader) == (other.term, other.leader)
+    }
+}
+
+/// The payload of one log entry: a batch of operations and the leader's clock.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Command {
-    pub store_time_ms: u64,
     /// The expiry cursor moves towards this time after the operations. `None` if the leader does not know the time.
     pub unix_time_ms: Option<i64>,
     pub operations: Arc<Vec<Operation>>,
@@ -95,7 +128,11 @@ impl fmt::Debug for Command {
 pub(crate) enum Operation {
     Save(StoredReport),
     Retract { report_id: String },
-    SetFreshStart(Option<u32>),
+    SetScorer(ScorerSettings),
+    RaiseEpoch(u64),
+    BeginShard { id: BuildId, buckets: Range<u16> },
+    CommitShard { id: BuildId, label: ShardLabel },
+    DiscardShards,
 }
 
 impl Operation {
@@ -103,7 +140,7 @@ impl Operation {
         match self {
             Self::Save(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
-            Self::SetFreshStart(_) => 8,
+            _ => 128,
         }
     }
 }
@@ -113,5 +150,6 @@ impl Operation {
 pub(crate) enum Outcome {
     Save(SaveOutcome),
     Retract(RetractOutcome),
-    SetFreshStart,
+    /// Whether any other operation is in effect.
+    Applied(bool),
 }

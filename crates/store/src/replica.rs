@@ -13,12 +13,13 @@ use tokio::time::Instant;
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
 use crate::lease::LEASE_DURATION;
-use crate::network::messages::ReadIndex;
 use crate::network::raft_client::RaftClient;
 use crate::network::transfer::SnapshotReceiver;
 use crate::node::Node;
 use crate::pacing::CommitPacer;
-use crate::raft_types::{Command, Membership, Operation, Outcome, Raft, RaftId, Types};
+use crate::raft_types::{
+    Command, LogId, LogPosition, Membership, Operation, Outcome, Raft, RaftId, Types,
+};
 use crate::recovery::rules;
 use crate::storage::Storage;
 
@@ -188,9 +189,8 @@ impl Replica {
     /// Confirms leadership with a quorum, in a heartbeat round that starts after this call.
     pub(crate) async fn get_read_index_as_leader(
         &self,
-        node: &Node,
         is_urgent: bool,
-    ) -> Result<ReadIndex, Unavailability> {
+    ) -> Result<LogId, Unavailability> {
         let option = LinearizerOption::new(Some(Duration::ZERO), is_urgent);
         let linearizer = self
             .raft
@@ -202,10 +202,24 @@ impl Replica {
         tokio::time::timeout(LEASE_DURATION, applied)
             .await
             .map_err(|_| Unavailability::Timeout)?;
-        Ok(ReadIndex {
-            log_id,
-            store_time_ms: self.get_store_time_as_leader(node),
-        })
+        Ok(log_id)
+    }
+
+    /// Commits one operation on a majority, for the leader's own tasks. No client is told of it,
+    /// so it needs no third copy. Returns whether it is in effect.
+    pub(crate) async fn commit_operation(
+        &self,
+        node: &Node,
+        operation: Operation,
+    ) -> Result<bool, Unavailability> {
+        let write = self
+            .raft
+            .client_write(self.create_command(node, Arc::new(vec![operation])));
+        let response = tokio::time::timeout(node.get_request_timeout(), write)
+            .await
+            .map_err(|_| Unavailability::Timeout)?
+            .map_err(|_| Unavailability::NoLeader)?;
+        Ok(response.data == [Outcome::Applied(true)])
     }
 
     /// Commits `operations` and waits until enough machines hold them durably.
@@ -213,7 +227,7 @@ impl Replica {
         &self,
         node: &Node,
         operations: Arc<Vec<Operation>>,
-    ) -> Result<Vec<Outcome>, Unavailability> {
+    ) -> Result<(LogPosition, Vec<Outcome>), Unavailability> {
         let required = rules::get_required_copy_count(node.group.len());
         let too_few_copies = Unavailability::TooFewCopies {
             required: required as u8,
@@ -242,6 +256,11 @@ impl Replica {
                 .client_write(self.create_command(node, operations))
                 .await
                 .map_err(|_| Unavailability::NoLeader)?;
+            let epoch = self
+                .storage
+                .machine
+                .inspect_progress(|progress| progress.epoch);
+            let position = LogPosition::new(epoch, response.log_id);
             // With three nodes, a commit needs only two. The leader's own position in
             // `replication` is its last synced entry, like a follower's.
             let count_copies = |metrics: &RaftMetrics<Types>| {
@@ -255,7 +274,9 @@ impl Replica {
             let mut metrics = self.raft.metrics();
             loop {
                 match &*metrics.borrow_watched() {
-                    current if count_copies(current) >= required => return Ok(response.data),
+                    current if count_copies(current) >= required => {
+                        return Ok((position, response.data));
+                    }
                     current if current.replication.is_none() => {
                         return Err(Unavailability::NoLeader);
                     }
@@ -274,17 +295,8 @@ impl Replica {
 
     pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {
         Command {
-            store_time_ms: self.get_store_time_as_leader(node),
             unix_time_ms: node.get_unix_time_ms(),
             operations,
         }
-    }
-
-    fn get_store_time_as_leader(&self, node: &Node) -> u64 {
-        node.clock.advance_to_ms(
-            self.storage
-                .machine
-                .inspect_progress(|progress| progress.store_time_ms),
-        )
     }
 }

@@ -80,13 +80,12 @@ impl<'de> Deserialize<'de> for StoredReport {
 
 impl StoredReport {
     /// Returns what this report contributes to the features of each of its tokens.
-    pub fn to_features(&self, saved_at_s: u32) -> Features {
+    pub fn to_features(&self) -> Features {
         let confirmed_unix_s = self.content.confirmed_at_ms.div_euclid(1000);
         Features::from_report(
             self.content.category.to_index(),
             confirmed_unix_s,
             self.content.amount_minor,
-            saved_at_s,
         )
     }
 

@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use nilhaven_crypto::Token;
-use nilhaven_index::Features;
 use nilhaven_manifest::NodeId;
-use nilhaven_scoring::{BuiltInScorer, convert_to_unix_day};
+use nilhaven_scoring::ScorerSettings;
 use nilhaven_transport::Trust;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::clock::{StoreClock, convert_to_seconds};
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
 use crate::lease::{Lease, read_current_state};
@@ -51,13 +49,12 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// the last clone stops it as a crash would; [`Store::shutdown`] hands over leadership first.
 #[derive(Clone)]
 pub struct Store {
-    inner: Arc<Inner>,
+    pub(crate) inner: Arc<Inner>,
 }
 
-struct Inner {
-    node: Arc<Node>,
-    scorer: Option<BuiltInScorer>,
-    runtime: Handle,
+pub(crate) struct Inner {
+    pub node: Arc<Node>,
+    pub runtime: Handle,
     live_writes: WriteQueue,
     imports: WriteQueue,
     read_permits: Semaphore,
@@ -101,7 +98,7 @@ impl Store {
             .map(|&(node, _)| node)
             .chain([number])
             .collect();
-        let scorer = BuiltInScorer::new(&config.scorer).ok();
+        let scorer = ScorerSettings::new(&config.scorer)?;
         let options = config.options.clone();
 
         let runtime = runtime::Builder::new_current_thread()
@@ -128,7 +125,8 @@ impl Store {
             links: Arc::new(links),
             lease: Lease::default(),
             renewal_failures: Notify::new(),
-            clock: StoreClock::new(),
+            scorer,
+            write_gate: RwLock::default(),
             unix_clock: RwLock::new(Arc::new(read_system_clock)),
             replica: RwLock::default(),
             controls,
@@ -145,8 +143,8 @@ impl Store {
             spawn_task(&node, |node| async move { run_coordinator(&node).await });
         }
         let (live_writes, imports) = (
-            WriteQueue::start(node.clone()),
-            WriteQueue::start(node.clone()),
+            WriteQueue::start(node.clone(), false),
+            WriteQueue::start(node.clone(), true),
         );
 
         let (stop_sender, stop_receiver) = oneshot::channel();
@@ -159,7 +157,6 @@ impl Store {
         Ok(Self {
             inner: Arc::new(Inner {
                 node,
-                scorer,
                 runtime: handle.clone(),
                 live_writes,
                 imports,
@@ -297,49 +294,14 @@ impl Store {
     /// # Panics
     /// If `tokens` and `levels` differ in length.
     pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
-        let mut features = vec![None; levels.len()];
-        self.lookup_all(tokens, &mut features)?;
-        let day = convert_to_unix_day(read_system_clock().unwrap_or(0));
-        for (level, features) in levels.iter_mut().zip(features) {
-            *level = features.map_or(0, |features| {
-                let scorer = self.inner.scorer.as_ref();
-                scorer.map_or(1, |scorer| scorer.score(&features, day).value())
-            });
-        }
-        Ok(())
-    }
-
-    /// Looks up each token in memory, and returns the current store time in seconds.
-    ///
-    /// The features reflect every write acknowledged at least [`crate::LEASE_DURATION`] ago.
-    pub fn lookup_all(
-        &self,
-        tokens: &[Token],
-        features: &mut [Option<Features>],
-    ) -> Result<u32, Stale> {
-        let node = &self.inner.node;
-        node.lease
-            .read_state(|state| state.index.lookup_all(tokens, features))?;
-        Ok(convert_to_seconds(node.clock.get_time_ms()))
-    }
-
-    /// Returns the current store time, the clock of `Features::saved_at_s`.
-    pub fn get_store_time_s(&self) -> Result<u32, Stale> {
-        self.lookup_all(&[], &mut [])
-    }
-
-    /// Records the store time at which the member's fresh window starts, or that it is closed.
-    pub async fn set_fresh_start_s(&self, start_s: Option<u32>) -> Result<(), StoreError> {
-        let operations = [Operation::SetFreshStart(start_s)].into_iter();
-        let queue = &self.inner.live_writes;
-        queue.write(&self.inner.node, operations, false).await?;
-        Ok(())
-    }
-
-    /// Returns the last value of [`Store::set_fresh_start_s`] on any node, from memory.
-    pub fn get_fresh_start_s(&self) -> Result<Option<u32>, Stale> {
-        let lease = &self.inner.node.lease;
-        lease.read_state(|state| *state.fresh_start_s.lock())
+        self.inner.node.lease.read_state(|state| {
+            let rules = state.rules.load();
+            rules
+                .as_ref()
+                .ok_or(Stale)?
+                .look_up_levels(&state.index, tokens, levels);
+            Ok(())
+        })?
     }
 
     /// Returns whether the node holds a lease and is a voter.

@@ -17,6 +17,7 @@ use crate::recovery::admission::join_group;
 use crate::recovery::coordinator::STEP_TIMEOUT;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
+use crate::scorer_agreement::run_scorer_agreement;
 use crate::storage::{DiskExecutor, Failure, Storage};
 
 /// The delay doubles while failures keep recurring, because each attempt loads the whole index.
@@ -108,6 +109,7 @@ async fn run_until_freeze(
             join_group(node, replica),
             run_lease_renewal(node, replica),
             run_maintenance(node, replica),
+            run_scorer_agreement(node, replica),
             replica.defer_elections_after_votes()
         )
     };

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::error::Unavailability;
 use crate::network::messages::Request;
-use crate::node::Node;
-use crate::raft_types::{Operation, Outcome};
+use crate::node::{GATE_TIMEOUT, Node};
+use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::replica::Replica;
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
@@ -43,9 +43,9 @@ pub(crate) struct WriteQueue {
 
 impl WriteQueue {
     /// Creates a queue and starts its task on the current runtime.
-    pub(crate) fn start(node: Arc<Node>) -> Self {
+    pub(crate) fn start(node: Arc<Node>, is_import: bool) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_batcher(node, receiver));
+        tokio::spawn(run_batcher(node, receiver, is_import));
         Self {
             sender,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
@@ -109,7 +109,11 @@ impl WriteQueue {
     }
 }
 
-async fn run_batcher(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<QueuedWrite>) {
+async fn run_batcher(
+    node: Arc<Node>,
+    mut queue: mpsc::UnboundedReceiver<QueuedWrite>,
+    is_import: bool,
+) {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
     while let Ok(permit) = in_flight.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
@@ -131,15 +135,17 @@ async fn run_batcher(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<QueuedW
             continue;
         }
         let node = node.clone();
-        tokio::spawn(async move {
-            write_batch(&node, writes).await;
-            drop(permit);
-        });
+        tokio::spawn(async move { write_batch(&node, writes, permit, is_import).await });
     }
 }
 
 /// Retries the batch across leader changes, until the earliest deadline of its writes.
-async fn write_batch(node: &Node, mut writes: Vec<QueuedWrite>) {
+async fn write_batch(
+    node: &Node,
+    mut writes: Vec<QueuedWrite>,
+    in_flight: OwnedSemaphorePermit,
+    is_import: bool,
+) {
     let started_at = Instant::now();
     let operation_counts: Vec<_> = writes.iter().map(|write| write.operations.len()).collect();
     let operations = Arc::new(
@@ -158,15 +164,25 @@ async fn write_batch(node: &Node, mut writes: Vec<QueuedWrite>) {
         async move {
             replica
                 .call_leader(|leader| {
-                    node.links
-                        .call::<Vec<Outcome>>(leader, request, node.get_request_timeout())
+                    node.links.call::<(LogPosition, Vec<Outcome>)>(
+                        leader,
+                        request,
+                        node.get_request_timeout(),
+                    )
                 })
                 .await
         }
     };
-    let mut result = match node.retry_until(deadline, attempt).await {
-        Ok(outcomes) if outcomes.len() != operations.len() => Err(Unavailability::InvalidMessage),
-        result => result.map(Vec::into_iter),
+    let response = node.retry_until(deadline, attempt).await;
+    drop(in_flight);
+    let mut result = match response {
+        Ok((position, outcomes)) if outcomes.len() == operations.len() => {
+            pass_gate(node, position, is_import)
+                .await
+                .map(|()| outcomes.into_iter())
+        }
+        Ok(_) => Err(Unavailability::InvalidMessage),
+        Err(cause) => Err(cause),
     };
     let outcome = if result.is_ok() {
         "acknowledged"
@@ -184,4 +200,25 @@ async fn write_batch(node: &Node, mut writes: Vec<QueuedWrite>) {
         // The caller may have gone.
         let _ = write.caller.send(outcomes);
     }
+}
+
+/// Waits until the write gate of the current leader passes `position`.
+async fn pass_gate(
+    node: &Node,
+    position: LogPosition,
+    is_import: bool,
+) -> Result<(), Unavailability> {
+    let attempt = |replica: Arc<Replica>| async move {
+        let request = Request::AwaitGate {
+            position,
+            is_import,
+        };
+        replica
+            .call_leader(|leader| node.links.call(leader, request, GATE_TIMEOUT))
+            .await
+    };
+    let result = node
+        .retry_until(Instant::now() + GATE_TIMEOUT, attempt)
+        .await;
+    result.map_err(|_| Unavailability::Unpublished)
 }

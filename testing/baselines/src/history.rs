@@ -27,7 +27,6 @@ pub fn compute_features(holding: Holding, reference_unix_day: u32) -> Features {
                 profile.get_category_index(),
                 confirmed_unix_s,
                 profile.get_amount_minor(),
-                0,
             )
         })
         .reduce(Features::merge)

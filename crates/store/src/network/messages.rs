@@ -10,10 +10,10 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::Unavailability;
-use crate::raft_types::{LogId, Operation, RaftId, SnapshotMeta, Types, Vote};
+use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Types, Vote};
 
 /// The ALPN name of the store's links.
-pub(crate) const PROTOCOL: &str = "nilhaven-store/1";
+pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;
@@ -39,9 +39,10 @@ pub(crate) enum Request {
         target: RaftId,
         message: Box<RaftMessage>,
     },
-    /// Asks the leader to write. The response is a `Vec<Outcome>`.
+    /// Asks the leader to write. The response is a `(LogPosition, Vec<Outcome>)`.
     Write(Arc<Vec<Operation>>),
-    /// Asks the leader for a [`ReadIndex`]. If not urgent, it waits for the next heartbeat round.
+    /// Asks the leader for a `LogId` at or after everything that it has committed.
+    /// If not urgent, it waits for the next heartbeat round.
     ReadIndex { is_urgent: bool },
     /// Asks the leader to admit the sender. The response is a `JoinOutcome`.
     Join {
@@ -56,6 +57,13 @@ pub(crate) enum Request {
     Prepare { raft_id: RaftId, generation: u32 },
     /// Ends the freeze. `founder` starts the prepared generation, and the others join it.
     Resume { raft_id: RaftId, founder: RaftId },
+    /// The response is the `ScorerSettings` in the receiver's configuration.
+    GetScorer,
+    /// Asks the leader to respond once its write gate passes `position`.
+    AwaitGate {
+        position: LogPosition,
+        is_import: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,13 +82,6 @@ pub(crate) enum RaftMessage {
         vote: Vote,
         meta: SnapshotMeta,
     },
-}
-
-/// Everything that was committed when the leader received the request is at or before `log_id`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadIndex {
-    pub log_id: LogId,
-    pub store_time_ms: u64,
 }
 
 /// The wire form of [`AppendResult`], which has none of its own.

@@ -53,15 +53,20 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         }
         Request::ReadIndex { is_urgent } => encode_reply(
             node.get_replica()?
-                .get_read_index_as_leader(node, is_urgent)
+                .get_read_index_as_leader(is_urgent)
                 .await,
         ),
         Request::Join { raft_id, .. } if raft_id.get_node() != sender => {
             Err(Unavailability::InvalidMessage)
         }
         Request::Join { raft_id, applied } => {
-            encode_reply(admission::admit_node(node, &*node.get_replica()?, raft_id, applied).await)
+            encode_reply(admission::admit_node(&*node.get_replica()?, raft_id, applied).await)
         }
+        Request::GetScorer => encode_reply(Ok(&node.scorer)),
+        Request::AwaitGate {
+            position,
+            is_import,
+        } => encode_reply(node.wait_for_gate(position, is_import).await),
         Request::Probe => {
             encode_reply(coordinator::create_node_report(node, &*node.get_replica()?).await)
         }

@@ -87,7 +87,6 @@ async fn request_admission(node: &Node, replica: &Replica) -> Result<JoinOutcome
 /// The leader's side. It keeps no state between requests, so a new leader continues where the
 /// previous one stopped.
 pub(crate) async fn admit_node(
-    node: &Node,
     replica: &Replica,
     raft_id: RaftId,
     applied: Option<LogId>,
@@ -95,7 +94,7 @@ pub(crate) async fn admit_node(
     let admit = async {
         if replica.get_membership().get_node(&raft_id).is_none() {
             // The read index proves that this leader's history is the group's current one.
-            replica.get_read_index_as_leader(node, true).await?;
+            replica.get_read_index_as_leader(true).await?;
             if !is_compatible(replica, applied).await? {
                 return Ok(JoinOutcome::Diverged);
             }

@@ -18,7 +18,7 @@ use crate::report::{ReportState, StoredReport};
 const MAX_REPORTS_PER_UPDATE: usize = 1024;
 /// The cursor moves back only if the clock is behind it by more than this, so that a small skew
 /// between two leaders revives nothing.
-const CLOCK_TOLERANCE_MS: i64 = 60_000;
+pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
 
 impl Progress {
     /// Returns whether a command at `unix_time_ms` would move the cursor.
@@ -42,7 +42,7 @@ impl Transaction<'_> {
         let Some(entry) = ExpiryEntry::from_report(report) else {
             return ReportState::Live;
         };
-        self.pending_rows.insert(entry.to_key(), Vec::new());
+        self.pending_rows.insert(entry.to_key(), Some(Vec::new()));
         if self
             .progress
             .expiry_cursor

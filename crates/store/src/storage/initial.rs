@@ -48,7 +48,6 @@ impl Filler {
                 category_index,
                 rng.random_range(FILLER_CONFIRMED_UNIX_S),
                 None,
-                0,
             );
             (Token(rng.random::<u128>().to_le_bytes()), features)
         })
@@ -59,7 +58,7 @@ impl Filler {
 ///
 /// The state is built once, and its immutable files are hard-linked into the other directories,
 /// which must be on the same file system. Equal arguments give equal states, so the replicas of
-/// a member may also be built on separate machines. The reports have `saved_at_s` 0.
+/// a member may also be built on separate machines.
 pub fn build_initial_state(
     data_directories: &[PathBuf],
     mut reports: Vec<StoredReport>,
@@ -115,7 +114,7 @@ pub fn build_initial_state(
 fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Result<()> {
     let mut postings = Vec::new();
     for report in reports {
-        let features = report.to_features(0);
+        let features = report.to_features();
         postings.extend(
             report
                 .list_distinct_tokens()
@@ -140,7 +139,6 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
     let report_rows = reports.iter().map(|report| {
         let record = Record {
             state: ReportState::Live,
-            saved_at_s: 0,
             report: Some(Cow::Borrowed(report)),
         };
         (

@@ -133,7 +133,7 @@ impl StateMachine {
     async fn apply_batch(&self, batch: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let (entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
         let apply = move |shared: &Shared, current: AppliedState| {
-            let mut transaction = Transaction::new(&current.state, current.progress);
+            let mut transaction = Transaction::new(&current.state, current.progress)?;
             let outcomes = entries
                 .iter()
                 .map(|entry| transaction.apply_entry(entry))

@@ -2,8 +2,9 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `b`, build ID | one build of a shard |
+//! | `c`, build ID, token hash | the level in that build, and the current level |
 //! | `e`, expiry time, report ID | empty |
-//! | `f` | the store time at which the fresh window starts, if it is open |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `p` | [`Progress`] |
 //! | `r`, report ID | [`Record`] |
@@ -13,14 +14,17 @@ use std::borrow::Cow;
 use std::io;
 
 use nilhaven_crypto::Token;
+use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
 
+use super::expiry::CLOCK_TOLERANCE_MS;
 use crate::codec::create_corruption_error;
-use crate::raft_types::{LogId, StoredMembership};
+use crate::raft_types::{LogId, LogPosition, StoredMembership};
 use crate::report::{ReportRecord, ReportState, StoredReport};
 
+pub(super) const SHARD_PREFIX: u8 = b'b';
+pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
-pub(super) const FRESH_START_KEY: &[u8] = b"f";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const REPORT_PREFIX: u8 = b'r';
 
@@ -29,19 +33,45 @@ pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(crate) struct Progress {
     pub applied: Option<LogId>,
     pub membership: StoredMembership,
-    pub store_time_ms: u64,
     pub live_report_count: u64,
     /// The last expired entry. Reports at or before it are expired.
     pub expiry_cursor: Option<ExpiryEntry>,
     /// Expiry time of the first entry after the cursor.
     pub next_expiry_ms: Option<i64>,
+    /// See [`LogPosition::epoch`].
+    pub epoch: u64,
+    /// The day of the leader's clock, by which new shards and buckets without a shard are scored.
+    pub unix_day: u32,
+    /// `None` until the first leader has replicated one. Lookups fail until then.
+    pub scorer: Option<ScorerSettings>,
+}
+
+impl Progress {
+    pub(crate) fn get_position(&self) -> LogPosition {
+        let position = self
+            .applied
+            .map(|log_id| LogPosition::new(self.epoch, log_id));
+        position.unwrap_or_default()
+    }
+
+    /// Returns whether a command at `unix_time_ms` would change `unix_day`.
+    pub(crate) fn is_day_outdated(&self, unix_time_ms: i64) -> bool {
+        self.select_day(unix_time_ms) != self.unix_day
+    }
+
+    /// Like the expiry cursor, the day moves back only if the clock is well behind it.
+    pub(super) fn select_day(&self, unix_time_ms: i64) -> u32 {
+        let [earliest, latest] = [0, CLOCK_TOLERANCE_MS].map(|offset_ms| {
+            convert_to_unix_day(unix_time_ms.saturating_add(offset_ms).max(0) as u64)
+        });
+        self.unix_day.clamp(earliest, latest)
+    }
 }
 
 /// The value stored under a report ID.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record<'a> {
     pub state: ReportState,
-    pub saved_at_s: u32,
     pub report: Option<Cow<'a, StoredReport>>,
 }
 

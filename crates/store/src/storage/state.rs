@@ -7,8 +7,9 @@
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwapOption;
 use fjall::{Database, Keyspace, Slice};
 use futures::future::BoxFuture;
 use nilhaven_crypto::Token;
@@ -21,10 +22,12 @@ use super::engine::{
     convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
     sync_database,
 };
+use super::level_rules::LevelRules;
 use super::schema::{
-    FRESH_START_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
-    create_report_key, parse_report_id,
+    PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key, create_report_key,
+    parse_report_id,
 };
+use super::shards::Shards;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::LogId;
@@ -73,8 +76,10 @@ impl Drop for DeferredRemoval {
 
 pub(crate) struct State {
     pub index: Index,
-    /// A copy of the row `FRESH_START_KEY`, for readers that must not block.
-    pub fresh_start_s: Mutex<Option<u32>>,
+    /// `None` until the group has replicated a scorer.
+    pub rules: ArcSwapOption<LevelRules>,
+    /// The shards at the last applied entry. A transaction holds the lock, and leaves `None` if it fails.
+    pub(super) shards: Mutex<Option<(Shards, Progress)>>,
     pub(super) records: Keyspace,
     changes: Keyspace,
     pub(super) database: Database,
@@ -132,7 +137,8 @@ impl State {
         let database = open_database(&path.join(RECORDS_DIRECTORY), options.cache_bytes)?;
         let state = Self {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
-            fresh_start_s: Mutex::default(),
+            rules: ArcSwapOption::empty(),
+            shards: Mutex::default(),
             records: open_keyspace(&database, "records")?,
             changes: open_keyspace(&database, "changes")?,
             database,
@@ -145,14 +151,23 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
-        state.load_fresh_start()?;
+        let shards = Shards::load(&state)?;
+        state.update_rules(&progress, &shards);
+        *state.shards.lock() = Some((shards, progress.clone()));
         Ok((state, progress))
     }
 
-    pub(super) fn load_fresh_start(&self) -> io::Result<()> {
-        let start_s: Option<Option<u32>> = self.read_value(FRESH_START_KEY)?;
-        *self.fresh_start_s.lock() = start_s.flatten();
-        Ok(())
+    pub(super) fn update_rules(&self, progress: &Progress, shards: &Shards) {
+        self.rules
+            .store(LevelRules::new(progress, shards).map(Arc::new));
+    }
+
+    /// Runs `read` between two transactions. Returns `None` if one has failed.
+    pub(crate) fn read_shards<T>(&self, read: impl FnOnce(&Shards, &Progress) -> T) -> Option<T> {
+        self.shards
+            .lock()
+            .as_ref()
+            .map(|(shards, progress)| read(shards, progress))
     }
 
     fn replay_changes(&self, progress: &Progress) -> io::Result<()> {

@@ -8,9 +8,6 @@
 use nilhaven_index::{CATEGORY_COUNT, Features, MAX_REPORT_COUNT};
 use serde::{Deserialize, Serialize};
 
-/// Save times are exact for this many most recent seconds with a report. Older ones are rounded up.
-const MAX_SAVE_TIME_COUNT: usize = 16;
-
 /// Pairs of a value and its number of reports, in ascending order of value.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Histogram(Vec<(u32, u32)>);
@@ -34,14 +31,6 @@ impl Histogram {
         Some(())
     }
 
-    /// Merges the lowest bucket into the next if there are more than `max_bucket_count`.
-    fn limit_buckets(&mut self, max_bucket_count: usize) {
-        if self.0.len() > max_bucket_count {
-            let (_, count) = self.0.remove(0);
-            self.0[0].1 += count;
-        }
-    }
-
     fn get_maximum(&self) -> Option<u32> {
         self.0.last().map(|&(value, _)| value)
     }
@@ -53,7 +42,6 @@ pub(super) struct Tally {
     category_counts: [u32; CATEGORY_COUNT],
     amount_digits: Histogram,
     confirmed_days: Histogram,
-    save_times: Histogram,
 }
 
 impl Tally {
@@ -69,8 +57,6 @@ impl Tally {
         self.amount_digits.add_value(report.amount_digits().into());
         self.confirmed_days
             .add_value(report.confirmed_unix_day().into());
-        self.save_times.add_value(report.saved_at_s());
-        self.save_times.limit_buckets(MAX_SAVE_TIME_COUNT);
     }
 
     /// Returns `None` if the tally cannot have contained `report`.
@@ -80,8 +66,7 @@ impl Tally {
         self.amount_digits
             .remove_value(report.amount_digits().into())?;
         self.confirmed_days
-            .remove_value(report.confirmed_unix_day().into())?;
-        self.save_times.remove_value(report.saved_at_s())
+            .remove_value(report.confirmed_unix_day().into())
     }
 
     pub(super) fn needs_storage(&self) -> bool {
@@ -100,7 +85,6 @@ impl Tally {
             category_mask,
             self.amount_digits.get_maximum()? as u8,
             self.confirmed_days.get_maximum()? as u16,
-            self.save_times.get_maximum()?,
         ))
     }
 

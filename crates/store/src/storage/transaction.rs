@@ -7,14 +7,15 @@ use std::io;
 
 use foldhash::HashMap;
 use nilhaven_crypto::Token;
+use nilhaven_index::Features;
+use nilhaven_scoring::ScorerSettings;
 use openraft::EntryPayload;
+use parking_lot::MutexGuard;
 
-use super::schema::{
-    FRESH_START_KEY, Progress, Record, create_leader_key, create_report_key, create_tally_key,
-};
+use super::schema::{Progress, Record, create_leader_key, create_report_key, create_tally_key};
+use super::shards::Shards;
 use super::state::State;
 use super::tally::Tally;
-use crate::clock::convert_to_seconds;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
@@ -22,25 +23,48 @@ use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 struct PendingTally {
     tally: Tally,
     was_stored: bool,
+    service_level: u8,
+}
+
+impl PendingTally {
+    fn to_index_entry(&self) -> Option<Features> {
+        Some(
+            self.tally
+                .to_features()?
+                .with_service_level(self.service_level),
+        )
+    }
 }
 
 /// Changes to a [`State`] that become visible together, at [`Transaction::commit`].
 pub(super) struct Transaction<'a> {
     pub(super) state: &'a State,
     pub(super) progress: Progress,
-    /// Rows of the `records` keyspace, by key.
-    pub(super) pending_rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Rows of the `records` keyspace, by key. `None` deletes a row.
+    pub(super) pending_rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     pending_tallies: HashMap<Token, PendingTally>,
+    /// Taken from `shards_slot`, to which a commit returns it.
+    pub(super) shards: Shards,
+    shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
+    /// Whether the scorer or a bucket's day may have changed.
+    pub(super) are_rules_changed: bool,
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(state: &'a State, progress: Progress) -> Self {
-        Self {
+    pub(super) fn new(state: &'a State, progress: Progress) -> io::Result<Self> {
+        let mut shards_slot = state.shards.lock();
+        let (shards, _) = shards_slot
+            .take()
+            .ok_or_else(|| io::Error::other("an earlier transaction failed"))?;
+        Ok(Self {
             state,
             progress,
             pending_rows: BTreeMap::new(),
             pending_tallies: HashMap::default(),
-        }
+            shards,
+            shards_slot,
+            are_rules_changed: false,
+        })
     }
 
     pub(super) fn apply_entry(&mut self, entry: &Entry) -> io::Result<Vec<Outcome>> {
@@ -51,7 +75,7 @@ impl<'a> Transaction<'a> {
             .is_none_or(|applied| applied.leader_id != log_id.leader_id)
         {
             self.pending_rows
-                .insert(create_leader_key(log_id.index), encode(&log_id));
+                .insert(create_leader_key(log_id.index), Some(encode(&log_id)));
         }
         self.progress.applied = Some(log_id);
         match &entry.payload {
@@ -65,16 +89,32 @@ impl<'a> Transaction<'a> {
     }
 
     fn apply_command(&mut self, command: &Command) -> io::Result<Vec<Outcome>> {
-        self.progress.store_time_ms = self.progress.store_time_ms.max(command.store_time_ms);
+        if let Some(unix_time_ms) = command.unix_time_ms {
+            self.are_rules_changed |= self.progress.is_day_outdated(unix_time_ms);
+            self.progress.unix_day = self.progress.select_day(unix_time_ms);
+        }
         let apply_operation = |operation: &Operation| match operation {
             Operation::Save(report) => self.save_report(report).map(Outcome::Save),
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
-            Operation::SetFreshStart(start_s) => {
-                self.pending_rows
-                    .insert(FRESH_START_KEY.to_vec(), encode(start_s));
-                Ok(Outcome::SetFreshStart)
+            Operation::SetScorer(scorer) => {
+                self.set_scorer(scorer);
+                Ok(Outcome::Applied(true))
+            }
+            Operation::RaiseEpoch(epoch) => {
+                self.progress.epoch = self.progress.epoch.max(*epoch);
+                Ok(Outcome::Applied(true))
+            }
+            Operation::BeginShard { id, buckets } => {
+                Ok(Outcome::Applied(self.begin_shard(*id, buckets)))
+            }
+            Operation::CommitShard { id, label } => {
+                Ok(Outcome::Applied(self.commit_shard(*id, label)))
+            }
+            Operation::DiscardShards => {
+                self.discard_shards();
+                Ok(Outcome::Applied(true))
             }
         };
         let outcomes = command
@@ -86,6 +126,14 @@ impl<'a> Transaction<'a> {
             self.update_expiry(unix_time_ms)?;
         }
         Ok(outcomes)
+    }
+
+    /// Another scorer may change every level, so no shard remains valid.
+    fn set_scorer(&mut self, scorer: &ScorerSettings) {
+        if self.progress.scorer.as_ref() != Some(scorer) {
+            self.progress.scorer = Some(scorer.clone());
+            self.discard_shards();
+        }
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
@@ -100,7 +148,6 @@ impl<'a> Transaction<'a> {
         // A new record does not count yet, like an expired one.
         let record = Record {
             state: ReportState::Expired,
-            saved_at_s: convert_to_seconds(self.progress.store_time_ms),
             report: Some(Cow::Borrowed(report)),
         };
         self.write_record(&report.content.report_id, record, initial_state)?;
@@ -111,7 +158,6 @@ impl<'a> Transaction<'a> {
         let Some(record) = self.read_record(report_id)? else {
             let tombstone = Record {
                 state: ReportState::Retracted,
-                saved_at_s: 0,
                 report: None,
             };
             self.write_record(report_id, tombstone, ReportState::Retracted)?;
@@ -129,7 +175,7 @@ impl<'a> Transaction<'a> {
     pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
         let key = create_report_key(report_id);
         match self.pending_rows.get(&key) {
-            Some(value) => decode(value).map(Some),
+            Some(value) => value.as_deref().map(decode).transpose(),
             None => self.state.read_value(&key),
         }
     }
@@ -147,16 +193,9 @@ impl<'a> Transaction<'a> {
             .as_ref()
             .filter(|_| is_live != (record.state == ReportState::Live))
         {
-            let features = report.to_features(record.saved_at_s);
+            let features = report.to_features();
             for token in report.list_distinct_tokens() {
-                let tally = self.load_tally(token)?;
-                if is_live {
-                    tally.add_report(&features);
-                } else if tally.remove_report(&features).is_none() {
-                    return Err(create_corruption_error(
-                        "a live report is missing from the index",
-                    ));
-                }
+                self.update_tally(token, &features, is_live)?;
             }
             self.progress.live_report_count = self
                 .progress
@@ -165,13 +204,37 @@ impl<'a> Transaction<'a> {
         }
         record.state = new_state;
         self.pending_rows
-            .insert(create_report_key(report_id), encode(&record));
+            .insert(create_report_key(report_id), Some(encode(&record)));
         Ok(())
     }
 
-    fn load_tally(&mut self, token: Token) -> io::Result<&mut Tally> {
+    /// Adds one report's `features` to `token`, or removes them.
+    fn update_tally(
+        &mut self,
+        token: Token,
+        features: &Features,
+        is_added: bool,
+    ) -> io::Result<()> {
+        let pending = self.load_tally(token)?;
+        let previous_entry = pending.to_index_entry();
+        if is_added {
+            pending.tally.add_report(features);
+        } else if pending.tally.remove_report(features).is_none() {
+            return Err(create_corruption_error(
+                "a live report is missing from the index",
+            ));
+        }
+        let entry = pending.to_index_entry();
+        if entry.is_none() {
+            pending.service_level = 0;
+        }
+        self.track_change(token.to_hash(), [previous_entry, entry]);
+        Ok(())
+    }
+
+    fn load_tally(&mut self, token: Token) -> io::Result<&mut PendingTally> {
         let vacant = match self.pending_tallies.entry(token) {
-            hash_map::Entry::Occupied(occupied) => return Ok(&mut occupied.into_mut().tally),
+            hash_map::Entry::Occupied(occupied) => return Ok(occupied.into_mut()),
             hash_map::Entry::Vacant(vacant) => vacant,
         };
         let features = self.state.index.get(&token);
@@ -186,14 +249,18 @@ impl<'a> Transaction<'a> {
                 .map(Tally::from_features)
                 .unwrap_or_default()
         });
-        Ok(&mut vacant.insert(PendingTally { tally, was_stored }).tally)
+        Ok(vacant.insert(PendingTally {
+            tally,
+            was_stored,
+            service_level: features.map_or(0, Features::service_level),
+        }))
     }
 
-    pub(super) fn commit(self) -> io::Result<Progress> {
+    pub(super) fn commit(mut self) -> io::Result<Progress> {
         let changes = self
             .pending_tallies
             .iter()
-            .map(|(token, pending)| (*token, pending.tally.to_features()))
+            .map(|(token, pending)| (*token, pending.to_index_entry()))
             .collect();
         let tally_rows = self.pending_tallies.iter().filter_map(|(token, pending)| {
             let value = pending
@@ -202,16 +269,12 @@ impl<'a> Transaction<'a> {
                 .then(|| encode(&pending.tally));
             (value.is_some() || pending.was_stored).then(|| (create_tally_key(token), value))
         });
-        let sets_fresh_start = self.pending_rows.contains_key(FRESH_START_KEY);
-        let rows = self
-            .pending_rows
-            .into_iter()
-            .map(|(key, value)| (key, Some(value)));
-        self.state
-            .commit(rows.chain(tally_rows), &changes, &self.progress)?;
-        if sets_fresh_start {
-            self.state.load_fresh_start()?;
+        let rows = self.pending_rows.into_iter().chain(tally_rows);
+        self.state.commit(rows, &changes, &self.progress)?;
+        if self.are_rules_changed {
+            self.state.update_rules(&self.progress, &self.shards);
         }
+        *self.shards_slot = Some((self.shards, self.progress.clone()));
         Ok(self.progress)
     }
 }

@@ -167,7 +167,6 @@ impl LevelModel {
             profile.get_category_index(),
             confirmed_unix_s,
             profile.get_amount_minor(),
-            0,
         )
     }
 

@@ -1,0 +1,183 @@
+//! The store's interface to the publisher of standby tables.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use futures::future::BoxFuture;
+use nilhaven_crypto::TokenHash;
+
+use crate::error::{StoreError, Unavailability};
+use crate::raft_types::{LogPosition, Operation};
+use crate::storage::shards::{
+    BUCKET_COUNT, BuildId, ShardLabel, convert_to_prefixes, is_valid_range,
+};
+use crate::storage::state::State;
+use crate::store::Store;
+
+/// Decides, on the leader, when the reports or retractions at a log position may be acknowledged.
+/// The second argument is whether they are imported. `false` means that another leader must decide.
+pub type WriteGate = Arc<dyn Fn(LogPosition, bool) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// The committed shards and the changes since their builds, at one log position.
+pub struct Changes {
+    /// The last applied entry.
+    pub position: LogPosition,
+    /// Tokens with a level above 0.
+    pub token_count: u64,
+    /// Ascending ranges that cover all buckets. A range without a label must be built.
+    pub shards: Vec<(Range<u16>, Option<ShardLabel>)>,
+    /// Each token whose level differs from its shard's, with the base level and the current level.
+    /// `None` if a range has no label, or if there are more changes than the caller's limit.
+    pub changes: Option<Vec<(TokenHash, u8, u8)>>,
+}
+
+/// The levels of a range of buckets at the position of [`Store::begin_shard`].
+#[derive(Clone)]
+pub struct ShardScan {
+    /// The shard's buckets.
+    pub buckets: Range<u16>,
+    id: BuildId,
+    state: Weak<State>,
+}
+
+impl ShardScan {
+    /// Returns every level above 0, in no order, or `None` if the build has been cancelled. It blocks.
+    pub fn read_levels(&self) -> Option<Vec<(TokenHash, u8)>> {
+        let state = self.state.upgrade()?;
+        let (scorer, unix_day) = state.read_shards(|shards, progress| {
+            Some((
+                progress.scorer.clone()?,
+                shards.builds.get(&self.id)?.unix_day,
+            ))
+        })??;
+        let mut levels = Vec::new();
+        let prefixes = convert_to_prefixes(&self.buckets);
+        state.index.scan_prefixes(prefixes, |hash, features| {
+            levels.push((hash, scorer.compute_level(Some(features), unix_day).value()));
+        });
+        // An open build tracks every token that has changed, even if its level has changed back.
+        let changes =
+            state.read_shards(|shards, _| Some(shards.builds.get(&self.id)?.changes.clone()))??;
+        levels.retain(|(hash, _)| !changes.contains_key(hash));
+        let base_levels = changes.into_iter().map(|(hash, (base, _))| (hash, base));
+        levels.extend(base_levels.filter(|&(_, level)| level > 0));
+        Some(levels)
+    }
+}
+
+impl Store {
+    /// Returns the applied position if this node leads, and has applied an entry of its own and a scorer.
+    pub fn get_leader_position(&self) -> Option<LogPosition> {
+        let replica = self.inner.node.get_replica().ok()?;
+        let position = replica.storage.machine.inspect_progress(|progress| {
+            let is_own = progress.applied?.leader_id.node_id == replica.raft_id;
+            (is_own && progress.scorer.is_some()).then(|| progress.get_position())
+        });
+        position.filter(|_| replica.raft.is_leader())
+    }
+
+    /// Like [`Store::get_leader_position`], after a quorum has confirmed this node's leadership.
+    pub async fn confirm_leadership(&self) -> Result<LogPosition, StoreError> {
+        let replica = self.inner.node.get_replica()?;
+        let confirm = async move { replica.get_read_index_as_leader(true).await };
+        let confirmation = self.inner.runtime.spawn(confirm).await;
+        confirmation.map_err(|_| Unavailability::Stopped)??;
+        Ok(self.get_leader_position().ok_or(Unavailability::NoLeader)?)
+    }
+
+    /// Makes every later position greater than `position`, which may be from a history that a
+    /// restore has replaced.
+    pub async fn advance_past(&self, position: LogPosition) -> Result<(), StoreError> {
+        let operation = Operation::RaiseEpoch(position.epoch.saturating_add(1));
+        self.commit_as_leader(operation).await.map(drop)
+    }
+
+    /// Fixes the levels of `buckets` on the current day, for a new shard. Lookups and
+    /// [`Store::read_changes`] are unaffected until [`Store::commit_shard`]. Uncommitted builds
+    /// that overlap `buckets` are cancelled. Fails unless this node leads.
+    ///
+    /// # Panics
+    /// If `buckets` is empty or ends after [`BUCKET_COUNT`].
+    pub async fn begin_shard(&self, buckets: Range<u16>) -> Result<ShardScan, StoreError> {
+        assert!(is_valid_range(&buckets), "invalid buckets {buckets:?}");
+        let id = rand::random();
+        self.commit_as_leader(Operation::BeginShard {
+            id,
+            buckets: buckets.clone(),
+        })
+        .await?;
+        let current = self.inner.node.get_replica()?.storage.machine.get_current();
+        let state = Arc::downgrade(&current.state);
+        Ok(ShardScan { buckets, id, state })
+    }
+
+    /// Gives the buckets of `scan` its day and `label`. Returns `false` if it has been cancelled.
+    pub async fn commit_shard(
+        &self,
+        scan: &ShardScan,
+        label: ShardLabel,
+    ) -> Result<bool, StoreError> {
+        self.commit_as_leader(Operation::CommitShard { id: scan.id, label })
+            .await
+    }
+
+    /// Removes every label. The levels of buckets without one follow the leader's current day.
+    pub async fn discard_shards(&self) -> Result<(), StoreError> {
+        self.commit_as_leader(Operation::DiscardShards)
+            .await
+            .map(drop)
+    }
+
+    /// Reads this node's applied state, without contacting another node.
+    pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
+        let current = self.inner.node.get_replica()?.storage.machine.get_current();
+        let read = move || current.state.read_changes(limit);
+        let changes = self.inner.runtime.spawn_blocking(read).await;
+        Ok(changes
+            .map_err(|_| Unavailability::Stopped)?
+            .ok_or(Unavailability::StorageFailure)?)
+    }
+
+    /// Makes acknowledgements of saves and retractions wait for the leader's `gate`.
+    pub fn set_write_gate(&self, gate: WriteGate) {
+        *self.inner.node.write_gate.write() = Some(gate);
+    }
+
+    async fn commit_as_leader(&self, operation: Operation) -> Result<bool, StoreError> {
+        let node = self.inner.node.clone();
+        let commit = async move { node.get_replica()?.commit_operation(&node, operation).await };
+        let result = self.inner.runtime.spawn(commit).await;
+        Ok(result.map_err(|_| Unavailability::Stopped)??)
+    }
+}
+
+impl State {
+    pub(crate) fn read_changes(&self, limit: usize) -> Option<Changes> {
+        self.read_shards(|all_shards, progress| {
+            let (mut shards, mut end) = (Vec::new(), 0);
+            for (buckets, build) in all_shards.iter_committed() {
+                shards.push((end..buckets.start, None));
+                end = buckets.end;
+                shards.push((buckets, build.label.clone()));
+            }
+            shards.push((end..BUCKET_COUNT, None));
+            shards.retain(|(buckets, _)| !buckets.is_empty());
+
+            let committed = all_shards
+                .builds
+                .values()
+                .filter(|build| build.label.is_some());
+            let change_count: usize = committed.clone().map(|build| build.changes.len()).sum();
+            let changes = committed
+                .flat_map(|build| &build.changes)
+                .map(|(&hash, &(base_level, level))| (hash, base_level, level));
+            let is_complete = shards.iter().all(|(_, label)| label.is_some());
+            Changes {
+                position: progress.get_position(),
+                token_count: self.index.len() as u64,
+                changes: (is_complete && change_count <= limit).then(|| changes.collect()),
+                shards,
+            }
+        })
+    }
+}

@@ -1,0 +1,58 @@
+//! The conversion of index entries to levels, as lookups read it without a lock.
+
+use nilhaven_crypto::Token;
+use nilhaven_index::Index;
+use nilhaven_scoring::ScorerSettings;
+
+use super::schema::Progress;
+use super::shards::{BUCKET_COUNT, Shards, select_bucket};
+
+/// Tokens whose index entries are on the stack at a time.
+const LOOKUP_GROUP_SIZE: usize = 128;
+
+/// An immutable copy of the replicated scorer and of each bucket's day.
+pub(crate) struct LevelRules {
+    scorer: ScorerSettings,
+    current_day: u32,
+    /// `None` if every bucket has `current_day`, which saves a lookup one cache miss per token.
+    bucket_days: Option<Box<[u32]>>,
+}
+
+impl LevelRules {
+    /// Returns `None` until the group has replicated a scorer.
+    pub(super) fn new(progress: &Progress, shards: &Shards) -> Option<Self> {
+        let current_day = progress.unix_day;
+        let mut bucket_days = None;
+        for (buckets, build) in shards.iter_committed() {
+            if build.unix_day != current_day {
+                let days: &mut Box<[u32]> = bucket_days
+                    .get_or_insert_with(|| vec![current_day; BUCKET_COUNT.into()].into());
+                days[usize::from(buckets.start)..buckets.end.into()].fill(build.unix_day);
+            }
+        }
+        Some(Self {
+            scorer: progress.scorer.clone()?,
+            current_day,
+            bucket_days,
+        })
+    }
+
+    pub(crate) fn look_up_levels(&self, index: &Index, tokens: &[Token], levels: &mut [u8]) {
+        assert_eq!(
+            tokens.len(),
+            levels.len(),
+            "tokens and levels must have equal lengths"
+        );
+        let mut entries = [None; LOOKUP_GROUP_SIZE];
+        let groups = tokens.chunks(LOOKUP_GROUP_SIZE);
+        for (tokens, levels) in groups.zip(levels.chunks_mut(LOOKUP_GROUP_SIZE)) {
+            index.lookup_all(tokens, &mut entries[..tokens.len()]);
+            for ((level, token), entry) in levels.iter_mut().zip(tokens).zip(&entries) {
+                let unix_day = self.bucket_days.as_ref().map_or(self.current_day, |days| {
+                    days[usize::from(select_bucket(token.to_hash()))]
+                });
+                *level = self.scorer.compute_level(*entry, unix_day).value();
+            }
+        }
+    }
+}
