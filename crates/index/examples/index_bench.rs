@@ -35,7 +35,7 @@ struct Arguments {
 fn create_entry(number: u64) -> (Token, Features) {
     (
         Token(u128::from(number).to_le_bytes()),
-        Features::from_report(0, 0, None, number as u32),
+        Features::from_parts(1, 1, 0, number as u16),
     )
 }
 

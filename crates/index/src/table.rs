@@ -239,7 +239,7 @@ mod tests {
     fn table_fills_to_its_maximum_load() {
         let table = Table::with_buckets(20_000 * BUCKETS_PER_PAGE);
         let entry_count = table.buckets.len() * SLOTS_PER_BUCKET * MAX_LOAD_PERCENT / 100;
-        let features = Some(Features::from_report(0, 0, None, 0));
+        let features = Some(Features::from_report(0, 0, None));
         for number in 0..entry_count as u128 {
             let entry = Entry::new(Key::from_token(&Token(number.to_le_bytes())), features);
             assert!(table.apply_entry(entry, drop).is_ok(), "entry {number}");

@@ -17,9 +17,8 @@ fn create_token(number: u32) -> Token {
     Token(u128::from(number).to_be_bytes())
 }
 
-/// Both 32-bit halves of the result depend on `value`, so a torn read would be detected.
 fn create_features(value: u32) -> Features {
-    Features::from_parts(1, value as u8, 0, value as u16, value)
+    Features::from_parts(1, value as u8, 0, value as u16)
 }
 
 fn create_entries(numbers: Range<u32>) -> impl Iterator<Item = (Token, Features)> {
@@ -162,8 +161,8 @@ proptest! {
     }
 
     #[test]
-    fn merge_is_commutative_and_associative(parts: [(u8, i64, Option<u64>, u32); 3]) {
-        let [a, b, c] = parts.map(|(category, confirmed, amount, saved)| Features::from_report(category, confirmed, amount, saved));
+    fn merge_is_commutative_and_associative(parts: [(u8, i64, Option<u64>); 3]) {
+        let [a, b, c] = parts.map(|(category, confirmed, amount)| Features::from_report(category, confirmed, amount));
         prop_assert_eq!(a.merge(b).merge(c), c.merge(b).merge(a));
         prop_assert_eq!(a.merge(b).merge(c).report_count(), 3);
     }
@@ -171,25 +170,27 @@ proptest! {
 
 #[test]
 fn features_summarize_reports() {
-    let first = Features::from_report(0, 20_000 * 86_400 + 86_399, Some(99_999), 7);
-    let second = Features::from_report(200, -5, None, u32::MAX);
+    let first = Features::from_report(0, 20_000 * 86_400 + 86_399, Some(99_999));
+    let second = Features::from_report(200, -5, None);
     assert_eq!(
         first.merge(second),
-        Features::from_parts(2, 0b100_0001, 5, 20_000, u32::MAX)
+        Features::from_parts(2, 0b100_0001, 5, 20_000)
     );
-    let saturated = (0..300).fold(
-        Features::from_report(1, i64::MAX, Some(u64::MAX), 0),
-        |sum, _| sum.merge(first),
-    );
+    let saturated = (0..300)
+        .fold(
+            Features::from_report(1, i64::MAX, Some(u64::MAX)),
+            |sum, _| sum.merge(first),
+        )
+        .with_service_level(4);
     assert_eq!(
         (
             saturated.report_count(),
             saturated.category_mask(),
             saturated.amount_digits(),
             saturated.confirmed_unix_day(),
-            saturated.saved_at_s()
+            saturated.service_level()
         ),
-        (31, 0b11, 15, u16::MAX, 7)
+        (31, 0b11, 15, u16::MAX, 4)
     );
     assert_eq!(format!("{first:?}"), "Features(<redacted>)");
 }

@@ -18,8 +18,7 @@ fn compute_levels<const N: usize>(text: &str, features: [Features; N]) -> [u8; N
 
 #[test]
 fn report_count_is_compared_with_the_thresholds() {
-    let features =
-        [1, 2, 3, 4, 9, 10, 200].map(|count| Features::from_parts(count, 1, 0, TODAY, 0));
+    let features = [1, 2, 3, 4, 9, 10, 200].map(|count| Features::from_parts(count, 1, 0, TODAY));
     assert_eq!(
         compute_levels("kind = 'report_count'\nthresholds = [2, 4, 10]", features),
         [1, 2, 2, 3, 3, 4, 4]
@@ -40,7 +39,7 @@ fn recency_halves_with_each_half_life() {
         0,
     ];
     assert_eq!(
-        compute_levels(text, days.map(|day| Features::from_parts(1, 1, 0, day, 0))),
+        compute_levels(text, days.map(|day| Features::from_parts(1, 1, 0, day))),
         [4, 4, 3, 3, 2, 2, 1, 1]
     );
 }
@@ -52,7 +51,7 @@ fn weights_of_distinct_categories_are_added() {
     assert_eq!(
         compute_levels(
             text,
-            masks.map(|mask| Features::from_parts(9, mask, 0, TODAY, 0))
+            masks.map(|mask| Features::from_parts(9, mask, 0, TODAY))
         ),
         [1, 2, 3, 4]
     );
@@ -68,7 +67,7 @@ fn amount_is_rounded_down_to_a_power_of_ten() {
         Some(100_000),
         Some(u64::MAX),
     ];
-    let features = amounts.map(|amount| Features::from_report(0, 0, amount, 0));
+    let features = amounts.map(|amount| Features::from_report(0, 0, amount));
     assert_eq!(
         compute_levels("kind = 'amount'\nthresholds = [1000, 50000, 1e6]", features),
         [1, 1, 2, 2, 3, 4]
@@ -125,7 +124,6 @@ fn members_of_a_local_cluster_disagree() {
                 (n % 127 + 1) as u8,
                 (n % 10) as u8,
                 TODAY - (n * 7 % 701) as u16,
-                0,
             ))
         })
         .collect();

@@ -21,8 +21,8 @@ const TOKENS: [Token; 3] = [Token([1; 16]), Token([2; 16]), Token([3; 16])];
 fn create_features() -> [Option<Features>; 3] {
     [
         None,
-        Some(Features::from_parts(2, 0b100_0001, 6, 20_830, 9)),
-        Some(Features::from_parts(1, 0b1_0000, 0, 19_000, 9)),
+        Some(Features::from_parts(2, 0b100_0001, 6, 20_830)),
+        Some(Features::from_parts(1, 0b1_0000, 0, 19_000)),
     ]
 }
 

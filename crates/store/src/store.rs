@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use nilhaven_crypto::Token;
+use nilhaven_index::Features;
 use nilhaven_manifest::NodeId;
 use nilhaven_scoring::ScorerSettings;
 use nilhaven_transport::Trust;
@@ -302,6 +303,14 @@ impl Store {
                 .look_up_levels(&state.index, tokens, levels);
             Ok(())
         })?
+    }
+
+    /// Returns the summary of the live reports on `token`, as fresh as [`Store::look_up_levels`].
+    pub fn look_up_features(&self, token: &Token) -> Result<Option<Features>, Stale> {
+        self.inner
+            .node
+            .lease
+            .read_state(|state| state.index.get(token))
     }
 
     /// Returns whether the node holds a lease and is a voter.

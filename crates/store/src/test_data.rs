@@ -32,14 +32,12 @@ pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredRepo
     }
 }
 
-/// An entry whose store time in seconds equals its index.
 pub(crate) fn create_entry(
     index: u64,
     unix_time_ms: Option<i64>,
     operations: Vec<Operation>,
 ) -> Entry {
     let command = Command {
-        store_time_ms: index * 1000,
         unix_time_ms,
         operations: Arc::new(operations),
     };

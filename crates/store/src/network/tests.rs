@@ -7,7 +7,7 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use proptest::prelude::*;
 
-use super::messages::{AppendResponse, Frame, RaftMessage, ReadIndex, Request};
+use super::messages::{AppendResponse, Frame, RaftMessage, Request};
 use crate::codec::{decode, encode};
 use crate::error::Unavailability;
 use crate::raft_types::{
@@ -102,10 +102,7 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 Outcome::Retract(RetractOutcome::Unknown),
             ][..],
         ),
-        encode(&ReadIndex {
-            log_id,
-            store_time_ms: 6,
-        }),
+        encode(&log_id),
         encode(&JoinOutcome::Diverged),
         encode(&node_report),
         encode(&FrozenReport {

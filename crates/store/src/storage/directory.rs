@@ -6,6 +6,7 @@
 //! | `log/` | the Raft log and vote |
 //! | `state-N/` | report records and the index; the highest `N` is current |
 //! | `incoming-*/` | a directory under construction, renamed once it is complete and durable |
+//! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
 //! | `quarantine/` | the last contents that were found corrupt |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
@@ -16,7 +17,8 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
-const FORMAT: &str = "nilhaven-store 1\n";
+const FORMAT: &str = "nilhaven-store 2\n";
+const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
 
@@ -41,7 +43,7 @@ impl DataDirectory {
         })?;
         let directory = Self { path, _lock: lock };
         match fs::read(directory.path.join("FORMAT")) {
-            Ok(format) if format == FORMAT.as_bytes() => {}
+            Ok(format) if format == FORMAT.as_bytes() || format == PREVIOUS_FORMAT.as_bytes() => {}
             Ok(format) => {
                 let format = String::from_utf8_lossy(&format);
                 return Err(io::Error::other(format!(
@@ -88,13 +90,50 @@ impl DataDirectory {
 
     /// Atomically makes `incoming`, whose contents are durable, the current state.
     pub(crate) fn publish_state(&self, incoming: TempDir) -> io::Result<PathBuf> {
+        let path = self.get_next_state_path()?;
+        self.publish(incoming, &path)?;
+        Ok(path)
+    }
+
+    fn get_next_state_path(&self) -> io::Result<PathBuf> {
         let number = self
             .list_states()?
             .last()
             .map_or(0, |(number, _)| number + 1);
-        let path = self.path.join(format!("{STATE_PREFIX}{number}"));
-        self.publish(incoming, &path)?;
-        Ok(path)
+        Ok(self.path.join(format!("{STATE_PREFIX}{number}")))
+    }
+
+    pub(super) fn has_previous_format(&self) -> io::Result<bool> {
+        Ok(fs::read(self.path.join("FORMAT"))? == PREVIOUS_FORMAT.as_bytes())
+    }
+
+    /// Switches to the current format. `incoming` holds the converted log and state, durably.
+    pub(super) fn commit_migration(&self, incoming: TempDir) -> io::Result<()> {
+        let migrated = self.path.join("migrated");
+        if migrated.exists() {
+            fs::remove_dir_all(&migrated)?;
+        }
+        self.publish(incoming, &migrated)?;
+        self.write_file("FORMAT", FORMAT)
+    }
+
+    /// Replaces the log and the state by those of a committed migration, if there is one.
+    pub(super) fn finish_migration(&self) -> io::Result<()> {
+        let migrated = self.path.join("migrated");
+        if !migrated.exists() {
+            return Ok(());
+        }
+        if migrated.join("state").exists() {
+            fs::rename(migrated.join("state"), self.get_next_state_path()?)?;
+        }
+        if migrated.join("log").exists() {
+            if self.get_log_path().exists() {
+                fs::remove_dir_all(self.get_log_path())?;
+            }
+            fs::rename(migrated.join("log"), self.get_log_path())?;
+        }
+        sync_path(&self.path)?;
+        fs::remove_dir(migrated)
     }
 
     pub(crate) fn publish(&self, mut incoming: TempDir, destination: &Path) -> io::Result<()> {

@@ -201,7 +201,7 @@ pub fn copy_initial_state(source: &Path, destination: &Path) -> io::Result<()> {
 }
 
 /// Hard-links `fjall` tables and index files, which are never modified, and copies the rest.
-fn clone_directory(source: &Path, destination: &Path) -> io::Result<()> {
+pub(super) fn clone_directory(source: &Path, destination: &Path) -> io::Result<()> {
     let is_immutable = source.ends_with("tables") || source.ends_with(INDEX_DIRECTORY);
     for entry in fs::read_dir(source)? {
         let entry = entry?;

@@ -9,6 +9,7 @@ pub(crate) mod level_rules;
 pub(crate) mod log;
 mod log_database;
 pub(crate) mod machine;
+mod migration;
 pub(crate) mod schema;
 pub(crate) mod shards;
 pub(crate) mod snapshot;
@@ -109,6 +110,9 @@ impl Storage {
         options: &StoreOptions,
         disk: DiskExecutor,
     ) -> io::Result<Self> {
+        let migrated = directory.clone();
+        disk.run(move || migration::migrate_directory(&migrated))
+            .await?;
         let (log, machine) = tokio::join!(
             LogStore::open(directory.clone(), disk.clone()),
             StateMachine::open(directory, options.clone(), disk.clone())

@@ -54,11 +54,7 @@ pub fn create_reports(numbers: std::ops::Range<u64>) -> Vec<StoredReport> {
 
 /// Returns `None` if the node holds no lease.
 pub fn look_up(store: &Store, token_number: u64) -> Option<Option<Features>> {
-    let mut features = [None];
-    store
-        .lookup_all(&[create_token(token_number)], &mut features)
-        .ok()
-        .map(|_| features[0])
+    store.look_up_features(&create_token(token_number)).ok()
 }
 
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

@@ -230,10 +230,6 @@ async fn initial_state_behaves_like_saved_reports_and_reaches_an_empty_replica()
     store.retract_report("report-5").await.unwrap();
     group.wait_for_report_count(5, 1).await;
     group.wait_for_report_count(1_000, 1).await;
-    assert_eq!(look_up(store, 5).unwrap().unwrap().saved_at_s(), 0);
-    let age_s = i64::from(store.get_store_time_s().unwrap())
-        - i64::from(look_up(store, 1_000).unwrap().unwrap().saved_at_s());
-    assert!((-1..600).contains(&age_s), "a new report is {age_s} s old");
 }
 
 #[tokio::test]

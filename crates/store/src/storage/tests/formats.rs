@@ -118,16 +118,14 @@ async fn version_1_data_directory_opens() {
 }
 
 #[tokio::test]
-async fn version_1_fresh_window_is_read() {
+async fn version_1_fresh_window_is_dropped() {
     let directory = TempDir::new().unwrap();
     unpack_fixture(FRESH_WINDOW_FIXTURE, directory.path());
     let mut storage = open_storage(directory.path(), &StoreOptions::default())
         .await
         .unwrap();
-    let state = storage.machine.get_current().state;
-    assert_eq!(*state.fresh_start_s.lock(), Some(86_500));
     let entries = storage.log.try_get_log_entries(..).await.unwrap();
-    let expected = create_entry(0, Some(1), vec![Operation::SetFreshStart(Some(86_500))]);
+    let expected = create_entry(0, Some(1), Vec::new());
     assert_eq!(encode(&entries), encode(&vec![expected]));
 }
 
@@ -292,7 +290,6 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
 fn encode_sample_record() -> Vec<u8> {
     encode(&Record {
         state: ReportState::Live,
-        saved_at_s: 9,
         report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))),
     })
 }

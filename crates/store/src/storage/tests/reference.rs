@@ -45,15 +45,15 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     })
 }
 
-/// Per report ID: the report and its save time, or `None` once it is retracted.
-type Reference = BTreeMap<String, Option<(StoredReport, u32)>>;
+/// Per report ID: the report, or `None` once it is retracted.
+type Reference = BTreeMap<String, Option<StoredReport>>;
 
 fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_ms: i64) {
     let current = storage.machine.get_current();
     let live: Vec<_> = reference
         .values()
         .flatten()
-        .filter(|(report, _)| {
+        .filter(|report| {
             report
                 .content
                 .expires_at_ms
@@ -61,11 +61,9 @@ fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_
         })
         .collect();
     for token in (0..TOKEN_COUNT).map(|number| Token([number; 16])) {
-        let flagging = live
-            .iter()
-            .filter(|(report, _)| report.tokens.contains(&token));
+        let flagging = live.iter().filter(|report| report.tokens.contains(&token));
         let expected = flagging
-            .map(|(report, saved_at_s)| report.to_features(*saved_at_s))
+            .map(|report| report.to_features())
             .reduce(Features::merge);
         assert_eq!(
             current.state.index.get(&token).map(Features::to_bits),
@@ -101,10 +99,10 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
                 Operation::Save(report) => drop(
                     reference
                         .entry(report.content.report_id.clone())
-                        .or_insert(Some((report.clone(), index as u32))),
+                        .or_insert(Some(report.clone())),
                 ),
                 Operation::Retract { report_id } => drop(reference.insert(report_id.clone(), None)),
-                Operation::SetFreshStart(_) => {}
+                _ => {}
             }
         }
         entries.push(create_entry(index as u64, Some(day * DAY_MS), operations));
@@ -149,7 +147,6 @@ fn tally_stays_small_and_exact_for_ten_thousand_reports() {
             (number % 7) as u8,
             i64::from(number) * 60,
             Some(number.into()),
-            number,
         )
     };
     let mut tally = Tally::default();
