@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::TokenHash;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_publishing::testing::HashAuthenticator;
@@ -45,7 +45,7 @@ impl SyntheticStore {
                 self.scans.insert(build.id, build.buckets.clone());
                 let replies = self.replies.clone();
                 std::thread::spawn(move || {
-                    let levels = Vec::from_iter((0..count).map(|_| (Token(rand::random()), 1)));
+                    let levels = Vec::from_iter((0..count).map(|_| (TokenHash(rand::random()), 1)));
                     replies.send(StoreReply::BuildShard(
                         build.id,
                         build.build_shard(&levels).ok(),

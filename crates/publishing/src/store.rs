@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::payload::PayloadId;
 use crate::publisher::{BuiltShard, ShardBuild};
 
-/// A token's bucket is its first 12 bits. A shard is a range of buckets.
+/// A token's bucket is the first 12 bits of its hash. A shard is a range of buckets.
 pub const BUCKET_COUNT: u16 = 4096;
 
 /// The publisher's record of a shard, which the store replicates. It contains the shard's key.

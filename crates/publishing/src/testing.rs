@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use nilhaven_crypto::Token;
+use nilhaven_crypto::TokenHash;
 use nilhaven_manifest::{MemberId, hash_value};
 use nilhaven_standby::{LevelChange, select_shard};
 
@@ -26,9 +26,9 @@ impl Authenticator for HashAuthenticator {
     }
 }
 
-type Levels = BTreeMap<Token, u8>;
+type Levels = BTreeMap<TokenHash, u8>;
 
-fn get_bucket(token: Token) -> u16 {
+fn get_bucket(token: TokenHash) -> u16 {
     select_shard(token, BUCKET_COUNT.into()) as u16
 }
 
@@ -56,7 +56,7 @@ impl MemoryStore {
     }
 
     /// Commits a write, and returns its position.
-    pub fn set_level(&mut self, token: Token, level: u8) -> LogPosition {
+    pub fn set_level(&mut self, token: TokenHash, level: u8) -> LogPosition {
         self.levels.insert(token, level);
         self.position.index += 1;
         self.position

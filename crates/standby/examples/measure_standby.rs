@@ -3,10 +3,10 @@
 
 use std::time::Instant;
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::{Token, TokenHash};
 use nilhaven_standby::{
     HeldVersion, HolderKind, LevelChange, VersionId, VersionSeed, build_delta, build_shard,
-    decode_words, encode_level,
+    decode_words, encode_level, select_shard,
 };
 use rand::{RngExt, rngs::ThreadRng, seq::IndexedRandom};
 
@@ -37,25 +37,38 @@ fn compute_median(mut values: Vec<f64>) -> f64 {
 }
 
 /// Returns both holders' versions and a sample of the entries.
-fn build_owner(shard_count: usize, rng: &mut ThreadRng) -> ([HeldVersion; 2], Vec<LevelChange>) {
+fn build_owner(
+    shard_count: usize,
+    rng: &mut ThreadRng,
+) -> ([HeldVersion; 2], Vec<(Token, LevelChange)>) {
     let (mut shards, mut sample, mut shard_seconds, mut delta_seconds) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    for shard in 0..shard_count {
+    let mut tokens = vec![Vec::new(); shard_count];
+    for token in (0..SAMPLE_COUNT).map(|_| Token(rng.random())) {
+        tokens[select_shard(token.to_hash(), shard_count)].push(token);
+    }
+    for (shard, tokens) in tokens.iter().enumerate() {
         let [start, end] =
             [shard, shard + 1].map(|shard| ((shard as u128) << 32).div_ceil(shard_count as u128));
-        let entries: Vec<_> = (0..SHARD_CAPACITY)
+        let mut entries: Vec<_> = (0..SHARD_CAPACITY)
             .map(|_| {
-                let token = rng.random_range(start..end) << 96 | rng.random::<u128>() >> 32;
-                (Token(token.to_be_bytes()), rng.random_range(1..=4))
+                let high = (rng.random_range(start..end) as u64) << 32 | rng.random::<u64>() >> 32;
+                (
+                    TokenHash::from_parts(high, rng.random()),
+                    rng.random_range(1..=4),
+                )
             })
             .collect();
+        for (entry, token) in entries.iter_mut().zip(tokens) {
+            entry.0 = token.to_hash();
+        }
         shards.push(
             time_call(&mut shard_seconds, || {
                 build_shard(&entries, SHARD_CAPACITY, rng)
             })
             .expect("the entries fit"),
         );
-        let sampled = entries.iter().take(SAMPLE_COUNT / shard_count);
+        let sampled = entries.iter().take(tokens.len());
         sample.extend(sampled.map(|&(token, level)| LevelChange {
             token,
             base_level: level,
@@ -83,13 +96,13 @@ fn build_owner(shard_count: usize, rng: &mut ThreadRng) -> ([HeldVersion; 2], Ve
         HeldVersion::new(id, seed.clone(), shards, delta.get(kind).clone())
             .expect("the parts are of one kind")
     });
-    (versions, sample)
+    (versions, tokens.into_iter().flatten().zip(sample).collect())
 }
 
 /// Half of the tokens are from `sample`, and the others are misses.
 fn measure_batches(
     [table, key]: &[HeldVersion; 2],
-    sample: &[LevelChange],
+    sample: &[(Token, LevelChange)],
     batch_length: usize,
     batch_count: usize,
     rng: &mut ThreadRng,
@@ -102,14 +115,14 @@ fn measure_batches(
             .collect();
         let tokens: Vec<_> = entries
             .iter()
-            .map(|entry| entry.map_or(Token(rng.random()), |entry| entry.token))
+            .map(|entry| entry.map_or(Token(rng.random()), |(token, _)| *token))
             .collect();
         let digest = rng.random();
         let table = time_call(&mut seconds[0], || table.encode_words(&digest, &tokens));
         let key = time_call(&mut seconds[1], || key.encode_words(&digest, &tokens));
         let decoded = time_call(&mut seconds[2], || decode_words(&table.words, &key.words));
         for ((entry, value), negated_blind) in entries.iter().zip(decoded).zip(key.negated_blinds) {
-            let expected = encode_level(entry.map_or(0, |entry| entry.level));
+            let expected = encode_level(entry.map_or(0, |(_, change)| change.level));
             match value {
                 Some(value) => wrong_count += usize::from(value + negated_blind != expected),
                 None => failure_counts[usize::from(entry.is_some())] += 1,

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 use std::sync::Arc;
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::{Token, TokenHash};
 use rand::{CryptoRng, RngExt};
 
 use crate::codes::Layer;
@@ -33,8 +33,8 @@ impl<T> Parts<T> {
 /// A token whose level may differ from the one in its shard.
 #[derive(Clone, Copy)]
 pub struct LevelChange {
-    /// The token.
-    pub token: Token,
+    /// The token's hash.
+    pub token: TokenHash,
     /// The level in the shard of the same version, or 0 if the shard lacks the token.
     pub base_level: u8,
     /// The current level.
@@ -43,7 +43,7 @@ pub struct LevelChange {
 
 /// Builds a shard of (token, level) `entries` under a fresh key. Entries with level 0 are skipped.
 pub fn build_shard(
-    entries: &[(Token, u8)],
+    entries: &[(TokenHash, u8)],
     capacity: usize,
     rng: &mut impl CryptoRng,
 ) -> Result<Parts, BuildError> {
@@ -71,7 +71,12 @@ pub fn build_delta(
 ///
 /// If a token is repeated or a level exceeds [`MAX_LEVEL`].
 pub fn build_version(entries: &[(Token, u8)], rng: &mut impl CryptoRng) -> Parts<Arc<HeldVersion>> {
-    let shard = build_shard(entries, entries.len(), rng).expect("the entries are valid");
+    let entries = Vec::from_iter(
+        entries
+            .iter()
+            .map(|(token, level)| (token.to_hash(), *level)),
+    );
+    let shard = build_shard(&entries, entries.len(), rng).expect("the entries are valid");
     let delta = build_delta(&[], 0, rng).expect("an empty delta is valid");
     let (id, seed) = (VersionId::generate(rng), VersionSeed::generate(rng));
     let assemble = |shard, delta| {

@@ -7,7 +7,7 @@
 //! segment count, both as little-endian `u32`.
 
 use bytes::{Buf, BufMut, Bytes};
-use nilhaven_crypto::Token;
+use nilhaven_crypto::TokenHash;
 use rand::{CryptoRng, RngExt};
 
 use crate::BuildError;
@@ -55,12 +55,9 @@ impl Layout {
 
     /// Tokens are pseudorandom, so the hash only has to make each seed's cells independent.
     #[inline]
-    fn select_cells(&self, token: Token) -> [u32; 3] {
-        let token = u128::from_le_bytes(token.0);
-        let hash = multiply_and_fold(
-            token as u64 ^ self.seed[0],
-            (token >> 64) as u64 ^ self.seed[1],
-        );
+    fn select_cells(&self, token: TokenHash) -> [u32; 3] {
+        let (high, low) = token.to_parts();
+        let hash = multiply_and_fold(high ^ self.seed[0], u64::from(low) ^ self.seed[1]);
         let offsets = multiply_and_fold(hash, 0x9e37_79b9_7f4a_7c15);
         let position = multiply_and_fold(hash, 0xbf58_476d_1ce4_e5b9) >> 32;
         let first_segment = ((position * u64::from(self.segment_count)) >> 32) as u32;
@@ -86,7 +83,7 @@ pub(crate) struct FuseTable {
 impl FuseTable {
     /// Builds a table that maps the token of each of `entries` to its 40-bit value.
     pub fn build(
-        mut entries: Vec<(Token, u64)>,
+        mut entries: Vec<(TokenHash, u64)>,
         capacity: usize,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, BuildError> {
@@ -116,7 +113,7 @@ impl FuseTable {
 
     /// Starts from the cells that `fill_cells` writes, and changes one cell for each entry.
     fn solve_cells(
-        entries: &[(Token, u64)],
+        entries: &[(TokenHash, u64)],
         layout: Layout,
         fill_cells: impl FnOnce(&mut [u8]),
     ) -> Option<Self> {
@@ -168,7 +165,7 @@ impl FuseTable {
 
     /// Returns the cells of `token` without reading them.
     #[inline]
-    pub fn locate_cells(&self, token: Token) -> [&[u8; 8]; 3] {
+    pub fn locate_cells(&self, token: TokenHash) -> [&[u8; 8]; 3] {
         self.layout
             .select_cells(token)
             .map(|cell| get_cell(&self.bytes, cell))
@@ -192,7 +189,7 @@ pub(crate) fn xor_cells(cells: [&[u8; 8]; 3]) -> u64 {
 
 /// Returns the cells and the value of each entry, in the order of their first segments. Peeling
 /// advances segment by segment, and then stays in the cache.
-fn sort_edges(entries: &[(Token, u64)], layout: Layout) -> (Vec<[u32; 3]>, Vec<u64>) {
+fn sort_edges(entries: &[(TokenHash, u64)], layout: Layout) -> (Vec<[u32; 3]>, Vec<u64>) {
     let get_segment = |cells: [u32; 3]| (cells[0] >> layout.segment_length.ilog2()) as usize;
     let mut offsets = vec![0; layout.segment_count as usize + 1];
     for &(token, _) in entries {
@@ -255,7 +252,7 @@ mod tests {
     const CAPACITY: usize = 50_000;
 
     /// Returns the distribution of what a table holder computes for `tokens`.
-    fn sample_cells(table: &FuseTable, tokens: &[(Token, u8)]) -> Histograms {
+    fn sample_cells(table: &FuseTable, tokens: &[(TokenHash, u8)]) -> Histograms {
         let mut histograms = Histograms::default();
         for &(token, _) in tokens {
             let [first, second, third] = table
@@ -280,13 +277,13 @@ mod tests {
     }
 
     /// Returns [`SAMPLE_COUNT`] entries of each level from 0 to 4.
-    fn generate_entries(rng: &mut StdRng) -> Vec<(Token, u8)> {
+    fn generate_entries(rng: &mut StdRng) -> Vec<(TokenHash, u8)> {
         (0..5 * SAMPLE_COUNT)
-            .map(|index| (Token(rng.random()), (index / SAMPLE_COUNT) as u8))
+            .map(|index| (TokenHash(rng.random()), (index / SAMPLE_COUNT) as u8))
             .collect()
     }
 
-    fn reveals_hits(table: &FuseTable, entries: &[(Token, u8)]) -> bool {
+    fn reveals_hits(table: &FuseTable, entries: &[(TokenHash, u8)]) -> bool {
         let mut levels = entries
             .chunks(SAMPLE_COUNT)
             .map(|tokens| sample_cells(table, tokens));

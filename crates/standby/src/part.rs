@@ -6,7 +6,7 @@ use std::sync::Arc;
 use aes::Aes128Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use bytes::Bytes;
-use nilhaven_crypto::Token;
+use nilhaven_crypto::TokenHash;
 use serde::{Deserialize, Serialize};
 
 use crate::InvalidPart;
@@ -45,8 +45,9 @@ impl TableKey {
     }
 
     /// Returns the value that the code of `token` is XORed with.
-    pub fn compute_pad(&self, token: Token) -> u64 {
-        let mut block = token.0.into();
+    pub fn compute_pad(&self, token: TokenHash) -> u64 {
+        let mut block = aes::Block::default();
+        block[..token.0.len()].copy_from_slice(&token.0);
         self.cipher.encrypt_block(&mut block);
         u128::from_le_bytes(block.into()) as u64 & CELL_MASK
     }
@@ -88,7 +89,7 @@ impl Part {
 /// Returns the output of each (part, token) of `lookups`, whose parts are all of one kind. For a
 /// stored token, the XOR of the table's and the key's output is its code.
 pub(crate) fn look_up_all<'a>(
-    lookups: impl ExactSizeIterator<Item = (&'a Part, Token)>,
+    lookups: impl ExactSizeIterator<Item = (&'a Part, TokenHash)>,
 ) -> Vec<u64> {
     let mut outputs = Vec::with_capacity(lookups.len());
     let mut located = Vec::with_capacity(lookups.len());

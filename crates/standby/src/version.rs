@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use nilhaven_crypto::Token;
+use nilhaven_crypto::{Token, TokenHash};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +41,10 @@ impl fmt::Debug for VersionSeed {
 }
 
 /// Returns the shard of `token`: `floor(prefix * shard_count / 2^32)`, where `prefix` is its first
-/// four bytes in big-endian order. Each shard is thus a contiguous range of tokens.
+/// four bytes in big-endian order. Each shard is thus a contiguous range of hashes.
 #[inline]
-pub fn select_shard(token: Token, shard_count: usize) -> usize {
-    let prefix = (u128::from_be_bytes(token.0) >> 96) as u64;
+pub fn select_shard(token: TokenHash, shard_count: usize) -> usize {
+    let prefix = token.to_parts().0 >> 32;
     ((prefix * shard_count as u64) >> 32) as usize
 }
 
@@ -95,7 +95,7 @@ impl HeldVersion {
     /// order. Answers for two different token lists under one digest reveal levels.
     pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
         let outputs = look_up_all((0..2 * tokens.len()).map(|index| {
-            let token = tokens[index / 2];
+            let token = tokens[index / 2].to_hash();
             match Layer::ALL[index % 2] {
                 Layer::Shard => (&self.shards[select_shard(token, self.shards.len())], token),
                 Layer::Delta => (&self.delta, token),

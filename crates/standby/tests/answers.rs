@@ -61,9 +61,10 @@ fn full_tables_of_any_size_return_their_levels() {
 #[test]
 fn every_change_of_level_decodes_from_transferred_parts() {
     let mut rng = StdRng::seed_from_u64(2);
-    let changes: Vec<_> = (0..2500)
+    let tokens = Vec::from_iter((0..2500).map(|_| Token(rng.random())));
+    let changes: Vec<_> = (0..tokens.len())
         .map(|index| LevelChange {
-            token: Token(rng.random()),
+            token: tokens[index].to_hash(),
             base_level: (index % 5) as u8,
             level: (index / 5 % 5) as u8,
         })
@@ -89,10 +90,10 @@ fn every_change_of_level_decodes_from_transferred_parts() {
             .collect();
         HeldVersion::new(id, seed.clone(), shards, transfer_part(delta.get(kind))).unwrap()
     });
-    let (tokens, expected): (Vec<_>, Vec<_>) = changes
+    let expected: Vec<_> = changes
         .iter()
-        .map(|change| (change.token, Some(encode_level(change.level))))
-        .unzip();
+        .map(|change| Some(encode_level(change.level)))
+        .collect();
     assert!(open_levels(&table, &key, &tokens) == expected);
 }
 
@@ -114,7 +115,7 @@ fn words_of_different_versions_or_batches_do_not_decode() {
 fn invalid_entries_are_refused() {
     let mut rng = StdRng::seed_from_u64(4);
     let mut build = |entries: &[_], capacity| build_shard(entries, capacity, &mut rng).unwrap_err();
-    let token = Token([1; 16]);
+    let token = Token([1; 16]).to_hash();
     assert_eq!(
         build(&[(token, 1), (token, 2)], 10),
         BuildError::DuplicateToken

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nilhaven_crypto::Token;
+use nilhaven_crypto::TokenHash;
 use nilhaven_standby::{BuildError, build_shard};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,7 @@ pub struct BuiltShard {
 
 impl ShardBuild {
     /// Builds, encrypts and signs the table of `levels`. This takes up to a few hundred milliseconds.
-    pub fn build_shard(mut self, levels: &[(Token, u8)]) -> Result<BuiltShard, BuildError> {
+    pub fn build_shard(mut self, levels: &[(TokenHash, u8)]) -> Result<BuiltShard, BuildError> {
         if levels.len() > self.capacity {
             // The store has grown since the capacity was chosen.
             self.capacity = round_capacity(levels.len() as u64) as usize;

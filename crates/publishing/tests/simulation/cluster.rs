@@ -224,7 +224,7 @@ impl Cluster {
     pub fn write_level(&mut self, token_index: u32, level: u8, is_import: bool) {
         let hash = blake3::hash(&token_index.to_be_bytes());
         let token = Token(std::array::from_fn(|index| hash.as_bytes()[index]));
-        let position = self.store.set_level(token, level);
+        let position = self.store.set_level(token.to_hash(), level);
         self.writes.push(Write {
             token,
             level,
