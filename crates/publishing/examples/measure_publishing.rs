@@ -134,13 +134,7 @@ fn main() {
         if frames.is_empty() {
             std::thread::sleep(Duration::from_millis(1));
         }
-        for (
-            sender,
-            Transmit {
-                destination, frame, ..
-            },
-        ) in frames.drain(..)
-        {
+        for (sender, Transmit { destination, frame }) in frames.drain(..) {
             upload_bytes += if sender == member_ids[0] {
                 frame.len()
             } else {

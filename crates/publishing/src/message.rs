@@ -155,8 +155,6 @@ pub struct Transmit {
     pub destination: NodeId,
     /// The frame.
     pub frame: Bytes,
-    /// How long the frame may wait for others to share a packet with, in milliseconds.
-    pub max_delay_ms: u64,
 }
 
 #[derive(Default)]
@@ -169,15 +167,7 @@ impl Outbox {
 
     pub fn push_frame(&mut self, destination: impl Into<NodeId>, frame: Bytes) {
         let destination = destination.into();
-        self.0.push_back(Transmit {
-            destination,
-            frame,
-            max_delay_ms: 0,
-        });
-    }
-
-    pub fn push_transmit(&mut self, transmit: Transmit) {
-        self.0.push_back(transmit);
+        self.0.push_back(Transmit { destination, frame });
     }
 
     pub fn pop_transmit(&mut self) -> Option<Transmit> {

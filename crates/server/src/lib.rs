@@ -10,6 +10,7 @@ mod manifests;
 pub mod member;
 mod network;
 pub mod process;
+mod standby;
 mod thread_pools;
 mod wake_pacing;
 

@@ -14,6 +14,7 @@ use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::message::ManifestMessage;
 use nilhaven_protocol::node::ManifestEvent;
 use nilhaven_protocol::time::Micros;
+use nilhaven_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -102,7 +103,11 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     }
 
     /// Returns a status with the fields that both node types fill alike.
-    pub fn create_status(&self, network: &Network, not_ready_reasons: Vec<String>) -> NodeStatus {
+    pub fn create_status(
+        &self,
+        endpoints: [&Endpoint; 2],
+        not_ready_reasons: Vec<String>,
+    ) -> NodeStatus {
         let versions = self.get_versions();
         let newest = versions.get_newest();
         NodeStatus {
@@ -112,7 +117,9 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             manifest_hash: hex::encode(newest.hash),
             member_count: newest.manifest.members.len() as u16,
             min_responders: newest.manifest.min_responders,
-            external_bytes_sent: network.get_endpoint().get_byte_counts().external_sent,
+            external_bytes_sent: (endpoints.iter())
+                .map(|endpoint| endpoint.get_byte_counts().external_sent)
+                .sum(),
             ..NodeStatus::default()
         }
     }

@@ -45,7 +45,21 @@ impl Dialling {
     }
 }
 
-fn may_connect(local: NodeId, peer: NodeId) -> bool {
+pub(crate) fn list_aggregator_addresses(manifest: &Manifest) -> Vec<(NodeId, String)> {
+    let mut addresses = Vec::new();
+    for (aggregator, entry) in (0..).zip(&manifest.aggregators) {
+        for (committee, address) in (0..).zip(&entry.addresses) {
+            let peer = NodeId::Aggregator {
+                aggregator,
+                committee,
+            };
+            addresses.push((peer, address.clone()));
+        }
+    }
+    addresses
+}
+
+pub(crate) fn may_connect(local: NodeId, peer: NodeId) -> bool {
     match (local, peer) {
         (NodeId::Member { member: own, .. }, NodeId::Member { member, .. }) => {
             member == own && peer != local
@@ -124,16 +138,7 @@ impl Network {
             Trust::from_manifest(manifest).with_role_filter(move |peer| may_connect(local, peer));
         self.get_endpoint().set_trust(trust);
         let mut dialling = self.dialling.lock();
-        dialling.addresses.clear();
-        for (aggregator, entry) in (0..).zip(&manifest.aggregators) {
-            for (committee, address) in (0..).zip(&entry.addresses) {
-                let peer = NodeId::Aggregator {
-                    aggregator,
-                    committee,
-                };
-                dialling.addresses.push((peer, address.clone()));
-            }
-        }
+        dialling.addresses = list_aggregator_addresses(manifest);
         self.get_endpoint()
             .set_dial_targets(dialling.list_targets(local));
     }

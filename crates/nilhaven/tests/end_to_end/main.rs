@@ -9,6 +9,7 @@ mod disk_faults;
 mod harness;
 mod key_share;
 mod launcher;
+mod publishing;
 mod quotas;
 mod scoring_service;
 mod status;

@@ -5,11 +5,8 @@ use rand::seq::IndexedRandom;
 
 use super::StandbyAggregator;
 use super::inventories::group_by_member;
-use crate::message::{MemberNodeId, Receipt, RelayMessage, Transmit, encode_value};
+use crate::message::{MemberNodeId, Receipt, RelayMessage, encode_value};
 use crate::payload::{PayloadId, SealedPayload};
-
-/// Lets a version's eight receipts share two or three packets.
-const MAX_RECEIPT_DELAY_MS: u64 = 25;
 
 impl StandbyAggregator {
     pub(super) fn forward_payload(&mut self, publisher: MemberNodeId, payload: SealedPayload) {
@@ -42,11 +39,7 @@ impl StandbyAggregator {
         receipt: Receipt,
     ) {
         if self.topology.get_kind(publisher.member, holder).is_some() {
-            self.outbox.push_transmit(Transmit {
-                destination: publisher.into(),
-                frame: encode_value(&RelayMessage::Receipt { holder, receipt }),
-                max_delay_ms: MAX_RECEIPT_DELAY_MS,
-            });
+            (self.outbox).push_message(publisher, &RelayMessage::Receipt { holder, receipt });
         }
     }
 

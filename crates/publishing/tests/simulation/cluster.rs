@@ -419,13 +419,7 @@ impl Cluster {
         }
     }
 
-    fn send_frame(
-        &mut self,
-        sender: NodeId,
-        Transmit {
-            destination, frame, ..
-        }: Transmit,
-    ) {
+    fn send_frame(&mut self, sender: NodeId, Transmit { destination, frame }: Transmit) {
         self.traffic.push((self.now, destination, frame.len()));
         let link = (sender, destination);
         let delay = self.rng.random_range(5 * MILLISECOND..22 * MILLISECOND)

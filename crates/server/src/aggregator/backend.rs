@@ -119,6 +119,7 @@ impl NodeBackend for Node {
         let consortium = versions.get_newest();
         let organization =
             &consortium.manifest.aggregators[usize::from(self.position.aggregator)].name;
+        let endpoints = [self.driver.network.get_endpoint(), &self.standby.endpoint];
         NodeStatus {
             name: match self.position.committee {
                 0 => organization.clone(),
@@ -128,7 +129,7 @@ impl NodeBackend for Node {
             members: self.list_member_health(consortium),
             ..self
                 .manifests
-                .create_status(&self.driver.network, self.list_not_ready_reasons())
+                .create_status(endpoints, self.list_not_ready_reasons())
         }
     }
 

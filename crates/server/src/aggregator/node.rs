@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
+use crate::standby::{AggregatorStandby, follow_values};
 use crate::{Manifests, Network, claim_data_directory};
 
 const MISMATCHES_METRIC: &str = "nilhaven_standby_mismatches_total";
@@ -26,6 +27,7 @@ pub struct Node {
     pub position: Position,
     pub driver: Arc<Driver<AggregatorNode<DiskStore>>>,
     pub manifests: Arc<Manifests<AggregatorSecrets>>,
+    pub standby: AggregatorStandby,
     pub decision_directory: PathBuf,
     pub disk: Mutex<DecisionDisk>,
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
@@ -73,13 +75,18 @@ impl Node {
             rand::random(),
             read_monotonic(),
         );
+        let network = Network::new(config.node_id(), config.injection.as_ref())?;
+        let standby = AggregatorStandby::start(
+            config,
+            identity.tls.clone(),
+            network.faults.clone(),
+            manifest,
+        )?;
         let node = Arc::new(Self {
             position,
-            driver: Driver::new(
-                state,
-                Network::new(config.node_id(), config.injection.as_ref())?,
-            ),
+            driver: Driver::new(state, network),
             manifests,
+            standby,
             decision_directory: config.data_dir.join("decisions"),
             disk: Mutex::default(),
             is_key_share_correct,
@@ -95,12 +102,19 @@ impl Node {
             .start(identity.tls, Some(config.listen), move |event| {
                 driver.handle_network_event(event)
             })?;
-        let follower = Arc::clone(&node.driver);
+        (node.driver.network.get_endpoint()).share_listener(&node.standby.endpoint);
+        let follower = Arc::clone(&node);
         node.manifests.follow_versions(move |versions| {
+            let manifest = &versions.get_newest().manifest;
+            follower.driver.network.apply_manifest(manifest);
+            follower.standby.apply_manifest(manifest);
             follower
-                .network
-                .apply_manifest(&versions.get_newest().manifest);
-            follower.update_node(|state| state.set_versions(versions));
+                .driver
+                .update_node(|state| state.set_versions(versions));
+        });
+        let driver = Arc::clone(&node.driver);
+        follow_values(node.standby.cover_plan.clone(), move |plan| {
+            driver.lock_node().set_cover_plan(plan)
         });
         node.open_store(Duration::ZERO);
         let handler = Arc::clone(&node);

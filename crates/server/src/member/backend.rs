@@ -94,15 +94,17 @@ impl NodeBackend for Node {
         let versions = self.manifests.get_versions();
         let entry = versions.get_newest().manifest.get_member(self.member);
         let aggregators = list_aggregator_links(&self.driver.lock_node(), &self.driver.network);
+        let endpoints = [self.driver.network.get_endpoint(), &self.standby.endpoint];
         NodeStatus {
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
             aggregators,
             decline_cause: self.declines.lock().get_recent_cause(read_monotonic()),
+            coverage: Some(self.standby.get_coverage()),
             store: Some(self.get_store_state()),
             ..self
                 .manifests
-                .create_status(&self.driver.network, self.list_not_ready_reasons())
+                .create_status(endpoints, self.list_not_ready_reasons())
         }
     }
 

@@ -27,7 +27,11 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;
-        tokio::join!(node.drain(), server.shutdown());
+        tokio::join!(
+            node.drain(),
+            node.standby.flush_version(),
+            server.shutdown()
+        );
         node.store.shutdown();
         Ok(())
     })

@@ -21,6 +21,7 @@ use super::levels::{ResponderControls, StoredLevels};
 use super::waiters::Waiters;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::driver::Driver;
+use crate::standby::{MemberStandby, follow_values};
 use crate::{Manifests, Network, claim_data_directory};
 
 /// The longest that a starting node delays its HTTP server for its links and its store.
@@ -40,7 +41,7 @@ pub struct Node {
     pub responder: Arc<ResponderControls>,
     pub declines: Mutex<Declines>,
     pub store: Store,
-
+    pub standby: MemberStandby,
     pub fingerprint_key: FingerprintKey,
 }
 
@@ -48,7 +49,7 @@ impl Node {
     /// Opens the node's store and links, and starts its tasks on the current runtime.
     pub fn start(config: &MemberConfig, tuning: &Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
-        let (member, encryption_key) = (config.member, identity.encryption_key);
+        let (member, encryption_key) = (config.member, identity.encryption_key.clone());
         let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
             anyhow::ensure!(
                 manifest.normalization_version == nilhaven_identifier::NORMALIZATION_VERSION,
@@ -82,6 +83,14 @@ impl Node {
             scorer: config.scorer.clone(),
             options: Default::default(),
         })?;
+        let standby = MemberStandby::start(
+            config,
+            identity.tls.clone(),
+            identity.encryption_key,
+            network.faults.clone(),
+            manifest,
+            store.clone(),
+        )?;
         let siblings = config.store.list_peers().into_iter();
         network.set_siblings(
             siblings
@@ -116,6 +125,7 @@ impl Node {
             declines: Mutex::default(),
             manifests,
             store,
+            standby,
             fingerprint_key,
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
@@ -142,9 +152,14 @@ impl Node {
             let manifest = &versions.get_newest().manifest;
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.driver.network.apply_manifest(manifest);
+            follower.standby.apply_manifest(manifest);
             follower
                 .driver
                 .update_node(|state| state.set_versions(versions));
+        });
+        let driver = Arc::clone(&node.driver);
+        follow_values(node.standby.holdings.clone(), move |holdings| {
+            driver.lock_node().set_holdings(holdings)
         });
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(move |event| handler.handle_event(event)));

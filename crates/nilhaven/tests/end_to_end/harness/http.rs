@@ -136,6 +136,17 @@ impl Api {
         assert!(matches!(response.status, 200 | 201), "{response:?}");
     }
 
+    /// Waits until `node` reports that its member is covered, and returns that part of its status.
+    #[track_caller]
+    pub fn wait_for_coverage(&self, node: &str) -> Value {
+        wait_until("coverage", || {
+            match self.send(node, "GET", "/v1/status", "").json["coverage"].take() {
+                coverage if coverage["covered"] == true => Ok(coverage),
+                coverage => Err(coverage),
+            }
+        })
+    }
+
     /// Sends `query` once.
     #[track_caller]
     pub fn query_once(&self, node: &str, query: &Value) -> Response {

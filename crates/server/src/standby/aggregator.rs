@@ -1,0 +1,109 @@
+//! Connects an aggregator node's [`StandbyAggregator`] to its sockets and its disk.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use nilhaven_config::{AggregatorConfig, TlsIdentity};
+use nilhaven_manifest::Manifest;
+use nilhaven_publishing::StandbyAggregator;
+use nilhaven_standby::CoverPlan;
+use nilhaven_transport::{Endpoint, Event, Faults};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::links::Links;
+use super::minimum_files::MinimumFiles;
+use crate::clock::{convert_to_instant, read_monotonic};
+
+/// The handle of an aggregator node's standby thread.
+pub struct AggregatorStandby {
+    /// The query endpoint must share its listener with this one.
+    pub endpoint: Endpoint,
+    /// The owners that this node's coordinator can cover.
+    pub cover_plan: watch::Receiver<CoverPlan>,
+    manifest: watch::Sender<Manifest>,
+}
+
+impl AggregatorStandby {
+    /// Loads the minimums and starts the thread.
+    pub fn start(
+        config: &AggregatorConfig,
+        identity: TlsIdentity,
+        faults: Option<Faults>,
+        manifest: &Manifest,
+    ) -> anyhow::Result<Self> {
+        let (files, contents) = MinimumFiles::open(&config.data_dir).with_context(|| {
+            format!("cannot open the minimums in {}", config.data_dir.display())
+        })?;
+        let (manifest, manifests) = watch::channel(manifest.clone());
+        let (plan_sender, cover_plan) = watch::channel(CoverPlan::default());
+        let local = config.node_id();
+        let endpoint = Links::spawn_thread(local, identity, faults, move |links| {
+            let topology = links.apply_manifest(&manifests.borrow());
+            let authenticator = links.authenticator.clone();
+            let (seed, now) = (rand::random(), read_monotonic());
+            let mut state = StandbyAggregator::new(local, authenticator, topology, seed, now);
+            if let Some(Err(error)) = contents.map(|contents| state.load_minimums(&contents)) {
+                tracing::error!(%error, "discarded the stored minimums");
+            }
+            run_aggregator(state, links, files, manifests, plan_sender)
+        })?;
+        Ok(Self {
+            endpoint,
+            cover_plan,
+            manifest,
+        })
+    }
+
+    /// Switches to the newest `manifest`.
+    pub fn apply_manifest(&self, manifest: &Manifest) {
+        self.manifest.send_replace(manifest.clone());
+    }
+}
+
+async fn run_aggregator(
+    mut state: StandbyAggregator,
+    mut links: Links,
+    files: MinimumFiles,
+    mut manifests: watch::Receiver<Manifest>,
+    cover_plan: watch::Sender<CoverPlan>,
+) {
+    let (files, mut syncs) = (Arc::new(Mutex::new(files)), JoinSet::new());
+    loop {
+        let next_timeout = convert_to_instant(state.get_next_timeout());
+        tokio::select! {
+            Some(event) = links.events.recv() => match event {
+                Event::Connected(_) => {}
+                Event::Disconnected(peer) => state.handle_disconnect(peer, read_monotonic()),
+                Event::Frame(peer, frame) => {
+                    let result = state.handle_frame(peer, &frame, read_monotonic());
+                    links.check_frame_result(peer, result);
+                }
+            },
+            Some(result) = syncs.join_next() => state.handle_sync_result(result.unwrap_or(false)),
+            Ok(()) = manifests.changed() => {
+                state.set_topology(links.apply_manifest(&manifests.borrow()), read_monotonic());
+            }
+            () = tokio::time::sleep_until(next_timeout) => state.handle_timeout(read_monotonic()),
+        }
+        while let Some(transmit) = state.poll_transmit() {
+            links.send_frame(transmit);
+        }
+        if let Some(contents) = state.poll_sync(read_monotonic()) {
+            let files = files.clone();
+            syncs.spawn_blocking(move || sync_minimums(&mut files.lock(), &contents));
+        }
+        if let Some(plan) = state.poll_cover_plan() {
+            metrics::gauge!("nilhaven_standby_covered_members").set(plan.owners.len() as f64);
+            cover_plan.send_replace(plan);
+        }
+    }
+}
+
+/// Returns whether `contents` are durable.
+fn sync_minimums(files: &mut MinimumFiles, contents: &[u8]) -> bool {
+    metrics::counter!("nilhaven_standby_syncs_total").increment(1);
+    let result = files.write_contents(contents);
+    (result.inspect_err(|error| tracing::error!(%error, "cannot store the minimums"))).is_ok()
+}

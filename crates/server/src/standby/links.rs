@@ -1,0 +1,102 @@
+//! The standby thread and its connections.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use nilhaven_config::TlsIdentity;
+use nilhaven_manifest::{Manifest, NodeId};
+use nilhaven_publishing::{FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL};
+use nilhaven_transport::signatures::NodeSigner;
+use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Trust};
+use tokio::sync::mpsc;
+
+use super::authenticator::CertificateAuthenticator;
+use crate::network::{list_aggregator_addresses, may_connect};
+
+/// A member node dials every aggregator node, and an aggregator node every relay. Of two relays,
+/// the later one dials.
+fn should_dial(local: NodeId, peer: NodeId) -> bool {
+    match (local, peer) {
+        (NodeId::Aggregator { committee: own, .. }, NodeId::Aggregator { committee, .. }) => {
+            committee == RELAY_COMMITTEE && (own != RELAY_COMMITTEE || peer < local)
+        }
+        _ => true,
+    }
+}
+
+pub struct Links {
+    local: NodeId,
+    pub endpoint: Endpoint,
+    pub authenticator: Arc<CertificateAuthenticator>,
+    /// Stays short, because its consumer shares a thread with the connections.
+    pub events: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Links {
+    /// Starts the standby thread, which runs `drive`. Returns the endpoint, which has no listener.
+    pub fn spawn_thread<F: Future<Output = ()>>(
+        local: NodeId,
+        identity: TlsIdentity,
+        faults: Option<Faults>,
+        drive: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> anyhow::Result<Endpoint> {
+        let authenticator = Arc::new(CertificateAuthenticator::new(NodeSigner::new(&identity)?));
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("standby-disk")
+            .build();
+        // It lives as long as the process. Dropping it in the caller's runtime would panic.
+        let runtime = &*Box::leak(Box::new(
+            runtime.context("cannot start the standby runtime")?,
+        ));
+        let config = EndpointConfig {
+            local,
+            certificate_chain: identity.certificate_chain,
+            private_key: identity.private_key,
+            listen: None,
+            protocol: WIRE_PROTOCOL,
+            trust: Trust::default(),
+            faults,
+        };
+        let (sender, events) = mpsc::unbounded_channel();
+        let endpoint = {
+            let _context = runtime.enter();
+            Endpoint::start(config, Arc::new(move |event| drop(sender.send(event))))?
+        };
+        let links = Self {
+            local,
+            endpoint: endpoint.clone(),
+            authenticator,
+            events,
+        };
+        std::thread::Builder::new()
+            .name("standby".to_owned())
+            .spawn(move || runtime.block_on(drive(links)))
+            .context("cannot start the standby thread")?;
+        Ok(endpoint)
+    }
+
+    /// Trusts the organizations of `manifest`, dials its aggregators, and returns its topology.
+    pub fn apply_manifest(&self, manifest: &Manifest) -> Arc<Topology> {
+        let (local, trust) = (self.local, Trust::from_manifest(manifest));
+        self.authenticator.set_trust(trust.clone());
+        (self.endpoint).set_trust(trust.with_role_filter(move |peer| may_connect(local, peer)));
+        let mut targets = list_aggregator_addresses(manifest);
+        targets.retain(|&(peer, _)| should_dial(local, peer));
+        self.endpoint.set_dial_targets(targets);
+        Arc::new(Topology::new(manifest))
+    }
+
+    pub fn send_frame(&self, transmit: Transmit) {
+        self.endpoint.send(transmit.destination, transmit.frame);
+    }
+
+    /// Closes the connection to `peer` if handling its frame had the `result` of an error.
+    pub fn check_frame_result(&self, peer: NodeId, result: Result<(), FrameError>) {
+        if let Err(error) = result {
+            tracing::warn!(%peer, %error, "closing the standby connection after an invalid frame");
+            metrics::counter!("nilhaven_invalid_frames_total").increment(1);
+            self.endpoint.disconnect(peer);
+        }
+    }
+}

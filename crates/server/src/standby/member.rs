@@ -1,0 +1,227 @@
+//! Connects a member node's [`StandbyMember`] to its sockets and its store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use nilhaven_config::{MemberConfig, TlsIdentity};
+use nilhaven_crypto::envelope::EncryptionSecretKey;
+use nilhaven_manifest::Manifest;
+use nilhaven_publishing::timing::STATUS_TIMEOUT;
+use nilhaven_publishing::{Coverage, LogPosition, Sizing, StandbyMember, Uncovered};
+use nilhaven_standby::Holdings;
+use nilhaven_store::Store;
+use nilhaven_transport::{Endpoint, Event, Faults};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::coverage::{convert_coverage, record_coverage};
+use super::links::Links;
+use super::store_tasks::{StoreTasks, convert_position};
+use crate::clock::{convert_to_instant, read_monotonic};
+
+/// The longest that a shutdown waits for the last version.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Command {
+    /// Replies whether the write may be acknowledged, as soon as that is known.
+    AwaitWrite {
+        position: LogPosition,
+        is_import: bool,
+        reply: oneshot::Sender<bool>,
+    },
+    Flush(oneshot::Sender<()>),
+}
+
+/// The handle of a member node's standby thread.
+pub struct MemberStandby {
+    /// The standby connections.
+    pub endpoint: Endpoint,
+    /// The other members' versions that this node can answer from.
+    pub holdings: watch::Receiver<Holdings>,
+    coverage: watch::Receiver<Coverage>,
+    manifest: watch::Sender<Manifest>,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl MemberStandby {
+    /// Starts the thread, and makes the acknowledgements of `store` wait for publication.
+    pub fn start(
+        config: &MemberConfig,
+        identity: TlsIdentity,
+        encryption_key: EncryptionSecretKey,
+        faults: Option<Faults>,
+        manifest: &Manifest,
+        store: Store,
+    ) -> anyhow::Result<Self> {
+        let (commands, command_receiver) = mpsc::unbounded_channel();
+        let gate_commands = commands.clone();
+        store.set_write_gate(Arc::new(move |position, is_import| {
+            let (reply, outcome) = oneshot::channel();
+            let _ = gate_commands.send(Command::AwaitWrite {
+                position: convert_position(position),
+                is_import,
+                reply,
+            });
+            outcome.map(|outcome| outcome.unwrap_or(false)).boxed()
+        }));
+        let (manifest, manifests) = watch::channel(manifest.clone());
+        let (holdings_sender, holdings) = watch::channel(Holdings::default());
+        let (coverage_sender, coverage) = watch::channel(Err(Uncovered::AggregatorsUnavailable));
+        record_coverage(*coverage.borrow());
+        let member = config.member;
+        let endpoint = Links::spawn_thread(config.node_id(), identity, faults, move |links| {
+            let state = StandbyMember::new(
+                member,
+                encryption_key,
+                links.authenticator.clone(),
+                links.apply_manifest(&manifests.borrow()),
+                Sizing::default(),
+                rand::random(),
+            );
+            let driver = Driver {
+                state,
+                links,
+                store_tasks: StoreTasks::new(store),
+                waiting_writes: Vec::new(),
+                waiting_flush: None,
+                holdings: holdings_sender,
+                coverage: coverage_sender,
+            };
+            driver.run_loop(manifests, command_receiver)
+        })?;
+        endpoint.set_idle_timeout(Duration::from_micros(STATUS_TIMEOUT));
+        Ok(Self {
+            endpoint,
+            holdings,
+            coverage,
+            manifest,
+            commands,
+        })
+    }
+
+    /// Switches to the newest `manifest` that names this member.
+    pub fn apply_manifest(&self, manifest: &Manifest) {
+        self.manifest.send_replace(manifest.clone());
+    }
+
+    /// Returns whether this node's member is covered.
+    pub fn get_coverage(&self) -> nilhaven_api::Coverage {
+        convert_coverage(*self.coverage.borrow())
+    }
+
+    /// Publishes a last version if this node leads its store, which releases the waiting writes.
+    pub async fn flush_version(&self) {
+        let (reply, completion) = oneshot::channel();
+        let _ = self.commands.send(Command::Flush(reply));
+        let _ = tokio::time::timeout(FLUSH_TIMEOUT, completion).await;
+    }
+}
+
+struct Driver {
+    state: StandbyMember,
+    links: Links,
+    store_tasks: StoreTasks,
+    waiting_writes: Vec<(LogPosition, oneshot::Sender<bool>)>,
+    waiting_flush: Option<oneshot::Sender<()>>,
+    holdings: watch::Sender<Holdings>,
+    coverage: watch::Sender<Coverage>,
+}
+
+impl Driver {
+    async fn run_loop(
+        mut self,
+        mut manifests: watch::Receiver<Manifest>,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+    ) {
+        loop {
+            self.update_leader_term();
+            self.deliver_outputs();
+            let next_timeout = convert_to_instant(self.state.get_next_timeout());
+            tokio::select! {
+                Some(event) = self.links.events.recv() => self.handle_event(event),
+                Some(command) = commands.recv() => self.handle_command(command),
+                Some(reply) = self.store_tasks.wait_for_reply() => {
+                    self.state.handle_store_reply(reply, read_monotonic());
+                }
+                Ok(()) = manifests.changed() => {
+                    let topology = self.links.apply_manifest(&manifests.borrow());
+                    self.state.set_topology(topology, read_monotonic());
+                }
+                () = tokio::time::sleep_until(next_timeout) => {
+                    self.state.handle_timeout(read_monotonic());
+                }
+            }
+        }
+    }
+
+    fn update_leader_term(&mut self) {
+        let term = self.store_tasks.get_leader_term();
+        if term != self.state.get_leader_term() {
+            self.store_tasks.cancel_requests();
+            self.state.set_leader_term(term, read_monotonic());
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Connected(peer) => self.state.handle_connect(peer),
+            Event::Disconnected(peer) => self.state.handle_disconnect(peer),
+            Event::Frame(peer, frame) => {
+                let result = self.state.handle_frame(peer, &frame, read_monotonic());
+                self.links.check_frame_result(peer, result);
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::AwaitWrite {
+                position,
+                is_import,
+                reply,
+            } => {
+                self.update_leader_term();
+                (self.state).handle_write(position, is_import, read_monotonic());
+                self.waiting_writes.push((position, reply));
+            }
+            Command::Flush(reply) => {
+                self.state.start_flush(read_monotonic());
+                self.waiting_flush = Some(reply);
+            }
+        }
+    }
+
+    fn deliver_outputs(&mut self) {
+        let (state, now) = (&mut self.state, read_monotonic());
+        // First, so that no inventory lists a version that the query path cannot have yet.
+        if let Some(holdings) = state.poll_holdings() {
+            metrics::gauge!("nilhaven_standby_held_bytes").set(state.count_held_bytes() as f64);
+            metrics::gauge!("nilhaven_standby_held_owners").set(state.count_held_owners() as f64);
+            self.holdings.send_replace(holdings);
+        }
+        while let Some(transmit) = state.poll_transmit() {
+            self.links.send_frame(transmit);
+        }
+        while let Some(request) = state.poll_store_request() {
+            self.store_tasks.start_request(request);
+        }
+        for (position, reply) in std::mem::take(&mut self.waiting_writes) {
+            match state.get_write_outcome(position) {
+                Some(outcome) => drop(reply.send(outcome)),
+                None if reply.is_closed() => {}
+                None => self.waiting_writes.push((position, reply)),
+            }
+        }
+        if let Some(reply) = self.waiting_flush.take_if(|_| state.is_flushed(now)) {
+            let _ = reply.send(());
+        }
+        let coverage = state.get_coverage(now);
+        let previous = self.coverage.send_replace(coverage);
+        if coverage != previous {
+            record_coverage(coverage);
+        }
+        if coverage.err() != previous.err() {
+            tracing::info!(?coverage, "this member's coverage changed");
+        }
+    }
+}

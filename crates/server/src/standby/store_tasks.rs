@@ -1,0 +1,138 @@
+//! Executes a publisher's requests on the report store.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context as _;
+use nilhaven_publishing::{
+    BuiltShard, Changes, LeaderTerm, LogPosition, PayloadId, ShardBuild, StoreReply, StoreRequest,
+};
+use nilhaven_standby::LevelChange;
+use nilhaven_store::{ShardScan, Store, StoreError};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use crate::thread_pools::spawn_bulk_work;
+
+pub fn convert_position(position: nilhaven_store::LogPosition) -> LogPosition {
+    LogPosition {
+        term: LeaderTerm {
+            epoch: position.epoch,
+            number: position.term,
+            leader: position.leader,
+        },
+        index: position.index,
+    }
+}
+
+/// Logs a failure of `operation`, which the publisher will repeat.
+fn log_failure<T>(operation: &str, result: Result<T, impl std::fmt::Display>) -> Option<T> {
+    (result.inspect_err(|error| tracing::info!(operation, %error, "a publishing step failed"))).ok()
+}
+
+/// The outstanding requests of one leader term.
+pub struct StoreTasks {
+    store: Store,
+    tasks: JoinSet<(StoreReply, Option<(PayloadId, ShardScan)>)>,
+    /// The scans of the shards that are built and not yet committed.
+    scans: BTreeMap<PayloadId, ShardScan>,
+}
+
+impl StoreTasks {
+    pub fn new(store: Store) -> Self {
+        Self {
+            store,
+            tasks: JoinSet::new(),
+            scans: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_leader_term(&self) -> Option<LeaderTerm> {
+        Some(convert_position(self.store.get_leader_position()?).term)
+    }
+
+    pub fn cancel_requests(&mut self) {
+        *self = Self::new(self.store.clone());
+    }
+
+    pub fn start_request(&mut self, request: StoreRequest) {
+        let store = self.store.clone();
+        match request {
+            StoreRequest::ReadChanges { limit } => self.spawn_task(async move {
+                let changes = log_failure("read_changes", store.read_changes(limit).await);
+                StoreReply::ReadChanges(changes.map(convert_changes))
+            }),
+            StoreRequest::BuildShard(build) => drop(self.tasks.spawn(async move {
+                let id = build.id;
+                let result = log_failure("build_shard", build_shard(&store, build).await);
+                let (shard, scan) = result.unzip();
+                (StoreReply::BuildShard(id, shard), Some(id).zip(scan))
+            })),
+            StoreRequest::CommitShard { id, label } => {
+                let scan = self
+                    .scans
+                    .remove(&id)
+                    .expect("only a built shard is committed");
+                self.spawn_task(async move {
+                    let result = store.commit_shard(&scan, label.to_vec()).await;
+                    StoreReply::CommitShard(id, log_failure("commit_shard", result) == Some(true))
+                });
+            }
+            StoreRequest::DiscardShard(id) => drop(self.scans.remove(&id)),
+            StoreRequest::ClearLabels => drop(tokio::spawn(async move {
+                log_failure("discard_shards", store.discard_shards().await)
+            })),
+            StoreRequest::AdvanceEpoch(term) => self.spawn_task(async move {
+                log_failure("advance_epoch", advance_epoch(&store, term).await);
+                StoreReply::AdvanceEpoch
+            }),
+        }
+    }
+
+    fn spawn_task(&mut self, task: impl Future<Output = StoreReply> + Send + 'static) {
+        self.tasks.spawn(async move { (task.await, None) });
+    }
+
+    /// Returns `None` if no request is outstanding. Cancelling it loses no reply.
+    pub async fn wait_for_reply(&mut self) -> Option<StoreReply> {
+        let (reply, scan) = (self.tasks.join_next().await?).expect("no store task panics");
+        self.scans.extend(scan);
+        Some(reply)
+    }
+}
+
+async fn advance_epoch(store: &Store, term: LeaderTerm) -> Result<(), StoreError> {
+    let mut position = store.confirm_leadership().await?;
+    position.epoch = position.epoch.max(term.epoch);
+    store.advance_past(position).await
+}
+
+async fn build_shard(
+    store: &Store,
+    build: Box<ShardBuild>,
+) -> anyhow::Result<(BuiltShard, ShardScan)> {
+    let scan = store.begin_shard(build.buckets.clone()).await?;
+    let (sender, receiver) = oneshot::channel();
+    let scan_and_build = move || {
+        let levels = scan.read_levels().context("the scan was cancelled")?;
+        Ok((build.build_shard(&levels)?, scan))
+    };
+    spawn_bulk_work(move || drop(sender.send(scan_and_build())));
+    metrics::counter!("nilhaven_standby_shard_builds_total").increment(1);
+    receiver.await?
+}
+
+fn convert_changes(view: nilhaven_store::Changes) -> Changes {
+    let convert_change = |(token, base_level, level)| LevelChange {
+        token,
+        base_level,
+        level,
+    };
+    Changes {
+        position: convert_position(view.position),
+        token_count: view.token_count,
+        shards: (view.shards.into_iter())
+            .map(|(buckets, label)| (buckets, label.and_then(|label| label.try_into().ok())))
+            .collect(),
+        changes: (view.changes).map(|changes| changes.into_iter().map(convert_change).collect()),
+    }
+}
