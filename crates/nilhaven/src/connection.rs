@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use nilhaven_client::{Client, ClientConfig};
+#[cfg(feature = "testing")]
 use nilhaven_cluster::ClusterFile;
 
 // The variables are read here and not by clap, so that an option overrides every variable that it
@@ -25,31 +26,39 @@ pub struct ConnectionArgs {
     #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Directory of a cluster from `cluster up`, instead of --url and --token.
+    #[cfg(feature = "testing")]
     #[arg(long, global = true, conflicts_with_all = ["url", "token", "token_file"])]
     dir: Option<PathBuf>,
     /// The member of that cluster to act as, such as m00.
+    #[cfg(feature = "testing")]
     #[arg(long, global = true, value_name = "NAME")]
     member: Option<String>,
 }
 
 impl ConnectionArgs {
     pub fn load_config(&self) -> anyhow::Result<ClientConfig> {
-        let (config, ca_file) = match (&self.dir, &self.member) {
-            (Some(directory), member) => load_cluster_member(directory, member.as_deref())?,
-            (None, Some(_)) => bail!("--member requires --dir"),
-            (None, None) => (
-                ClientConfig::new(self.read_urls()?, self.read_token()?),
-                read_variable("NILHAVEN_CA_FILE").map(PathBuf::from),
-            ),
-        };
+        #[cfg(feature = "testing")]
+        if self.dir.is_some() || self.member.is_some() {
+            let directory = self.dir.as_ref().context("--member requires --dir")?;
+            let (config, ca_file) = load_cluster_member(directory, self.member.as_deref())?;
+            return self.add_ca_certificates(config, ca_file.as_deref());
+        }
+        let config = ClientConfig::new(self.read_urls()?, self.read_token()?);
+        let ca_file = read_variable("NILHAVEN_CA_FILE").map(PathBuf::from);
         self.add_ca_certificates(config, ca_file.as_deref())
     }
 
     /// Like [`Self::load_config`], but `--dir` without `--member` selects every node of the cluster.
     pub fn load_node_configs(&self) -> anyhow::Result<Vec<ClientConfig>> {
-        let (Some(directory), None) = (&self.dir, &self.member) else {
-            return Ok(vec![self.load_config()?]);
-        };
+        #[cfg(feature = "testing")]
+        if let (Some(directory), None) = (&self.dir, &self.member) {
+            return self.load_cluster_configs(directory);
+        }
+        Ok(vec![self.load_config()?])
+    }
+
+    #[cfg(feature = "testing")]
+    fn load_cluster_configs(&self, directory: &Path) -> anyhow::Result<Vec<ClientConfig>> {
         let cluster = load_cluster_file(directory)?;
         let aggregators = (cluster.aggregators.iter())
             .map(|aggregator| ClientConfig::new([&aggregator.node.url], &aggregator.api_token));
@@ -118,6 +127,7 @@ fn read_token_file(path: &Path) -> anyhow::Result<String> {
     Ok(token.to_owned())
 }
 
+#[cfg(feature = "testing")]
 fn load_cluster_file(directory: &Path) -> anyhow::Result<ClusterFile> {
     ClusterFile::load(directory).with_context(|| {
         let directory = directory.display();
@@ -126,6 +136,7 @@ fn load_cluster_file(directory: &Path) -> anyhow::Result<ClusterFile> {
 }
 
 /// Returns the configuration of the member `name`, and the cluster's CA file.
+#[cfg(feature = "testing")]
 fn load_cluster_member(
     directory: &Path,
     name: Option<&str>,
@@ -137,7 +148,7 @@ fn load_cluster_member(
         .find(|member| Some(&*member.id) == name)
     else {
         let names: Vec<_> = cluster.members.iter().map(|member| &*member.id).collect();
-        bail!("--member must be one of {}", names.join(", "));
+        anyhow::bail!("--member must be one of {}", names.join(", "));
     };
     let urls = member.nodes.iter().map(|node| &node.url);
     Ok((ClientConfig::new(urls, &member.api_token), cluster.ca_file))

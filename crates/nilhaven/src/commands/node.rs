@@ -40,5 +40,7 @@ pub fn run_aggregator(args: NodeArgs) -> anyhow::Result<()> {
 fn prepare_process() -> std::io::Result<()> {
     // With a handler, a write past the file size limit fails like any other instead of ending the node.
     signal_hook::flag::register(SIGXFSZ, Arc::<AtomicBool>::default())?;
-    nilhaven_cluster::exit_with_launcher()
+    #[cfg(feature = "testing")]
+    nilhaven_cluster::exit_with_launcher()?;
+    Ok(())
 }

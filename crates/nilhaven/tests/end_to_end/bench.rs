@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use nilhaven_bench::RunHistory;
-use nilhaven_cluster::PortReservation;
+use nilhaven_client::api::{Injection, ProblemCode};
+use nilhaven_client::{Client, ClientConfig};
+use nilhaven_cluster::{ClusterFile, PortReservation};
 use serde_json::Value;
 
 use crate::harness::{BackgroundProcess, ClusterSlot, TestDirectory, build_command, run_failing};
@@ -227,7 +229,21 @@ fn run_separately(overrides: &str, prepare_options: &str) -> Value {
     assert!(collector.0.wait().unwrap().success(), "{}", log.join("\n"));
     let summary = read_json(&directory.join("run.json"));
     assert_checked_run(&summary);
+    assert_injection_route_is_disabled(&ClusterFile::load(&directory.join("cluster")).unwrap());
     summary
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn assert_injection_route_is_disabled(cluster: &ClusterFile) {
+    let member = &cluster.members[0];
+    let mut config = ClientConfig::new([&member.nodes[0].url], &member.api_token);
+    config.ca_certificates_pem = Some(fs::read(cluster.ca_file.as_ref().unwrap()).unwrap());
+    let client = Client::new(config).unwrap();
+    let result = client.nodes()[0].set_injection(&Injection::default()).await;
+    assert_eq!(
+        result.unwrap_err().get_problem_code(),
+        Some(ProblemCode::NotFound)
+    );
 }
 
 #[test]

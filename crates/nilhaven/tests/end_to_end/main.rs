@@ -3,6 +3,7 @@
 mod bad_input;
 mod bench;
 mod client_commands;
+mod client_failover;
 mod consortium;
 mod data_owner;
 mod disk_faults;
