@@ -68,7 +68,11 @@ fn open_system_call_counters() -> io::Result<Vec<Counter>> {
         .map_err(io::Error::other)?
         .cpu_time
         .len();
-    let mut builder = Builder::new(Tracepoint::with_name("raw_syscalls/sys_enter")?);
+    // `Tracepoint::with_name` looks only under debugfs.
+    let id = std::fs::read_to_string("/sys/kernel/tracing/events/raw_syscalls/sys_enter/id")?;
+    let mut builder = Builder::new(Tracepoint::with_id(
+        id.trim().parse().map_err(io::Error::other)?,
+    ));
     builder.any_pid().include_kernel().enabled(true);
     (0..core_count)
         .map(|core| builder.one_cpu(core).build())

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use http::Method;
 use nilhaven_client::failover::{CallOptions, Disposition, NodePool, Probe, is_transient_status};
 use nilhaven_client::{DEFAULT_PROBE_DELAY, RetryPolicy};
@@ -129,7 +129,9 @@ impl MemberClient {
         if let Some(response) = completion.result.flatten() {
             handle_response(response, first_node);
         }
-        while let Ok(Some(result)) = timeout(REQUEST_TIMEOUT, completion.remaining.next()).await {
+        while completion.remaining.size_hint().0 > 0
+            && let Ok(Some(result)) = timeout(REQUEST_TIMEOUT, completion.remaining.next()).await
+        {
             if let Some(response) = result {
                 handle_response(response, first_node);
             }
