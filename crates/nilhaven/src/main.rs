@@ -12,6 +12,9 @@ use anyhow::Context;
 use clap::Parser;
 use nilhaven_protocol::message::WIRE_PROTOCOL;
 
+/// A table of this size takes 256 KiB of kernel memory.
+const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 15;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -45,7 +48,16 @@ fn run_cli() -> anyhow::Result<()> {
     nilhaven_crypto::oprf::Backend::from_environment()?;
     let cli = Cli::parse();
     logging::initialize_logging(&cli.logging)?;
-    // An aggregator holds a socket per member node, which can exceed the usual soft limit of 1024.
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    reserve_descriptors().context("cannot raise the open-file limit")?;
     commands::run_command(cli.command)
+}
+
+/// Raises the open-file limit, which an aggregator's sockets can exceed, and sizes the descriptor table.
+///
+/// Once a process has several threads, each doubling of the table blocks every thread that opens a
+/// socket for an RCU grace period (`journal/load-generator.md`).
+fn reserve_descriptors() -> std::io::Result<()> {
+    let count = rlimit::increase_nofile_limit(u64::MAX)?.min(MAX_RESERVED_DESCRIPTORS);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1)?;
+    Ok(())
 }

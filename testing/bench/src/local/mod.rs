@@ -105,6 +105,7 @@ impl LocalBench {
                 fault_thread.join().expect("the fault driver panicked"),
             )
         });
+        tracing::debug!(time_us = clock.get_time_us(), "the load has ended");
         faults.remove_replaced_disks()?;
         let (mut load, mut nodes) = observed?;
         (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
@@ -126,6 +127,7 @@ impl LocalBench {
             &mut load.reports,
         );
         runtime.block_on(read_back)?;
+        tracing::debug!(time_us = clock.get_time_us(), "reports are read back");
         let proposals = runtime.block_on(collector.collect_remaining(&load));
         let context = RunContext {
             run_index,
