@@ -43,3 +43,26 @@ remote clusters are read continuously.
 
 Hand-built histories break each promise in `checker/tests`, each beside the nearest correct history. On real processes,
 `faults.toml` scaled down to 8 members and 40 queries/s gave 5,029 checked answers, none unconfirmed, and no violation.
+
+## Covered members
+
+The cohort rule now takes the live and the covered members together, and a covered level gets the same range as a live one. The
+inference of outages above served only the fresh lane, and is deleted (last in commit `d6730d8`). A history of version 1 gets a weaker
+rule instead: a live member outside the set may add any report of the run. Keeping 200 lines for old files was the alternative.
+
+## The violations of `maintenance.toml` in 0.2.0
+
+One of ten runs had 2 violations of an unrecorded kind. With the 0.2.0 executable:
+
+| queries/s | queried identifiers per second that the run itself reported | runs | violations |
+|---|---|---|---|
+| 600 | about 80; the unchanged workload has 55 | 14 | 0 |
+| 1,500, with `history.identifiers=0` and `flagged_fraction=1` | about 3,400 | 4 | 1, 2, 3, 0 |
+
+All six were `report_miscounted`, with one term too many. I expected a false alarm from the inference of outages, but the checker
+was right. Each report was filed 3 to 7 s into the run, by a member that was then down from 10 to 45 s. At 48 to 56 s that member
+was back, but left out of a query's set by a neighbour's outage, and it added the report in its fresh lane. The lane measured a
+report's age in store time, which stands still while the whole member is down, and compared it with an outage's length in real time. A
+report of 45 to 50 s therefore looked 35 s younger. The sums held a true level, but one that the cohort rule had to hide. The
+original two violations were not saved, so it is only likely that they were the same. The fault went with the fresh lane, and the
+weaker rule for old files does not report it.
