@@ -112,3 +112,18 @@ decisions, which is as much exchange as merging, in more directions. One collect
 solves the start time: shards estimate its monotonic clock from the fastest of 16 pings, and the checker widens every
 time window by the round-trip time plus 200 ppm of drift. Files alone would have needed synchronized wall clocks, which
 the clock-skew tests take away.
+
+## Higher rates
+
+**Threads get equal ranges of queries**, instead of whole members. At 160,000/s the largest member sends over 25,000/s, which is more
+than one thread can. The gain was not measured alone.
+
+**CPU time was not reduced.** At 12,000/s, on the shipped client's failover, a query costs the generator 60 us: 60% in the kernel, and
+41% in `sendto` alone, which runs the receiver's TCP code and wakes it. No function in user mode has over 2.6%. In `generator_cost` at
+60,000/s, HTTP/1.1 took 48 us and HTTP/2 45 us, in one run. `checker_cost` checks 3 million answers in 0.6 s, and 125 nodes with
+100,000 identifiers are ready in 3 s, so neither was worked on.
+
+**The descriptor table is sized at startup.** On a saturated machine the generator lagged by up to 5 s while mostly idle, and samples of
+its threads showed `expand_files` and `synchronize_rcu`. With everything confined to 8 busy cores, the only pair of runs that both ended
+within 45 s had a p99.9 lag of 1,149 ms without the change and 285 ms with it. The rest of that lag is unexplained. Before the change, on 32
+saturated cores at 12,000/s, release 0.2.0 lagged by 6 to 9 ms and this generator by 19 to 5,480 ms, each against its own release's nodes.

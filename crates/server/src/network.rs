@@ -83,6 +83,8 @@ pub struct Network {
 impl Network {
     /// Creates the network of `local`, without opening a socket.
     pub fn new(local: NodeId, injection: Option<&InjectionSection>) -> anyhow::Result<Self> {
+        // In a production build, this constant removes the code that creates faults and captures.
+        let injection = injection.filter(|_| InjectionSection::IS_SUPPORTED);
         let faults = injection.map(|injection| Faults::new(local, injection.link_delays));
         if let Some((faults, path)) = faults
             .as_ref()

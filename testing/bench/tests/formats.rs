@@ -39,6 +39,21 @@ fn history_of_version_1_checks_without_violations() {
     );
 }
 
+#[test]
+fn history_of_version_2_checks_without_violations() {
+    let mut history = RunHistory::read_file(&get_fixtures_directory().join("v2.history")).unwrap();
+    let summary = history.summarize_run().unwrap();
+    assert_eq!((summary.violations, summary.checked_answers), (0, 25));
+    let line = summary.to_string();
+    for expected in [
+        "complete=0.8947",
+        "stolen=9.21",
+        "lost.late_verdict=1 lost.quorum_unreachable=2",
+    ] {
+        assert!(line.contains(expected), "{line}");
+    }
+}
+
 /// Asserts that `actual` has every key of `expected`, at any depth, with an equal value.
 fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
