@@ -1,11 +1,14 @@
 //! The subcommands, one module each.
 
 mod backup;
+#[cfg(feature = "testing")]
 mod bench;
 mod ceremony;
+#[cfg(feature = "testing")]
 mod cluster;
 mod compact;
 mod config;
+#[cfg(feature = "testing")]
 mod demo;
 mod export;
 mod import;
@@ -22,9 +25,11 @@ mod token;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a small real cluster, show a verdict, a refusal and what each party saw, and clean up.
+    #[cfg(feature = "testing")]
     Demo,
     /// Run a whole consortium for development and tests.
     #[command(subcommand)]
+    #[cfg(feature = "testing")]
     Cluster(cluster::ClusterCommand),
     /// Run one member node from its configuration file.
     Member(node::NodeArgs),
@@ -33,6 +38,7 @@ pub enum Command {
     /// Show the state of nodes; fail unless all are ready.
     Status(status::StatusArgs),
     /// Run a workload against a cluster, and check every answer.
+    #[cfg(feature = "testing")]
     Bench(bench::Args),
     /// Ask the consortium about identifiers.
     Query(query::QueryArgs),
@@ -72,11 +78,14 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        #[cfg(feature = "testing")]
         Command::Demo => demo::run_demo(),
+        #[cfg(feature = "testing")]
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Member(args) => node::run_member(args),
         Command::Aggregator(args) => node::run_aggregator(args),
         Command::Status(args) => status::run_status(args),
+        #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run_bench(args),
         Command::Query(args) => query::run_query(args),
         Command::Report(args) => report::run_report(args),

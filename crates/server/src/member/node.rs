@@ -65,7 +65,7 @@ impl Node {
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
         claim_data_directory(&config.data_dir, config.node_id(), manifest)?;
-        let network = Network::new(config.node_id(), config.injection.as_ref())?;
+        let network = Network::new(config.node_id(), config.get_link_injection())?;
         let scoring_injection = config
             .injection
             .as_ref()
