@@ -1,6 +1,6 @@
 //! Bank accounts and payment cards.
 
-use iban_validation_rs::{ValidationError, validate_iban_str};
+use iban_validation_rs::{CountrySet, ValidationError, validate_iban_str_with};
 
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
@@ -36,7 +36,7 @@ pub(crate) fn normalize_iban(value: &str) -> Result<NormalizedIdentifier, Invali
         });
     }
     compact.make_ascii_uppercase();
-    validate_iban_str(&compact).map_err(|error| match error {
+    validate_iban_str_with(&compact, CountrySet::WithNonRegistry).map_err(|error| match error {
         ValidationError::MissingCountry | ValidationError::InvalidCountry => {
             InvalidIdentifier::IbanCountry
         }
@@ -81,7 +81,13 @@ pub(crate) fn normalize_uk_account(value: &str) -> Result<NormalizedIdentifier, 
     }
     Ok(NormalizedIdentifier::new(
         IdentifierType::UkAccount,
-        &format!("{sort_code} {account:0>UK_ACCOUNT_DIGITS$}"),
+        &[
+            sort_code,
+            " ",
+            &"00"[..UK_ACCOUNT_DIGITS - account.len()],
+            account,
+        ]
+        .concat(),
     ))
 }
 
@@ -127,7 +133,7 @@ pub(crate) fn normalize_us_account(value: &str) -> Result<NormalizedIdentifier, 
     }
     Ok(NormalizedIdentifier::new(
         IdentifierType::UsAccount,
-        &format!("{routing} {account}"),
+        &[routing, " ", account].concat(),
     ))
 }
 

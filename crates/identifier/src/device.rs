@@ -14,7 +14,7 @@ const MAX_DEVICE_BYTES: usize = 512;
 const MAC_DIGITS: usize = 12;
 const IMEI_DIGITS: usize = 15;
 
-/// Values that stand for a missing ID. One report of any of them would flag unrelated devices.
+/// The placeholders that every version rejects. Add others to the `placeholders` module.
 const PLACEHOLDERS: [&str; 18] = [
     "null",
     "(null)",
@@ -45,8 +45,11 @@ pub(crate) fn normalize_device(value: &str) -> Result<NormalizedIdentifier, Inva
         });
     }
     // Any other format may be case-sensitive, as Base64 is, so it is kept as written.
-    let canonical = (normalize_uuid(value).or_else(|| normalize_hexadecimal(value)))
-        .map_or(Cow::Borrowed(value), Cow::Owned);
+    let mut buffer = Uuid::encode_buffer();
+    let canonical = match parse_uuid(value) {
+        Some(uuid) => Cow::Borrowed(&*uuid.hyphenated().encode_lower(&mut buffer)),
+        None => normalize_hexadecimal(value).map_or(Cow::Borrowed(value), Cow::Owned),
+    };
     if is_placeholder(&canonical) {
         return Err(InvalidIdentifier::Placeholder);
     }
@@ -56,11 +59,11 @@ pub(crate) fn normalize_device(value: &str) -> Result<NormalizedIdentifier, Inva
     ))
 }
 
-fn normalize_uuid(value: &str) -> Option<String> {
+fn parse_uuid(value: &str) -> Option<Uuid> {
     let value = strip_prefix_ignoring_case(value, "urn:uuid:")
         .or_else(|| value.strip_prefix('{')?.strip_suffix('}'))
         .unwrap_or(value);
-    Some(Uuid::try_parse(value).ok()?.hyphenated().to_string())
+    Uuid::try_parse(value).ok()
 }
 
 /// Lower-cases a hexadecimal ID, and removes the separators of a MAC address or an IMEI.

@@ -27,7 +27,7 @@ pub(crate) fn normalize_email(value: &str) -> Result<NormalizedIdentifier, Inval
     }
     Ok(NormalizedIdentifier::new(
         IdentifierType::Email,
-        &format!("{local_part}@{domain}"),
+        &[&local_part, "@", &domain].concat(),
     ))
 }
 
@@ -71,7 +71,8 @@ fn normalize_local_part(local_part: &str) -> Result<String, InvalidIdentifier> {
         Some((mailbox, _tag)) if !mailbox.is_empty() => mailbox,
         _ => &composed,
     };
-    if !is_dot_atom(&composed) || !is_dot_atom(mailbox) || mailbox.len() > MAX_LOCAL_PART_BYTES {
+    // A prefix of a `dot-atom` is one too, unless it ends with a dot.
+    if !is_dot_atom(&composed) || mailbox.ends_with('.') || mailbox.len() > MAX_LOCAL_PART_BYTES {
         return Err(InvalidIdentifier::EmailLocalPart);
     }
     Ok(mailbox.to_owned())

@@ -13,6 +13,10 @@ pub enum InvalidIdentifier {
     #[error("the value contains a control character or U+FFFD; check the source's text encoding")]
     CorruptText,
     #[error(
+        "the value is UTF-8 that was read in another text encoding, such as Windows-1252; export it again as UTF-8"
+    )]
+    MisdecodedText,
+    #[error(
         "the value is formatted as a floating-point number, as a spreadsheet does, and digits may be lost; export the column as text"
     )]
     SpreadsheetNumber,
@@ -21,7 +25,7 @@ pub enum InvalidIdentifier {
     #[error("the value is a placeholder that many unrelated parties share")]
     Placeholder,
 
-    #[error("the IBAN does not start with a country code of the IBAN registry")]
+    #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,
     #[error("the IBAN has the wrong length or layout for its country")]
     IbanLayout,
@@ -51,6 +55,18 @@ pub enum InvalidIdentifier {
     PhoneCallingCode,
     #[error("the phone number has the wrong length or prefix for its country")]
     PhoneLayout,
+    #[error(
+        "the digits are both a national number and an international number without its +; write + and the calling code"
+    )]
+    PhoneAmbiguous,
+    #[error(
+        "the phone number is negative, as when a spreadsheet evaluates +1-202... as a subtraction; export the column as text"
+    )]
+    PhoneNegative,
+    #[error(
+        "the value has the layout of a tax number, a date or an IP address, not of a phone number"
+    )]
+    NotPhoneNumber,
 
     #[error("expected one email address of the form local-part@domain")]
     EmailFormat,

@@ -56,8 +56,10 @@ fn extract_embedded_ipv4(address: IpAddr) -> Option<Ipv4Addr> {
     };
     let low_bits = address.to_bits() as u32;
     match address.segments() {
-        // IPv4-mapped (RFC 4291) and the NAT64 well-known prefix (RFC 6052).
-        [0, 0, 0, 0, 0, 0xffff, ..] | [0x64, 0xff9b, 0, 0, 0, 0, ..] => Some(low_bits.into()),
+        // IPv4-compatible and IPv4-mapped (RFC 4291), IPv4-translated (RFC 2765) and NAT64 (RFC 6052).
+        [0, 0, 0, 0, 0, 0 | 0xffff, ..]
+        | [0, 0, 0, 0, 0xffff, 0, ..]
+        | [0x64, 0xff9b, 0, 0, 0, 0, ..] => Some(low_bits.into()),
         // Teredo (RFC 4380) stores the client's address inverted.
         [0x2001, 0, ..] => Some((!low_bits).into()),
         _ => None,

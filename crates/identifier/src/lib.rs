@@ -14,26 +14,75 @@
 //! ```
 
 mod account;
+mod aliases;
 mod device;
 mod e164;
 mod email;
 mod error;
 mod ip;
 mod phone;
+mod placeholders;
 mod text;
 mod types;
 
 pub use error::InvalidIdentifier;
 pub use phone::warm_up;
+pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
 pub use types::{IdentifierType, NormalizedIdentifier, UnknownIdentifierType};
 
-/// Version of the rules in this crate, which the manifest records. It must increase whenever an
-/// accepted value gets different bytes.
+/// Version of the rules in this crate. It must increase, together with the version of the query
+/// protocol, whenever an accepted value gets different bytes.
 pub const NORMALIZATION_VERSION: u16 = 1;
+
+/// The versions under which a consortium may have been founded. Stores migrate to the last.
+pub const SUPPORTED_VERSIONS: std::ops::RangeInclusive<u16> = 1..=NORMALIZATION_VERSION;
 
 /// Longest accepted `value`, in UTF-8 bytes, before normalization.
 pub const MAX_VALUE_BYTES: usize = 1024;
+
+/// Which values are accepted, and which form they get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rules {
+    /// The rules for new input.
+    Current,
+    /// Current forms, but also accepts what only version 1 accepted, as saved reports may have it.
+    Stored,
+    /// The forms of version 1, on which its query fingerprints and all derived report IDs depend.
+    Version1,
+}
+
+impl Rules {
+    /// Like [`normalize`], under these rules.
+    pub fn normalize(
+        self,
+        identifier_type: IdentifierType,
+        value: &str,
+        country: Option<&str>,
+    ) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+        if value.len() > MAX_VALUE_BYTES {
+            return Err(InvalidIdentifier::TooLong {
+                max_bytes: MAX_VALUE_BYTES,
+            });
+        }
+        if self == Self::Current && text::is_misdecoded_utf8(value) {
+            return Err(InvalidIdentifier::MisdecodedText);
+        }
+        let folded = text::fold_characters(value);
+        let parsed = parse_value(identifier_type, &folded, country)?;
+        if self == Self::Version1 {
+            return Ok(parsed);
+        }
+        if self == Self::Current && identifier_type == IdentifierType::Phone {
+            phone::check_single_reading(&folded, parsed.value())?;
+        }
+        let preferred = parsed.resolve_alias().unwrap_or(parsed);
+        if self == Self::Current {
+            placeholders::check_not_shared(&preferred)?;
+        }
+        Ok(preferred)
+    }
+}
 
 /// Converts `value` to its canonical form.
 ///
@@ -44,17 +93,21 @@ pub fn normalize(
     value: &str,
     country: Option<&str>,
 ) -> Result<NormalizedIdentifier, InvalidIdentifier> {
-    if value.len() > MAX_VALUE_BYTES {
-        return Err(InvalidIdentifier::TooLong {
-            max_bytes: MAX_VALUE_BYTES,
-        });
-    }
-    let folded = text::fold_characters(value);
-    let value = text::strip_quotes(&folded);
+    Rules::Current.normalize(identifier_type, value, country)
+}
+
+/// Parses `folded`, a result of [`text::fold_characters`], to its form in version 1. A change here
+/// may only accept more values. New equivalences belong in `aliases`, where stores can apply them.
+fn parse_value(
+    identifier_type: IdentifierType,
+    folded: &str,
+    country: Option<&str>,
+) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let value = text::strip_quotes(folded);
     if value.is_empty() {
         return Err(InvalidIdentifier::Empty);
     }
-    if value.contains(|c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER) {
+    if text::is_corrupt(value) {
         return Err(InvalidIdentifier::CorruptText);
     }
     if text::is_floating_point_number(value) {

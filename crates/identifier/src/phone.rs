@@ -1,5 +1,7 @@
 //! Telephone numbers, normalized to E.164.
 
+use std::net::Ipv4Addr;
+
 use rlibphonenumber::{
     NumberLengthType, PHONE_NUMBER_UTIL, ParseError, PhoneNumber, PhoneNumberFormat,
     PhoneNumberType, Region,
@@ -8,7 +10,7 @@ use rlibphonenumber::{
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
     e164::parse_plain_e164,
-    text::{is_digits, strip_prefix_ignoring_case},
+    text::{is_digits, strip_prefix_ignoring_case, strip_quotes, strip_text_marker},
 };
 
 const UNEXPECTED_CHARACTER: InvalidIdentifier = InvalidIdentifier::UnexpectedCharacter {
@@ -26,11 +28,11 @@ pub(crate) fn normalize_phone(
     value: &str,
     country: Option<&str>,
 ) -> Result<NormalizedIdentifier, InvalidIdentifier> {
-    let region = parse_country(country)?;
     let dialed = extract_dialed_digits(value)?;
-    if region.is_none() && !dialed.starts_with('+') {
-        return Err(InvalidIdentifier::PhoneCountryMissing);
-    }
+    let region = match parse_country(country) {
+        region if dialed.starts_with('+') => region.unwrap_or_default(),
+        region => Some(region?.ok_or(InvalidIdentifier::PhoneCountryMissing)?),
+    };
     let number = remove_mexican_prefix(parse_number(&dialed, region)?)?;
     if !is_complete_number(&number) {
         return Err(InvalidIdentifier::PhoneLayout);
@@ -41,6 +43,73 @@ pub(crate) fn normalize_phone(
         return Err(InvalidIdentifier::PhoneLayout);
     }
     Ok(NormalizedIdentifier::new(IdentifierType::Phone, &canonical))
+}
+
+/// Rejects a `spelling` that parses to `e164` but may well stand for something else.
+pub(crate) fn check_single_reading(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {
+    if spelling.contains('+') {
+        return Ok(());
+    }
+    let spelling = strip_text_marker(strip_quotes(spelling));
+    if spelling.starts_with('-') {
+        return Err(InvalidIdentifier::PhoneNegative);
+    }
+    // A Brazilian tax number has 11 digits too, but the third digit of a mobile number is 9.
+    let is_tax_number = (e164.strip_prefix("+55"))
+        .is_some_and(|national| national.len() == 11 && national.as_bytes()[2] != b'9');
+    if is_tax_number || has_layout_of_other_data(spelling) {
+        return Err(InvalidIdentifier::NotPhoneNumber);
+    }
+    if has_international_reading(&extract_dialed_digits(spelling)?, e164) {
+        return Err(InvalidIdentifier::PhoneAmbiguous);
+    }
+    Ok(())
+}
+
+fn has_layout_of_other_data(spelling: &str) -> bool {
+    let has_year_at = |index: usize| matches!(&spelling[index..index + 2], "19" | "20");
+    match &*spelling.replace(|c: char| c.is_ascii_digit(), "9") {
+        // Brazil's CPF and CNPJ, the US Social Security number, Argentina's CUIT and Chile's RUT.
+        "999.999.999-99" | "99.999.999/9999-99" | "99-99999999-9" | "99.999.999-9" => true,
+        "999-99-9999" => !spelling.starts_with('0'),
+        "9999-99-99" | "9999/99/99" => has_year_at(0),
+        "99.99.9999" | "99/99/9999" | "99-99-9999" => has_year_at(6),
+        // Several countries write phone numbers with dots, ending in pairs of digits.
+        layout => !layout.ends_with(".99.99") && spelling.parse::<Ipv4Addr>().is_ok(),
+    }
+}
+
+/// Returns whether `dialed`, which was read as the national number `e164`, is as plausible with a
+/// `+` before it. That happens where national numbers vary in length, as in Germany and Austria.
+fn has_international_reading(dialed: &str, e164: &str) -> bool {
+    /// Shorter national numbers, such as all North American ones, are often valid abroad by chance.
+    const MIN_FOREIGN_DIGITS: usize = 11;
+    let calling_code = match e164[1..].strip_suffix(dialed) {
+        Some(code) if !code.is_empty() && !dialed.starts_with('0') => code,
+        // The parser found a trunk prefix or a calling code.
+        _ => return false,
+    };
+    let lacks_trunk_prefix = |number: PhoneNumber| {
+        number.get_type() != PhoneNumberType::Mobile
+            && (number
+                .format_as(PhoneNumberFormat::National)
+                .trim_start_matches('('))
+            .starts_with('0')
+    };
+    let is_assigned = || is_assigned_number(&["+", dialed].concat());
+    if dialed.starts_with(calling_code) {
+        return is_assigned();
+    }
+    dialed.len() >= MIN_FOREIGN_DIGITS
+        // Brazil and China write their 11-digit mobile numbers without a trunk prefix.
+        && !matches!(calling_code, "55" | "86")
+        && is_assigned()
+        && parse_number(e164, None).is_ok_and(|number| !number.is_valid() || lacks_trunk_prefix(number))
+}
+
+/// Returns whether the metadata lists the range of `e164` as assigned.
+pub(crate) fn is_assigned_number(e164: &str) -> bool {
+    parse_number(e164, None).is_ok_and(|number| number.is_valid())
 }
 
 fn parse_country(country: Option<&str>) -> Result<Option<Region>, InvalidIdentifier> {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1252};
 use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{Dash, DefaultIgnorableCodePoint, GeneralCategory},
@@ -10,12 +11,47 @@ use icu_properties::{
 /// Distance from the full-width forms U+FF01..=U+FF5E to ASCII.
 const FULL_WIDTH_OFFSET: u32 = 0xFEE0;
 
+/// Has no early exit, so that the loop is vectorized.
+fn is_printable_ascii(value: &str) -> bool {
+    (value.bytes()).fold(true, |result, byte| result & matches!(byte, b' '..=b'~'))
+}
+
+/// Returns whether `value` has a control character or U+FFFD.
+pub(crate) fn is_corrupt(value: &str) -> bool {
+    !is_printable_ascii(value)
+        && value.contains(|c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER)
+}
+
+/// Returns whether `value` is UTF-8 that was decoded with a legacy code page, such as `bÃ¼cher`.
+pub(crate) fn is_misdecoded_utf8(value: &str) -> bool {
+    if value.is_ascii() {
+        return false;
+    }
+    // Trimming a misdecoded no-break space leaves its first half.
+    let has_half_space = (value.trim_end().strip_suffix('Â')).is_some_and(str::is_ascii);
+    has_half_space
+        || [WINDOWS_1252, WINDOWS_1250, MACINTOSH]
+            .iter()
+            .any(|encoding| {
+                let (bytes, _, has_unmappable) = encoding.encode(value);
+                !has_unmappable && str::from_utf8(&bytes).is_ok_and(is_plausible_text)
+            })
+}
+
+/// Correct text can be valid UTF-8 by chance: `É’` in Windows-1252 is U+0252, and `’é` in Mac Roman
+/// is U+054E. Such pairs decode to phonetic letters and rare scripts.
+fn is_plausible_text(text: &str) -> bool {
+    !text.contains(
+        |c| matches!(c, '\u{220}'..='\u{2ff}' | '\u{480}'..='\u{5cf}' | '\u{700}'..='\u{7ff}'),
+    )
+}
+
 /// Removes invisible characters, and maps Unicode spaces, dashes, quotation marks, decimal digits
 /// and full-width forms to ASCII.
 ///
 /// NFKC is too broad here: it would turn a footnote's superscript into an account number's digit.
 pub(crate) fn fold_characters(value: &str) -> Cow<'_, str> {
-    if value.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
+    if is_printable_ascii(value) {
         return Cow::Borrowed(value);
     }
     value.chars().filter_map(fold_character).collect()

@@ -108,7 +108,7 @@ impl NormalizedIdentifier {
     }
 
     /// Returns the canonical value in plaintext. Normalizing it under [`Self::identifier_type`],
-    /// with no country, gives `self` again.
+    /// with no country and the same [`crate::Rules`], gives `self` again.
     pub fn value(&self) -> &str {
         &self.0[1..]
     }

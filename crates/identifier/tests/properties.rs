@@ -2,7 +2,7 @@
 
 mod checks;
 
-use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
+use nilhaven_identifier::{IdentifierType, InvalidIdentifier, NormalizedIdentifier, normalize};
 use proptest::{prelude::*, sample::select};
 
 /// Arbitrary text, and text close enough to each type's syntax to be accepted often.
@@ -39,6 +39,7 @@ proptest! {
         position in any::<prop::sample::Index>(),
         invisible in select(vec!['\u{200b}', '\u{200e}', '\u{2060}', '\u{feff}', '\u{ad}']),
     ) {
+        prop_assume!(normalize(IdentifierType::Device, &value, None) != Err(InvalidIdentifier::MisdecodedText));
         let mut characters: Vec<char> = value.chars().collect();
         characters.insert(position.index(characters.len() + 1), invisible);
         let padded = format!("\u{a0}{}\r\n", String::from_iter(characters));

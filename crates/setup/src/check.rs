@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use nilhaven_config::{
     AggregatorConfig, ConfigError, ManifestDirectory, MemberConfig, NodeConfig, TlsIdentity,
 };
-use nilhaven_identifier::NORMALIZATION_VERSION;
+use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
 use nilhaven_transport::{Trust, get_crypto_provider};
 
@@ -39,7 +39,7 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
         NodeConfig::Aggregator(config) => check_aggregator(config)?,
     };
     let manifest = report.manifest.manifest();
-    if manifest.normalization_version != NORMALIZATION_VERSION {
+    if !SUPPORTED_VERSIONS.contains(&manifest.normalization_version) {
         return Err(SetupError::UnsupportedNormalization(
             manifest.normalization_version,
         ));

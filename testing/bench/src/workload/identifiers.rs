@@ -67,7 +67,9 @@ impl IdentifierKey {
             create_generator(0, Purpose::IdentifierType, self.0).random_range(0..100);
         for (identifier_type, percent, capacity) in TYPE_MIX {
             if percentile < percent {
-                return if self.0 < capacity {
+                let is_placeholder = identifier_type == IdentifierType::UkAccount
+                    && matches!(self.0 % 100_000_000, 0 | 99_999_999);
+                return if self.0 < capacity && !is_placeholder {
                     identifier_type
                 } else {
                     IdentifierType::Device

@@ -1,0 +1,135 @@
+//! Maps a parsed identifier to the preferred one among those that name the same thing.
+//!
+//! These rules read only the parsed form, so they also apply to an identifier that normalization
+//! version 1 stored, whose original spelling is unknown.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+use crate::{
+    IdentifierType, NormalizedIdentifier,
+    account::has_luhn_checksum,
+    parse_value,
+    phone::is_assigned_number,
+    text::{is_digits, strip_prefix_ignoring_case},
+};
+
+/// The first two digits of an IMEI. 10, 30 and 50 are left out: they are obsolete, and sequential
+/// IDs often start with them.
+const IMEI_REPORTING_BODIES: [&str; 14] = [
+    "01", "33", "35", "44", "45", "49", "51", "52", "53", "54", "86", "91", "98", "99",
+];
+/// The type allocation code and the serial number.
+const IMEI_BODY_DIGITS: usize = 14;
+
+impl NormalizedIdentifier {
+    /// Returns the current canonical form of an identifier of normalization version 1, or `None`
+    /// if that is `self`.
+    pub fn resolve_alias(&self) -> Option<Self> {
+        let (identifier_type, value) = (self.identifier_type(), self.value());
+        let preferred = match (identifier_type, value.strip_prefix('\'')) {
+            // A spreadsheet's text marker, which parsing keeps in an email address or a device ID.
+            (_, Some(unmarked)) => unmarked.to_owned(),
+            (IdentifierType::Phone, _) => resolve_phone(value)?,
+            (IdentifierType::Email, _) => resolve_mailbox(value)?,
+            (IdentifierType::Device, _) => resolve_mac(value).or_else(|| resolve_imei(value))?,
+            (IdentifierType::Ip, _) => resolve_6to4(value)?,
+            _ => return None,
+        };
+        if preferred == value {
+            return None;
+        }
+        let parsed = parse_value(identifier_type, &preferred, None).ok();
+        let parsed = parsed.filter(|parsed| parsed != self)?;
+        Some(parsed.resolve_alias().unwrap_or(parsed))
+    }
+}
+
+fn resolve_phone(e164: &str) -> Option<String> {
+    match &e164.as_bytes()[1..] {
+        // Brazil put a 9 before its 8-digit mobile numbers. Messaging services still omit it.
+        [b'5', b'5', _, b'1'..=b'9', b'6'..=b'9', rest @ ..] if rest.len() == 7 => {
+            Some([&e164[..5], "9", &e164[5..]].concat())
+        }
+        // Argentina's 9 selects mobile billing. The 10 digits after it identify the subscriber.
+        [b'5', b'4', b'9', rest @ ..] if rest.len() == 10 => Some(["+54", &e164[4..]].concat()),
+        [b'3', b'9', b'0', ..] | [b'3', b'9', b'3', b'1'..=b'9', ..] => None,
+        // In Italy and Gabon a leading 0 is part of the number, but it gets dropped like a trunk prefix.
+        [b'3', b'9', ..] => Some(["+390", &e164[3..]].concat())
+            .filter(|with_zero| !is_assigned_number(e164) && is_assigned_number(with_zero)),
+        [b'2', b'4', b'1', rest @ ..] if rest.len() == 7 => Some(["+2410", &e164[4..]].concat()),
+        _ => None,
+    }
+}
+
+/// Applies the rules of providers that deliver several addresses to one mailbox.
+fn resolve_mailbox(address: &str) -> Option<String> {
+    let (local_part, domain) = address.split_once('@')?;
+    Some(match domain {
+        "yandex.ru" | "ya.ru" | "yandex.com" | "yandex.by" | "yandex.kz" | "yandex.ua"
+        | "yandex.com.tr" | "narod.ru" => local_part.replace('-', ".") + "@yandex.ru",
+        "proton.me" | "protonmail.com" | "protonmail.ch" | "pm.me" => {
+            local_part.replace(['.', '-', '_'], "") + "@proton.me"
+        }
+        "me.com" | "mac.com" => [local_part, "@icloud.com"].concat(),
+        // `anything@user.fastmail.com` is delivered to `user@fastmail.com`.
+        _ => match domain.split_once('.')? {
+            (user, parent @ ("fastmail.com" | "fastmail.fm")) => [user, "@", parent].concat(),
+            _ => return None,
+        },
+    })
+}
+
+/// Reads `0:0:5e:0:53:a`, `0000-5e00-530a` and `00005e-00530a`.
+fn resolve_mac(value: &str) -> Option<String> {
+    let is_mac_byte = |byte: u8| byte.is_ascii_hexdigit() || matches!(byte, b':' | b'-');
+    if value.len() > "00:00:00:00:00:00".len() || !value.bytes().all(is_mac_byte) {
+        return None;
+    }
+    let groups = value.split([':', '-']);
+    let lengths = match groups.clone().count() {
+        6 => 1..=2,
+        3 => 4..=4,
+        2 => 6..=6,
+        _ => return None,
+    };
+    groups
+        .map(|group| {
+            lengths
+                .contains(&group.len())
+                .then(|| format!("{group:0>2}"))
+        })
+        .collect()
+}
+
+/// Returns the 15-digit IMEI of one that has no check digit, or in its position the 0 that networks
+/// transmit or the two digits of a software version (3GPP TS 23.003, section 6.2).
+fn resolve_imei(value: &str) -> Option<String> {
+    let value = (["imeisv", "imei"].into_iter())
+        .find_map(|label| strip_prefix_ignoring_case(value, label))
+        .unwrap_or(value);
+    let groups = (value.split([' ', '-', '/', '.', ':'])).filter(|group| !group.is_empty());
+    if !groups.clone().all(is_digits) {
+        return None;
+    }
+    let digits: String = groups.collect();
+    let (body, suffix) = digits.split_at_checked(IMEI_BODY_DIGITS)?;
+    if !IMEI_REPORTING_BODIES.contains(&&body[..2]) {
+        return None;
+    }
+    match suffix.as_bytes() {
+        [] | [b'0'] | [_, _] => ('0'..='9')
+            .map(|check_digit| format!("{body}{check_digit}"))
+            .find(|imei| has_luhn_checksum(imei)),
+        [_] => Some(digits),
+        _ => None,
+    }
+}
+
+/// A 6to4 network (RFC 3056) belongs to the IPv4 address in its bits 16 to 47.
+fn resolve_6to4(network: &str) -> Option<String> {
+    if !network.starts_with("2002:") {
+        return None;
+    }
+    let address: Ipv6Addr = network.split_once('/')?.0.parse().ok()?;
+    Some(Ipv4Addr::from_bits((address.to_bits() >> 80) as u32).to_string())
+}
