@@ -56,7 +56,7 @@ pub enum InvalidIdentifier {
     #[error("the phone number has the wrong length or prefix for its country")]
     PhoneLayout,
     #[error(
-        "the digits are both a national number and an international number without its +; write + and the calling code"
+        "the digits may be a national number, or another number that lost its + or 0; write + and the calling code"
     )]
     PhoneAmbiguous,
     #[error(

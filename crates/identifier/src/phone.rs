@@ -60,7 +60,7 @@ pub(crate) fn check_single_reading(spelling: &str, e164: &str) -> Result<(), Inv
     if is_tax_number || has_layout_of_other_data(spelling) {
         return Err(InvalidIdentifier::NotPhoneNumber);
     }
-    if has_international_reading(&extract_dialed_digits(spelling)?, e164) {
+    if has_second_reading(&extract_dialed_digits(spelling)?, e164) {
         return Err(InvalidIdentifier::PhoneAmbiguous);
     }
     Ok(())
@@ -80,8 +80,8 @@ fn has_layout_of_other_data(spelling: &str) -> bool {
 }
 
 /// Returns whether `dialed`, which was read as the national number `e164`, is as plausible with a
-/// `+` before it. That happens where national numbers vary in length, as in Germany and Austria.
-fn has_international_reading(dialed: &str, e164: &str) -> bool {
+/// lost `+` or 0. That happens where national numbers vary in length, as in Germany and Austria.
+fn has_second_reading(dialed: &str, e164: &str) -> bool {
     /// Shorter national numbers, such as all North American ones, are often valid abroad by chance.
     const MIN_FOREIGN_DIGITS: usize = 11;
     let calling_code = match e164[1..].strip_suffix(dialed) {
@@ -89,6 +89,10 @@ fn has_international_reading(dialed: &str, e164: &str) -> bool {
         // The parser found a trunk prefix or a calling code.
         _ => return false,
     };
+    // What a numeric column leaves of Hungary's trunk prefix 06.
+    if let ("36", Some(national)) = (calling_code, dialed.strip_prefix('6')) {
+        return is_assigned_number(&["+36", national].concat());
+    }
     let lacks_trunk_prefix = |number: PhoneNumber| {
         number.get_type() != PhoneNumberType::Mobile
             && (number

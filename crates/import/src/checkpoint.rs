@@ -11,7 +11,7 @@ use crate::{
     AtomicFile, ImportError, ImportJob, ImportSummary, ReadOptions, output::write_json_line,
 };
 
-const CHECKPOINT_VERSION: u32 = 1;
+const CHECKPOINT_VERSION: u32 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -22,6 +22,8 @@ pub(crate) struct Checkpoint {
     pub last_line: u64,
     /// Length of the file of rejected rows at that point.
     pub rejected_file_bytes: u64,
+    /// Length of the file of dropped cells at that point.
+    pub dropped_file_bytes: u64,
     pub summary: ImportSummary,
 }
 
@@ -29,20 +31,21 @@ impl Checkpoint {
     /// Returns the saved checkpoint if it belongs to this job, or else one at the start.
     pub fn load(job: &ImportJob, options: &ReadOptions) -> Result<Self, ImportError> {
         let fingerprint = compute_fingerprint(job, options)?;
-        let rejected_file_bytes =
-            fs::metadata(&job.rejected_path).map_or(0, |metadata| metadata.len());
+        let get_length = |path| fs::metadata(path).map_or(0, |metadata| metadata.len());
         let saved = (fs::read(&job.checkpoint_path).ok())
             .and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok())
             .filter(|saved| {
                 saved.version == CHECKPOINT_VERSION
                     && saved.fingerprint == fingerprint
-                    && saved.rejected_file_bytes <= rejected_file_bytes
+                    && saved.rejected_file_bytes <= get_length(&job.rejected_path)
+                    && saved.dropped_file_bytes <= get_length(&job.dropped_path)
             });
         Ok(saved.unwrap_or_else(|| Self {
             version: CHECKPOINT_VERSION,
             fingerprint,
             last_line: 0,
             rejected_file_bytes: 0,
+            dropped_file_bytes: 0,
             summary: ImportSummary::default(),
         }))
     }
@@ -69,8 +72,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_1_fixture_opens() {
-        let fixture = include_str!("../tests/data/checkpoint-v1.json");
+    fn version_2_fixture_opens() {
+        let fixture = include_str!("../tests/data/checkpoint-v2.json");
         let checkpoint: Checkpoint = serde_json::from_str(fixture).unwrap();
         assert_eq!(checkpoint.version, CHECKPOINT_VERSION);
         assert_eq!(

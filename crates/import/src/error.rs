@@ -17,10 +17,12 @@ pub enum ImportError {
     Read(#[source] io::Error),
     #[error("cannot write the output")]
     Write(#[source] io::Error),
+    #[error("cannot use a temporary file; set TMPDIR to a directory with free space")]
+    TemporaryFile(#[source] io::Error),
     #[error("{} is not a regular file", .0.display())]
     NotRegularFile(PathBuf),
     #[error(
-        "the input, the file of rejected rows and the checkpoint must be three different files"
+        "the input, the files of rejected rows and dropped cells, and the checkpoint must be different files"
     )]
     PathsNotDistinct,
     #[error("the input is empty")]
@@ -34,7 +36,7 @@ pub enum ImportError {
     #[error("the input is a backup; load it with `nilhaven restore`")]
     InputIsBackup,
     #[error(
-        "no header in the first {row_count} rows: expected the columns type and value, or columns named after identifier types; map other names with --column FIELD=NAME"
+        "no header in the first {row_count} rows: expected the columns type and value, or columns named after identifier types; map other names with --column FIELD=NAME, or pass --type for a list of one identifier per line"
     )]
     HeaderNotFound { row_count: usize },
     #[error("header on line {line}: {cause}")]

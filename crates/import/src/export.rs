@@ -88,7 +88,10 @@ pub async fn export_reports(
 }
 
 fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io::Result<()> {
-    let mut writer = csv::Writer::from_writer(output);
+    // This quotes a report ID that starts with `#`, which import would take for a comment.
+    let mut writer = csv::WriterBuilder::new()
+        .comment(Some(b'#'))
+        .from_writer(output);
     for report in reports {
         for identifier in &report.identifiers {
             let cells: [&str; CSV_HEADER.len()] = [

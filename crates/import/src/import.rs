@@ -1,6 +1,7 @@
 //! The import pipeline: read, convert, upload, then record each batch in input order.
 
 use std::{
+    collections::HashSet,
     fs,
     path::{Path, PathBuf},
     pin::pin,
@@ -14,7 +15,8 @@ use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DEFAULT_CONCURRENCY, ImportError, OutcomeCounts, ReadOptions, Rejection, ReportReader,
+    DEFAULT_CONCURRENCY, DroppedCell, ImportError, OutcomeCounts, ReadOptions, Rejection,
+    ReportReader,
     checkpoint::Checkpoint,
     read::RowGroup,
     rejections::RejectionWriter,
@@ -25,7 +27,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory of a batch whose rows are long.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const SUMMARY_REJECTION_COUNT: usize = 5;
-const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved; the rows of one report must be adjacent";
+const CONFLICT_CAUSE: &str = "report_id: a report with this ID and other content is already saved";
 
 /// The files and the destination of one import.
 pub struct ImportJob {
@@ -33,6 +35,8 @@ pub struct ImportJob {
     pub input_path: PathBuf,
     /// The CSV file of rejected rows. It exists afterwards only if a row was rejected.
     pub rejected_path: PathBuf,
+    /// The CSV file of dropped cells. It exists afterwards only if a cell was dropped.
+    pub dropped_path: PathBuf,
     /// The checkpoint. It exists afterwards only if the import did not finish.
     pub checkpoint_path: PathBuf,
     /// Text that identifies the receiving member, so that a checkpoint is never used for another.
@@ -48,6 +52,7 @@ impl ImportJob {
         Self {
             input_path: input_path.to_owned(),
             rejected_path: input_path.with_added_extension("rejected.csv"),
+            dropped_path: input_path.with_added_extension("dropped.csv"),
             checkpoint_path: input_path.with_added_extension("checkpoint"),
             destination,
             concurrency: DEFAULT_CONCURRENCY,
@@ -63,10 +68,12 @@ impl ImportJob {
             return Err(ImportError::NotRegularFile(self.input_path.clone()));
         }
         let is_input = |path: &Path| fs::canonicalize(path).is_ok_and(|path| path == input);
-        if is_input(&self.rejected_path)
-            || is_input(&self.checkpoint_path)
-            || self.rejected_path == self.checkpoint_path
-        {
+        let outputs = HashSet::from([
+            &self.rejected_path,
+            &self.dropped_path,
+            &self.checkpoint_path,
+        ]);
+        if outputs.len() < 3 || outputs.iter().any(|path| is_input(path)) {
             return Err(ImportError::PathsNotDistinct);
         }
         Ok(metadata.len())
@@ -87,6 +94,8 @@ pub struct ImportSummary {
     pub rejected_rows: u64,
     /// The first few of them.
     pub first_rejections: Vec<Rejection>,
+    /// Invalid identifiers that were left out of their reports.
+    pub dropped_cells: u64,
     /// The last line that an earlier run completed.
     pub resumed_after_line: Option<u64>,
 }
@@ -97,8 +106,15 @@ struct Batch {
     end_offset: u64,
 }
 
-/// For each group: its identifier count and outcome, or one rejection per row.
-type GroupResult = Result<(usize, ReportOutcome), Vec<Rejection>>;
+/// What is recorded of a report after it was sent.
+struct SentReport {
+    report_id: String,
+    identifier_count: usize,
+    dropped_cells: Vec<DroppedCell>,
+}
+
+/// For each group: its report and outcome, or one rejection per row.
+type GroupResult = Result<(SentReport, ReportOutcome), Vec<Rejection>>;
 
 /// Imports the rows of `reader`, resuming from `job`'s checkpoint if it matches.
 ///
@@ -120,6 +136,9 @@ pub async fn import_file(
     let header = reader.header.clone();
     let mut rejections =
         RejectionWriter::open(&job.rejected_path, header, checkpoint.rejected_file_bytes)?;
+    let header = ["report_id", "cell"].map(str::to_owned).to_vec();
+    let mut drops =
+        RejectionWriter::open(&job.dropped_path, header, checkpoint.dropped_file_bytes)?;
 
     let results = stream_batches(move || read_batch(&mut reader, resume_line))
         .map(|batch| async { process_batch(&uploader, batch?, options.clone()).await })
@@ -130,6 +149,7 @@ pub async fn import_file(
         let next = results.try_next().await;
         if next.is_err() || saved_at.elapsed() >= CHECKPOINT_INTERVAL {
             checkpoint.rejected_file_bytes = rejections.sync()?;
+            checkpoint.dropped_file_bytes = drops.sync()?;
             checkpoint.save(&job.checkpoint_path)?;
             saved_at = Instant::now();
         }
@@ -137,11 +157,12 @@ pub async fn import_file(
             break;
         };
         for (group, result) in batch.groups.iter().zip(group_results) {
-            record_group(group, result, &mut checkpoint, &mut rejections)?;
+            record_group(group, result, &mut checkpoint, &mut rejections, &mut drops)?;
         }
         on_progress(&checkpoint.summary, batch.end_offset, input_length);
     }
     rejections.sync()?;
+    drops.sync()?;
     fs::remove_file(&job.checkpoint_path).map_err(ImportError::for_file(&job.checkpoint_path))?;
     Ok(checkpoint.summary)
 }
@@ -173,18 +194,22 @@ async fn process_batch(
     let conversion = tokio::task::spawn_blocking(move || {
         let mut reports = Vec::with_capacity(batch.groups.len());
         let convert_group = |group: &RowGroup| {
-            let report = group.convert(&options)?;
-            let identifier_count = report.identifiers.len();
-            reports.push(report);
-            Ok(identifier_count)
+            let parsed = group.convert(&options)?;
+            let sent = SentReport {
+                report_id: parsed.report.report_id.clone(),
+                identifier_count: parsed.report.identifiers.len(),
+                dropped_cells: parsed.dropped_cells,
+            };
+            reports.push(parsed.report);
+            Ok(sent)
         };
-        let identifier_counts: Vec<_> = batch.groups.iter().map(convert_group).collect();
-        (batch, reports, identifier_counts)
+        let conversions: Vec<_> = batch.groups.iter().map(convert_group).collect();
+        (batch, reports, conversions)
     });
-    let (batch, reports, identifier_counts) = conversion.await.expect("the conversion panicked");
+    let (batch, reports, conversions) = conversion.await.expect("the conversion panicked");
     let mut outcomes = uploader.upload_reports(reports).await?.into_iter();
-    let results = identifier_counts.into_iter().map(|result| {
-        result.map(|count| (count, outcomes.next().expect("each report has an outcome")))
+    let results = conversions.into_iter().map(|result| {
+        result.map(|sent| (sent, outcomes.next().expect("each report has an outcome")))
     });
     Ok((batch, results.collect()))
 }
@@ -193,12 +218,17 @@ fn record_group(
     group: &RowGroup,
     result: GroupResult,
     checkpoint: &mut Checkpoint,
-    writer: &mut RejectionWriter,
+    rejection_writer: &mut RejectionWriter,
+    drop_writer: &mut RejectionWriter,
 ) -> Result<(), ImportError> {
     let summary = &mut checkpoint.summary;
     let rejections = match result {
-        Ok((identifier_count, outcome)) => {
-            summary.identifiers += identifier_count as u64;
+        Ok((sent, outcome)) => {
+            for cell in sent.dropped_cells {
+                drop_writer.write_row(&cell.rejection, &[sent.report_id.clone(), cell.text])?;
+                summary.dropped_cells += 1;
+            }
+            summary.identifiers += sent.identifier_count as u64;
             summary.reports.add_outcome(outcome);
             match outcome {
                 ReportOutcome::Conflict => group.reject_rows(CONFLICT_CAUSE),
@@ -208,7 +238,7 @@ fn record_group(
         Err(rejections) => rejections,
     };
     for (row, rejection) in group.rows.iter().zip(rejections) {
-        writer.write_row(&rejection, &row.cells)?;
+        rejection_writer.write_row(&rejection, &row.cells)?;
         summary.rejected_rows += 1;
         if summary.first_rejections.len() < SUMMARY_REJECTION_COUNT {
             summary.first_rejections.push(rejection);

@@ -20,7 +20,7 @@ pub use export::export_reports;
 pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{
-    CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, Field, Format, ReadOptions,
-    Rejection, ReportReader, parse_category, parse_timestamp,
+    CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DroppedCell, Field, Format,
+    ParsedReport, ReadOptions, Rejection, ReportReader, parse_category, parse_timestamp,
 };
 pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

@@ -1,4 +1,4 @@
-//! The file of rejected rows: the line, the cause, then the input's own columns.
+//! The files of rejected rows and of dropped cells: the line, the cause, then the input's cells.
 
 use std::{
     fs::{self, File, OpenOptions},

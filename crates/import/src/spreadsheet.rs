@@ -19,6 +19,9 @@ pub(crate) fn escape_cell(cell: &str) -> String {
 
 /// Inverts [`escape_cell`].
 pub(crate) fn unescape_cell(cell: &str) -> String {
+    if !cell.contains('\'') {
+        return cell.to_owned();
+    }
     (cell.split_inclusive(SEGMENT_ENDS))
         .map(|segment| {
             segment

@@ -19,7 +19,7 @@ fn read_with(
     let (mut reports, mut messages) = (Vec::new(), Vec::new());
     for result in ReportReader::open(file.path(), options)? {
         match result? {
-            Ok(report) => reports.push(report),
+            Ok(parsed) => reports.push(parsed.report),
             Err(rejections) => messages.extend(rejections.iter().map(ToString::to_string)),
         }
     }

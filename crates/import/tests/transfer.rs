@@ -175,7 +175,14 @@ async fn an_interrupted_import_resumes_and_lists_each_rejected_row_once() {
 
 #[tokio::test]
 async fn a_checkpoint_is_ignored_after_any_change() {
-    let changes: [fn(&mut ImportJob); 4] = [
+    let changes: [fn(&mut ImportJob); 5] = [
+        |job| {
+            fs::write(
+                &job.checkpoint_path,
+                include_str!("data/checkpoint-v1.json"),
+            )
+            .unwrap()
+        },
         |job| job.destination = "m01".to_owned(),
         |job| fs::write(&job.checkpoint_path, "{\"version\":").unwrap(),
         |job| fs::remove_file(&job.rejected_path).unwrap(),
@@ -223,6 +230,53 @@ async fn a_rerun_reports_duplicates_retractions_and_conflicts() {
     );
     let conflict = summary.first_rejections[1].to_string();
     assert!(conflict.starts_with("line 4: report_id: a report with this ID and other content"));
+}
+
+#[tokio::test]
+async fn skip_invalid_drops_and_lists_only_the_invalid_cells() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let job = create_job(&directory);
+    let content = "report_id,email,ip,category,confirmed_at\n\
+        wide,a@example.com,100.64.0.1,other,2024-01-05\n\
+        long,b@example.com,,other,2024-01-05\n\
+        long,,10.0.0.1,other,2024-01-05\n\
+        unusable,,10.0.0.2,other,2024-01-05\n\
+        undated,c@example.com,,other,yesterday\n";
+    fs::write(&job.input_path, content).unwrap();
+    let options = ReadOptions {
+        skip_invalid: true,
+        ..ReadOptions::default()
+    };
+    let reader = ReportReader::open(&job.input_path, options).unwrap();
+    let summary = import_file(&client, reader, &job, |_, _, _| {})
+        .await
+        .unwrap();
+
+    assert_eq!(
+        (
+            summary.identifiers,
+            summary.dropped_cells,
+            summary.rejected_rows
+        ),
+        (2, 2, 2)
+    );
+    assert!(
+        summary.first_rejections[0]
+            .to_string()
+            .starts_with("line 5: ip: ")
+    );
+    assert!(member.lock().reports.keys().eq(["long", "wide"]));
+    let dropped = fs::read_to_string(&job.dropped_path).unwrap();
+    let lines: Vec<&str> = dropped.lines().collect();
+    assert_eq!(lines.len(), 3);
+    assert!(
+        lines[1].starts_with("2,\"ip: ") && lines[1].ends_with(",wide,100.64.0.1"),
+        "{dropped}"
+    );
+    assert!(
+        lines[2].starts_with("4,\"ip: ") && lines[2].ends_with(",long,10.0.0.1"),
+        "{dropped}"
+    );
 }
 
 #[tokio::test]

@@ -53,6 +53,12 @@ pub(super) fn parse_amount(
 
 fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) -> Option<u64> {
     let (integer, fraction) = text.split_once(decimal).unwrap_or((text, ""));
+    // `50,-` is a whole amount.
+    let fraction = if matches!(fraction, "-" | "--" | "–") {
+        ""
+    } else {
+        fraction
+    };
     // Without a minor unit, `125,000` is not 125 with three decimals.
     if exponent == 0 && fraction.len() == 3 {
         return None;
@@ -61,7 +67,7 @@ fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) ->
         |c: char| c == thousands || c.is_whitespace() || matches!(c, '\'' | '’');
     let groups: Vec<&str> = integer.split(is_group_separator).collect();
     let is_grouping_valid = match groups[..] {
-        [only] => !only.is_empty(),
+        [only] => !only.is_empty() || !fraction.is_empty(),
         // The Indian system has groups of 2 before the last group.
         [first, ref middle @ .., last] => {
             (1..=3).contains(&first.len())
@@ -72,7 +78,7 @@ fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) ->
         [] => false,
     };
     let fraction = fraction.trim_end_matches('0');
-    let digits = format!("{}{fraction:0<exponent$}", groups.concat());
+    let digits = format!("0{}{fraction:0<exponent$}", groups.concat());
     if !is_grouping_valid
         || fraction.len() > exponent
         || !digits.bytes().all(|b| b.is_ascii_digit())
@@ -98,6 +104,13 @@ mod tests {
             assert_eq!(
                 parse_amount(text, "EUR", false, None),
                 Ok(125_050),
+                "{text}"
+            );
+        }
+        for (text, expected) in [(".50", 50), (",5", 50), ("50.", 5000), ("50,-", 5000)] {
+            assert_eq!(
+                parse_amount(text, "EUR", false, None),
+                Ok(expected),
                 "{text}"
             );
         }
@@ -131,6 +144,7 @@ mod tests {
     fn malformed_amounts_are_rejected() {
         for text in [
             "-5",
+            ",",
             "(5)",
             "5-",
             "1.2345",

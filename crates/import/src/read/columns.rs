@@ -7,7 +7,7 @@ use nilhaven_api::IdentifierType;
 use super::ReadOptions;
 
 /// What a column holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Field {
     /// The report's ID.
     ReportId,

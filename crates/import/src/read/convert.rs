@@ -1,24 +1,22 @@
 //! Converts the text of rows to a validated report.
 
-use nilhaven_api::{
-    Identifier, IdentifierType, ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS,
-};
-use nilhaven_identifier::{UnknownIdentifierType, is_floating_point_number};
+use nilhaven_api::{ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS};
+use nilhaven_identifier::{NormalizedIdentifier, is_floating_point_number, is_missing_value};
 
 use super::{
-    DecimalSeparator, Field, ReadOptions, Rejection, RowGroup, amount::parse_amount,
-    category::resolve_category, date::parse_timestamp,
+    DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, RowGroup,
+    amount::parse_amount, category::resolve_category, date::parse_timestamp,
+    identifiers::RowIdentifiers,
 };
 
-/// What databases and spreadsheets print for a missing value. `NA` is also Namibia's code.
-const NULL_MARKERS: [&str; 8] = ["", "-", "null", "\\N", "n/a", "na", "nan", "none"];
-/// The number of significant digits that a spreadsheet keeps.
-const SPREADSHEET_PRECISION: usize = 15;
+/// The markers of a missing value in columns of free text, where `unknown` may be a label.
+const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
+const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// The mapped, non-empty values of one row.
-#[derive(Default)]
+#[derive(Default, Hash)]
 pub(super) struct RowValues {
-    values: Vec<(Field, String)>,
+    pub values: Vec<(Field, String)>,
     has_report_id_column: bool,
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
@@ -37,10 +35,16 @@ impl RowValues {
 
     pub fn insert(&mut self, field: Field, text: &str) {
         let text = text.trim();
-        let is_null = NULL_MARKERS
-            .iter()
-            .any(|marker| marker.eq_ignore_ascii_case(text));
-        if !is_null || (field == Field::Country && text.eq_ignore_ascii_case("NA")) {
+        let is_null = match field {
+            // Namibia's code.
+            Field::Country if text.eq_ignore_ascii_case("NA") => false,
+            // An identifier's other markers are skipped later: a derived report ID may depend on them.
+            Field::ReportId | Field::Category | Field::Value | Field::Identifier(_) => {
+                (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(text))
+            }
+            _ => is_missing_value(text),
+        };
+        if !is_null {
             self.values.push((field, text.to_owned()));
         }
         self.has_report_id_column |= field == Field::ReportId;
@@ -54,7 +58,7 @@ impl RowValues {
         entry.map(|(_, text)| text.as_str())
     }
 
-    fn parse_value<T, E: std::fmt::Display>(
+    pub fn parse_value<T, E: std::fmt::Display>(
         &self,
         field: Field,
         parse: impl FnOnce(&str) -> Result<T, E>,
@@ -65,16 +69,25 @@ impl RowValues {
             .map_err(|cause| format!("{field}: {cause}"))
     }
 
-    fn convert(&self, options: &ReadOptions) -> Result<ValidReport, String> {
+    /// Returns the report of the row on `line`. It has no identifier only under `skip_invalid`.
+    fn convert(&self, line: u64, options: &ReadOptions) -> Result<ParsedReport, String> {
         if let Some(defect) = &self.defect {
             return Err(defect.clone());
         }
-        let mut identifiers = Vec::new();
+        let mut identifiers = RowIdentifiers {
+            version_1: (!self.has_report_id_column).then(Vec::new),
+            ..RowIdentifiers::default()
+        };
         for values in std::iter::once(self).chain(&self.nested) {
-            values.collect_identifiers(options, &mut identifiers)?;
+            values.collect_identifiers(options, &mut identifiers);
         }
-        if identifiers.is_empty() {
-            return Err("the row has no identifier".to_owned());
+        if !options.skip_invalid {
+            if let Some((cause, _)) = identifiers.invalid.first() {
+                return Err(cause.clone());
+            }
+            if identifiers.valid.is_empty() {
+                return Err(NO_IDENTIFIER_CAUSE.to_owned());
+            }
         }
         let report_id = self.parse_value(Field::ReportId, check_report_id)?;
         if report_id.is_none() && self.has_report_id_column {
@@ -84,7 +97,7 @@ impl RowValues {
         let (amount_minor, currency) = self.parse_loss(options)?.unzip();
         let request = ReportRequest {
             report_id: report_id.unwrap_or_else(|| "derived".to_owned()),
-            identifiers,
+            identifiers: Vec::new(),
             category: (self
                 .parse_value(Field::Category, |text| {
                     resolve_category(text, &options.category_labels)
@@ -97,96 +110,31 @@ impl RowValues {
             .ok_or("confirmed_at: the value is missing")?,
             amount_minor,
             currency,
-            expires_at: self.parse_value(Field::ExpiresAt, parse_time)?,
+            // Databases write 9999-12-31 for "never".
+            expires_at: self
+                .parse_value(Field::ExpiresAt, parse_time)?
+                .filter(|time| *time != jiff::Timestamp::MAX),
         };
-        let mut report = request.validate().map_err(|error| {
-            // A row has no `identifiers[1]`, so the message names the identifier's type instead.
-            let mut fields = request.identifiers.iter().enumerate();
-            match fields
-                .find(|(index, _)| error.field.starts_with(&format!("identifiers[{index}]")))
-            {
-                Some((_, identifier)) => format!("{}: {}", identifier.identifier_type, error.cause),
-                None => error.to_string(),
-            }
-        })?;
+        let mut report = request
+            .validate_with(identifiers.valid)
+            .map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
         report
             .check_confirmation_time(jiff::Timestamp::now().as_millisecond())
             .map_err(|error| error.to_string())?;
-        if !self.has_report_id_column {
-            report.report_id = derive_report_id(&report);
+        if let Some(version_1) = identifiers.version_1 {
+            report.report_id = derive_report_id(&report, version_1);
         }
-        Ok(report)
-    }
-
-    fn collect_identifiers(
-        &self,
-        options: &ReadOptions,
-        identifiers: &mut Vec<Identifier>,
-    ) -> Result<(), String> {
-        for (field, text) in &self.values {
-            let (identifier_type, value) = match field {
-                Field::Identifier(identifier_type) => (*identifier_type, text.clone()),
-                Field::Value => {
-                    let parsed = self.parse_value(Field::Type, parse_identifier_type)?;
-                    (
-                        parsed
-                            .or(options.identifier_type)
-                            .ok_or("type: the value is missing")?,
-                        text.clone(),
-                    )
-                }
-                Field::SortCode | Field::RoutingNumber | Field::AccountNumber => {
-                    let Some(account) = self.join_account(*field)? else {
-                        continue;
-                    };
-                    account
-                }
-                _ => continue,
-            };
-            if identifier_type != IdentifierType::Device && is_rounded_number(text) {
-                return Err(format!(
-                    "{identifier_type}: all digits after the 15th are 0, as when a spreadsheet rounds a number; if they are correct, add a space between digit groups"
-                ));
-            }
-            let country = (self
-                .get_value(Field::Country)
-                .or(options.country.as_deref()))
-            .filter(|_| identifier_type == IdentifierType::Phone);
-            identifiers.push(Identifier {
-                identifier_type,
-                value,
-                country: country.map(str::to_owned),
-            });
-        }
-        Ok(())
-    }
-
-    /// Checks the parts of a split account, and returns it once, for the account number's field.
-    fn join_account(&self, field: Field) -> Result<Option<(IdentifierType, String)>, String> {
-        let get_part = |field| {
-            self.get_value(field)
-                .map(|text| text.trim_matches(['\'', '=', '"']))
-        };
-        let account =
-            get_part(Field::AccountNumber).ok_or("account_number: the value is missing")?;
-        let (identifier_type, bank_field, digit_count, bank_code) =
-            match (get_part(Field::SortCode), get_part(Field::RoutingNumber)) {
-                (Some(code), None) => (IdentifierType::UkAccount, Field::SortCode, 6, code),
-                (None, Some(code)) => (IdentifierType::UsAccount, Field::RoutingNumber, 9, code),
-                _ => {
-                    return Err(
-                        "account_number: expected either sort_code or routing_number".into(),
-                    );
-                }
-            };
-        if bank_code.chars().filter(|c| c.is_numeric()).count() != digit_count {
-            return Err(format!(
-                "{bank_field}: expected {digit_count} digits; a spreadsheet may have removed leading zeros"
-            ));
-        }
-        Ok((field == Field::AccountNumber)
-            .then(|| (identifier_type, format!("{bank_code} {account}"))))
+        let dropped_cells = (identifiers.invalid.into_iter())
+            .map(|(cause, text)| DroppedCell {
+                rejection: Rejection { line, cause },
+                text,
+            })
+            .collect();
+        Ok(ParsedReport {
+            report,
+            dropped_cells,
+        })
     }
 
     /// Returns the amount in minor units and its currency.
@@ -217,13 +165,13 @@ impl RowValues {
 }
 
 impl RowGroup {
-    /// Returns the group's report, or one rejection for each row. A report is never saved in
-    /// part, because the corrected report would then conflict with it.
-    pub(crate) fn convert(&self, options: &ReadOptions) -> Result<ValidReport, Vec<Rejection>> {
+    /// Returns the group's report, or one rejection for each row. Without `skip_invalid` a report
+    /// is never saved in part, because the corrected report would then conflict with it.
+    pub(crate) fn convert(&self, options: &ReadOptions) -> Result<ParsedReport, Vec<Rejection>> {
         let results: Vec<_> = self
             .rows
             .iter()
-            .map(|row| row.values.convert(options))
+            .map(|row| row.values.convert(row.line, options))
             .collect();
         if let Some(index) = results.iter().position(Result::is_err) {
             let shared_cause = format!(
@@ -240,10 +188,23 @@ impl RowGroup {
                 });
             return Err(rejections.collect());
         }
-        let mut reports = results.into_iter().flatten();
-        let mut merged = reports.next().expect("a group has at least one row");
+        if self.is_split {
+            return Err(self.reject_rows(
+                "report_id: other rows with this ID are not adjacent to this one; sort the file by report_id",
+            ));
+        }
+        let mut parts = results.into_iter().flatten();
+        let ParsedReport {
+            report: mut merged,
+            mut dropped_cells,
+        } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
-        for mut report in reports {
+        for ParsedReport {
+            mut report,
+            dropped_cells: cells,
+        } in parts
+        {
+            dropped_cells.extend(cells);
             identifiers.append(&mut report.identifiers);
             if report != merged {
                 return Err(self.reject_rows(
@@ -258,9 +219,24 @@ impl RowGroup {
                 "report_id: the report has more than {MAX_REPORT_IDENTIFIERS} rows or identifiers; split it"
             )));
         }
-        Ok(ValidReport {
-            identifiers,
-            ..merged
+        if identifiers.is_empty() {
+            let mut rejections = self.reject_rows(NO_IDENTIFIER_CAUSE);
+            for rejection in &mut rejections {
+                if let Some(cell) = dropped_cells
+                    .iter()
+                    .find(|cell| cell.rejection.line == rejection.line)
+                {
+                    rejection.clone_from(&cell.rejection);
+                }
+            }
+            return Err(rejections);
+        }
+        Ok(ParsedReport {
+            report: ValidReport {
+                identifiers,
+                ..merged
+            },
+            dropped_cells,
         })
     }
 
@@ -275,13 +251,6 @@ impl RowGroup {
     }
 }
 
-fn parse_identifier_type(name: &str) -> Result<IdentifierType, UnknownIdentifierType> {
-    match Field::from_name(name) {
-        Some(Field::Identifier(identifier_type)) => Ok(identifier_type),
-        _ => Err(UnknownIdentifierType),
-    }
-}
-
 /// A damaged ID would make the report count again when the undamaged file is imported.
 fn check_report_id(text: &str) -> Result<String, &'static str> {
     if is_floating_point_number(text) {
@@ -293,17 +262,12 @@ fn check_report_id(text: &str) -> Result<String, &'static str> {
     Ok(text.to_owned())
 }
 
-/// No checksum covers a US account number, and a rounded 19-digit card passes Luhn 1 time in 10.
-/// With fewer than three zeros, too many correct numbers would be rejected.
-fn is_rounded_number(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
-        && (text.trim_start_matches('0').get(SPREADSHEET_PRECISION..))
-            .is_some_and(|tail| tail.len() >= 3 && tail.bytes().all(|digit| digit == b'0'))
-}
-
 /// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.
 /// The input is pinned by a test: changing it would count imported reports twice.
-fn derive_report_id(report: &ValidReport) -> String {
+/// For that reason `identifiers` have the forms of normalization version 1.
+fn derive_report_id(report: &ValidReport, mut identifiers: Vec<NormalizedIdentifier>) -> String {
+    identifiers.sort_unstable();
+    identifiers.dedup();
     let mut hasher = blake3::Hasher::new_derive_key("nilhaven import report ID v1");
     let numbers = [
         report.confirmed_at_ms.to_string(),
@@ -322,12 +286,7 @@ fn derive_report_id(report: &ValidReport) -> String {
     ];
     let parts = (numbers.iter().map(String::as_bytes))
         .chain(texts.map(str::as_bytes))
-        .chain(
-            report
-                .identifiers
-                .iter()
-                .map(|identifier| identifier.as_bytes()),
-        );
+        .chain(identifiers.iter().map(NormalizedIdentifier::as_bytes));
     for part in parts {
         // No part contains a zero byte.
         hasher.update(part).update(&[0]);

@@ -1,99 +1,33 @@
 //! CSV input: finds the header and the delimiter, then yields rows.
 
-use std::{cmp::Reverse, io::BufRead};
+use std::cmp::Reverse;
 
-use csv_core::ReadRecordResult;
+use nilhaven_api::IdentifierType;
 
 use super::{
-    Field, MAX_ROW_BYTES, ReadOptions, Row, TextInput,
+    Field, ReadOptions, Row, TextInput,
     columns::{check_header, resolve_column},
     convert::RowValues,
+    csv_layout::CsvLayout,
+    csv_records::RecordReader,
 };
-use crate::{ImportError, spreadsheet::unescape_cell};
+use crate::ImportError;
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// Number of leading rows among which the header must be.
 const HEADER_SEARCH_ROWS: usize = 50;
 
-struct Record {
+struct Header {
+    delimiter: u8,
+    /// 0 if the file has no header row.
     line: u64,
-    cells: Vec<String>,
-}
-
-/// Splits text into records. `csv::Reader` is unsuitable: it buffers a record of any length, and
-/// its line numbers point before preceding empty lines.
-struct RecordReader<R> {
-    input: R,
-    parser: csv_core::Reader,
-    line: u64,
-    previous_byte: u8,
-    text: Vec<u8>,
-    cell_ends: Vec<usize>,
-}
-
-impl<R: BufRead> RecordReader<R> {
-    fn new(input: R, delimiter: u8) -> Self {
-        Self {
-            input,
-            parser: csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
-            line: 1,
-            previous_byte: 0,
-            text: vec![0; MAX_ROW_BYTES],
-            cell_ends: vec![0; MAX_ROW_BYTES],
-        }
-    }
-
-    fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
-        let (mut text_length, mut cell_count, mut start_line) = (0, 0, None);
-        loop {
-            let buffer = self.input.fill_buf().map_err(ImportError::Read)?;
-            let (result, consumed, written, ended) = self.parser.read_record(
-                buffer,
-                &mut self.text[text_length..],
-                &mut self.cell_ends[cell_count..],
-            );
-            for &byte in &buffer[..consumed] {
-                match (self.previous_byte, byte) {
-                    (b'\r', b'\n') => {}
-                    (_, b'\r' | b'\n') => self.line += 1,
-                    _ => start_line = start_line.or(Some(self.line)),
-                }
-                self.previous_byte = byte;
-            }
-            self.input.consume(consumed);
-            text_length += written;
-            cell_count += ended;
-            let line = start_line.unwrap_or(self.line);
-            match result {
-                ReadRecordResult::InputEmpty => {}
-                ReadRecordResult::End => return Ok(None),
-                ReadRecordResult::OutputFull | ReadRecordResult::OutputEndsFull => {
-                    return Err(ImportError::RowTooLong {
-                        line,
-                        max_bytes: MAX_ROW_BYTES,
-                    });
-                }
-                ReadRecordResult::Record => {
-                    let mut start = 0;
-                    let cells = self.cell_ends[..cell_count].iter().map(|&end| {
-                        let cell = &self.text[std::mem::replace(&mut start, end)..end];
-                        unescape_cell(&String::from_utf8_lossy(cell))
-                    });
-                    return Ok(Some(Record {
-                        line,
-                        cells: cells.collect(),
-                    }));
-                }
-            }
-        }
-    }
+    names: Vec<String>,
 }
 
 pub(super) struct CsvRows {
     records: RecordReader<TextInput>,
-    delimiter: u8,
-    pub header: Vec<String>,
-    fields: Vec<Option<Field>>,
+    pub layout: CsvLayout,
+    pub fields: Vec<Option<Field>>,
 }
 
 impl CsvRows {
@@ -103,13 +37,15 @@ impl CsvRows {
         input: TextInput,
         options: &ReadOptions,
     ) -> Result<Self, ImportError> {
-        let (
+        let Header {
             delimiter,
-            Record {
-                line,
-                cells: mut header,
-            },
-        ) = find_header(prefix, options)?;
+            line,
+            names: mut header,
+        } = (find_header(prefix, options))
+            .or_else(|| infer_list_header(prefix, options))
+            .ok_or(ImportError::HeaderNotFound {
+                row_count: HEADER_SEARCH_ROWS,
+            })?;
         while header.pop_if(|name| name.trim().is_empty()).is_some() {}
         let fields: Vec<_> = header
             .iter()
@@ -119,14 +55,28 @@ impl CsvRows {
         check_header(&header, &mapped, options)
             .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
         let mut records = RecordReader::new(input, delimiter);
-        while records
-            .read_record()?
-            .is_some_and(|record| record.line < line)
-        {}
-        Ok(Self {
-            records,
+        while line > 0 && (records.read_record()?).is_some_and(|record| record.line < line) {}
+        let has_marked_ids = (RecordReader::new(prefix, delimiter).into_records())
+            .filter(|record| record.line > line && record.cells.len() >= header.len())
+            .filter(|record| !record.cells[0].is_empty() && record.cells[0] != header[0])
+            .all(|record| {
+                (record.strip_comment_marker())
+                    .is_some_and(|id| id.starts_with(char::is_alphanumeric))
+            });
+        let first_type = match fields[0] {
+            Some(Field::Identifier(identifier_type)) => Some(identifier_type),
+            Some(Field::Value) => options.identifier_type,
+            _ => None,
+        };
+        let layout = CsvLayout {
             delimiter,
             header,
+            has_marked_ids: has_marked_ids && first_type.is_none(),
+            starts_with_device: first_type == Some(IdentifierType::Device),
+        };
+        Ok(Self {
+            records,
+            layout,
             fields,
         })
     }
@@ -138,6 +88,7 @@ impl CsvRows {
             None => format!("{name:?} ignored"),
         };
         let mut parts: Vec<_> = self
+            .layout
             .header
             .iter()
             .zip(&self.fields)
@@ -156,33 +107,7 @@ impl CsvRows {
                 values.insert(*field, cells.get(index).map_or("", String::as_str));
             }
         }
-        values.defect = self.find_quoting_defect(cells);
         values
-    }
-
-    fn find_quoting_defect(&self, cells: &[String]) -> Option<String> {
-        let column_count = self.header.len();
-        if cells
-            .iter()
-            .skip(column_count)
-            .any(|cell| !cell.trim().is_empty())
-        {
-            return Some(format!(
-                "the row has {} cells but the header has {column_count}; check for an unquoted delimiter",
-                cells.len()
-            ));
-        }
-        // An unclosed quote merges the following rows into one cell, which may be an ignored one.
-        let is_row = |line: &&str| line.split(char::from(self.delimiter)).count() >= column_count;
-        let merged_row_count = (cells.iter())
-            .flat_map(|cell| cell.trim_end().split(['\r', '\n']).skip(1))
-            .filter(is_row)
-            .count();
-        (merged_row_count > 0).then(|| {
-            format!(
-                "a quoted cell contains {merged_row_count} lines that look like rows, and were not imported; check for an unclosed quote"
-            )
-        })
     }
 }
 
@@ -191,47 +116,66 @@ impl Iterator for CsvRows {
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
-            let Record { line, cells } = match self.records.read_record().transpose()? {
+            let record = match self.records.read_record().transpose()? {
                 Ok(record) => record,
                 Err(error) => return Some(Err(error)),
             };
-            // Concatenated files and paged reports repeat the header.
-            if !cells.iter().all(|cell| cell.trim().is_empty()) && !cells.starts_with(&self.header)
-            {
+            if !self.layout.is_skipped(&record) {
+                let mut values = self.map_cells(&record.cells);
+                values.defect = self.layout.find_defect(&record);
                 return Some(Ok(Row {
-                    line,
-                    values: self.map_cells(&cells),
-                    cells,
+                    line: record.line,
+                    cells: record.cells,
+                    values,
                 }));
             }
         }
     }
 }
 
-/// Returns the delimiter and the earliest record with the most recognized column names.
-fn find_header(prefix: &[u8], options: &ReadOptions) -> Result<(u8, Record), ImportError> {
-    let delimiters = options
-        .delimiter
-        .as_ref()
-        .map_or(&DELIMITERS[..], std::slice::from_ref);
-    let candidates = delimiters.iter().flat_map(|&delimiter| {
-        let mut records = RecordReader::new(prefix, delimiter);
-        std::iter::from_fn(move || records.read_record().ok().flatten())
+fn list_delimiters(options: &ReadOptions) -> &[u8] {
+    (options.delimiter.as_ref()).map_or(&DELIMITERS[..], std::slice::from_ref)
+}
+
+/// Returns the earliest record with the most recognized column names.
+fn find_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
+    let candidates = list_delimiters(options).iter().flat_map(|&delimiter| {
+        (RecordReader::new(prefix, delimiter).into_records())
             .take(HEADER_SEARCH_ROWS)
             .map(move |record| {
                 let is_known = |name: &&String| resolve_column(name, &options.columns).is_some();
+                let known_count = record.cells.iter().filter(is_known).count();
                 (
-                    record.cells.iter().filter(is_known).count(),
-                    delimiter,
-                    record,
+                    known_count,
+                    Header {
+                        delimiter,
+                        line: record.line,
+                        names: record.cells,
+                    },
                 )
             })
     });
     candidates
-        .filter(|(known_count, ..)| *known_count > 0)
-        .min_by_key(|(known_count, _, record)| (Reverse(*known_count), record.line))
-        .map(|(_, delimiter, record)| (delimiter, record))
-        .ok_or(ImportError::HeaderNotFound {
-            row_count: HEADER_SEARCH_ROWS,
+        .filter(|(known_count, _)| *known_count > 0)
+        .min_by_key(|(known_count, header)| (Reverse(*known_count), header.line))
+        .map(|(_, header)| header)
+}
+
+/// Returns the implied header of a list with one identifier of the default type per line.
+fn infer_list_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
+    let delimiters = list_delimiters(options);
+    // A first line without a digit or `@` may be the unknown name of a column.
+    let starts_with_identifier = |&delimiter: &u8| {
+        let first = RecordReader::new(prefix, delimiter).into_records().next();
+        first.is_some_and(|record| {
+            matches!(&record.cells[..], [cell] if cell.contains(|c: char| c.is_numeric() || c == '@'))
         })
+    };
+    (options.identifier_type.is_some() && delimiters.iter().all(starts_with_identifier)).then(
+        || Header {
+            delimiter: delimiters[0],
+            line: 0,
+            names: vec![Field::Value.to_string()],
+        },
+    )
 }

@@ -1,13 +1,28 @@
 //! Dates and times in the spellings of databases, spreadsheets and locales.
 
+use std::sync::LazyLock;
+
 use jiff::{
     Timestamp,
-    civil::{Date, Time},
+    civil::{Date, DateTime, Time},
     fmt::strtime,
-    tz::TimeZone,
+    tz::{TimeZone, offset},
 };
+use regex::{Captures, Regex};
 
 use super::DateOrder;
+
+/// Splits a date from its time. Oracle and Db2 separate the time's parts with dots, SQL Server puts
+/// a colon before the milliseconds, and Java and `date` put the year last.
+static DATE_AND_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x)^
+        (?<date>.{4,}?[0-9]) (?:\.?[\s,]+(?:at\s+|-\s+)? | [Tt:_-])
+        (?<hour>[0-9]{1,2}) [:.] (?<minute>[0-9]{1,2})
+        (?: [:.] (?<second>[0-9]{1,2}) (?: [.,:] (?<fraction>[0-9]+) )? )?
+        \s* (?: (?<meridiem>[AaPp]) \.?\s?[Mm]\.? )?
+        (?<suffix>[^(]*) (?:\(.*\))? $";
+    Regex::new(pattern).expect("the pattern is valid")
+});
 
 /// The reason a date was rejected.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +38,7 @@ pub enum DateError {
 }
 
 /// Parses a date with an optional time. `time_zone` applies if `text` has no UTC offset.
+/// A time on 9999-12-31, which is past the range of [`Timestamp`], gives [`Timestamp::MAX`].
 pub fn parse_timestamp(
     text: &str,
     order: Option<DateOrder>,
@@ -34,17 +50,45 @@ pub fn parse_timestamp(
     if let Some(result) = parse_number(text) {
         return result;
     }
-    // The time starts with the digits before the first colon.
-    let time_start = (text.find(':')).map_or(text.len(), |colon| {
-        text[..colon]
-            .trim_end_matches(|c: char| c.is_ascii_digit())
-            .len()
-    });
-    let date = parse_date(text[..time_start].trim_end_matches(['T', 't']), order)?;
-    let (time, written_zone) = parse_time(&text[time_start..]).ok_or(DateError::Malformed)?;
-    let zone = written_zone.as_ref().unwrap_or(time_zone);
-    zone.to_timestamp(date.to_datetime(time))
-        .map_err(|_| DateError::Malformed)
+    let (date_time, written_zone) = match DATE_AND_TIME.captures(text) {
+        Some(parts) => parse_date_time(&parts, order)?,
+        None if text.len() >= "YYYYMMDDhhmmss".len()
+            && text
+                .bytes()
+                .all(|byte| byte.is_ascii_digit() || byte == b'T') =>
+        {
+            let compact = DateTime::strptime("%Y%m%d%H%M%S", text.replace('T', ""));
+            (compact.map_err(|_| DateError::Malformed)?, None)
+        }
+        None => (parse_date(text, order)?.into(), None),
+    };
+    match written_zone
+        .as_ref()
+        .unwrap_or(time_zone)
+        .to_timestamp(date_time)
+    {
+        _ if date_time.date() == Date::MAX => Ok(Timestamp::MAX),
+        result => result.map_err(|_| DateError::Malformed),
+    }
+}
+
+fn parse_date_time(
+    parts: &Captures,
+    order: Option<DateOrder>,
+) -> Result<(DateTime, Option<TimeZone>), DateError> {
+    let is_year = |word: &&str| word.len() == 4 && word.bytes().all(|byte| byte.is_ascii_digit());
+    let (year, zone): (Vec<_>, Vec<_>) = parts["suffix"].split_whitespace().partition(is_year);
+    let date = parse_date(&[&parts["date"], " ", &year.join(" ")].concat(), order)?;
+    let zone = match zone[..] {
+        [] => None,
+        // Go prints an offset, then its abbreviation.
+        [offset, _] if offset.starts_with(['+', '-']) => Some(parse_zone(offset)?),
+        _ => Some(parse_zone(&zone.concat())?),
+    };
+    Ok((
+        date.to_datetime(parse_time(parts).ok_or(DateError::Malformed)?),
+        zone,
+    ))
 }
 
 /// Reads Unix time, whose unit follows from the digit count for any date from 1973 to 2286.
@@ -62,6 +106,10 @@ fn parse_number(text: &str) -> Option<Result<Timestamp, DateError>> {
         9 | 10 => Timestamp::from_millisecond(format!("{integer}{fraction:0<3.3}").parse().ok()?),
         // 12 digits could also be YYYYMMDDhhmm.
         13 => Timestamp::from_millisecond(integer.parse().ok()?),
+        // A longer number that starts with 20 could be YYYYMMDDhhmmss and a fraction.
+        16 | 19 if integer.starts_with('1') => {
+            Timestamp::from_millisecond(integer[..13].parse().ok()?)
+        }
         _ => return None,
     };
     // 2024013109 is more likely an hour in 2024 than a second in 2034.
@@ -86,6 +134,14 @@ fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Date, DateError> {
         .skip_while(|part| part.starts_with(char::is_alphabetic) && is_weekday(part))
         .collect();
     let date = match parts[..] {
+        // SAS writes 25JAN2024.
+        [compact]
+            if matches!(compact.len(), 7 | 9)
+                && compact.is_ascii()
+                && compact.as_bytes()[2].is_ascii_alphabetic() =>
+        {
+            build_date(&compact[5..], &compact[2..5], &compact[..2])
+        }
         [compact] if compact.len() == 8 => compact.parse().ok(),
         [year, month, day] if year.len() == 4 && year.parse::<u16>().is_ok() => {
             build_date(year, month, day)
@@ -137,30 +193,46 @@ fn build_date(year: &str, month: &str, day: &str) -> Option<Date> {
     Date::new(year, month, day.parse().ok()?).ok()
 }
 
-fn parse_time(text: &str) -> Option<(Time, Option<TimeZone>)> {
-    if text.is_empty() {
-        return Some((Time::midnight(), None));
-    }
-    let text = text
-        .to_ascii_uppercase()
-        .replace(char::is_whitespace, "")
-        .replace(',', ".");
-    let (clock, zone) = text.split_at(text.find(['+', '-', 'Z', 'U', 'G']).unwrap_or(text.len()));
-    let time = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S%.f%p", "%I:%M%p"]
-        .iter()
-        .find_map(|format| Time::strptime(format, clock).ok())?;
-    let offset = zone
-        .strip_prefix("UTC")
-        .or_else(|| zone.strip_prefix("GMT"));
-    let zone = match (zone, offset) {
-        ("", _) => None,
-        ("Z", _) | (_, Some("")) => Some(TimeZone::UTC),
-        _ => {
+fn parse_time(parts: &Captures) -> Option<Time> {
+    let get_part = |name| parts.name(name).map_or("0", |part| part.as_str());
+    let hour = match (get_part("hour").parse().ok()?, get_part("meridiem")) {
+        (hour, "0") => hour,
+        (hour @ 1..=12, "A" | "a") => hour % 12,
+        (hour @ 1..=12, _) => hour % 12 + 12,
+        _ => return None,
+    };
+    let nanosecond = format!("{:0<9.9}", get_part("fraction")).parse().ok()?;
+    Time::new(
+        hour,
+        get_part("minute").parse().ok()?,
+        get_part("second").parse().ok()?,
+        nanosecond,
+    )
+    .ok()
+}
+
+/// Reads an offset, an IANA name, or an abbreviation with one meaning, unlike CST, IST or BST.
+fn parse_zone(text: &str) -> Result<TimeZone, DateError> {
+    let text = text.to_ascii_uppercase();
+    let offset_hours = match text.as_str() {
+        "PDT" => -7,
+        "MDT" => -6,
+        "EST" => -5,
+        "EDT" => -4,
+        "Z" | "UTC" | "GMT" | "WET" => 0,
+        "CET" | "WEST" => 1,
+        "CEST" | "EET" => 2,
+        "EEST" => 3,
+        "JST" => 9,
+        other => {
+            let name = other.trim_start_matches("UTC").trim_start_matches("GMT");
             let parser = jiff::fmt::temporal::DateTimeParser::new();
-            Some(parser.parse_time_zone(offset.unwrap_or(zone)).ok()?)
+            return parser
+                .parse_time_zone(name)
+                .map_err(|_| DateError::Malformed);
         }
     };
-    Some((time, zone))
+    Ok(TimeZone::fixed(offset(offset_hours)))
 }
 
 #[cfg(test)]
@@ -187,6 +259,20 @@ mod tests {
             "25-JAN-24 21:30",
             "Thu, 25 Jan 2024 21:30:00 GMT",
             "January 25th, 2024 4:30 pm GMT-05:00",
+            "Thu Jan 25 21:30:00 UTC 2024",
+            "Thu Jan 25 22:30:00 CET 2024",
+            "Thu Jan 25 21:30:00 2024",
+            "Thu Jan 25 22:30:00 2024 +0100",
+            "Thu Jan 25 2024 22:30:00 GMT+0100 (Central European Standard Time)",
+            "25-JAN-24 09.30.00.000000 PM",
+            "25-JAN-24 10.30.00.000000000 PM +01:00",
+            "2024-01-25-21.30.00.000000",
+            "Jan 25 2024  9:30:00:000PM",
+            "25JAN2024:21:30:00",
+            "25/Jan/2024:21:30:00 +0000",
+            "2024-01-25 15:30:00 -0600 CST",
+            "20240125213000",
+            "1706218200000000",
             "1706218200",
             "1706218200.0",
             "1706218200000",

@@ -4,10 +4,14 @@ mod amount;
 mod category;
 mod columns;
 mod convert;
+mod csv_layout;
+mod csv_records;
 mod csv_rows;
 mod date;
+mod identifiers;
 mod json_rows;
 mod options;
+mod split_reports;
 
 use std::{
     fs::File,
@@ -30,7 +34,9 @@ pub use self::{
     date::parse_timestamp,
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
 };
-use self::{convert::RowValues, csv_rows::CsvRows, json_rows::JsonRows};
+use self::{
+    convert::RowValues, csv_rows::CsvRows, json_rows::JsonRows, split_reports::SplitReports,
+};
 use crate::{ImportError, backup::is_backup_header};
 
 /// Longest row, and the length of the prefix in which a CSV header is searched.
@@ -53,6 +59,24 @@ pub(crate) struct RowGroup {
     pub rows: Vec<Row>,
     /// Whether the report has too many rows. Such a report is split into several groups.
     is_oversized: bool,
+    /// Whether the report has other rows elsewhere in the file.
+    is_split: bool,
+}
+
+/// A valid report, and what [`ReadOptions::skip_invalid`] left out of it.
+pub struct ParsedReport {
+    /// The report.
+    pub report: ValidReport,
+    /// Its invalid identifiers.
+    pub dropped_cells: Vec<DroppedCell>,
+}
+
+/// An invalid identifier in an otherwise valid report.
+pub struct DroppedCell {
+    /// The line and the cause.
+    pub rejection: Rejection,
+    /// The cell's content.
+    pub text: String,
 }
 
 /// A row that was not imported. `cause` never contains an identifier.
@@ -73,11 +97,26 @@ pub struct ReportReader {
     column_summary: Option<String>,
     pub(crate) bytes_read: Arc<AtomicU64>,
     continues_oversized_group: bool,
+    may_have_report_ids: bool,
+    split_reports: SplitReports,
 }
 
 impl ReportReader {
-    /// Opens `path` and, for CSV, finds and checks the header.
+    /// Opens `path` and, for CSV, finds and checks the header. A regular file with report IDs is
+    /// read once in full, to find reports whose rows are not adjacent.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
+        let reader = Self::open_rows(path, options.clone())?;
+        let metadata = path.metadata().map_err(ImportError::for_file(path))?;
+        if !reader.may_have_report_ids || !metadata.is_file() {
+            return Ok(reader);
+        }
+        Ok(Self {
+            split_reports: SplitReports::find(reader, metadata.len())?,
+            ..Self::open_rows(path, options)?
+        })
+    }
+
+    fn open_rows(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
         let file = File::open(path).map_err(ImportError::for_file(path))?;
         let bytes_read = Arc::new(AtomicU64::new(0));
         let mut text = DecodeReaderBytesBuilder::new()
@@ -97,11 +136,13 @@ impl ReportReader {
 
         let input = Box::new(BufReader::new(Cursor::new(prefix.clone()).chain(text)));
         let options = Arc::new(options);
+        let mut may_have_report_ids = true;
         let (header, column_summary, rows): (_, _, RowIterator) = match format {
             Format::Csv => {
                 let rows = CsvRows::open(&prefix, input, &options)?;
+                may_have_report_ids = rows.fields.contains(&Some(Field::ReportId));
                 (
-                    rows.header.clone(),
+                    rows.layout.header.clone(),
                     Some(rows.describe_columns()),
                     Box::new(rows),
                 )
@@ -119,6 +160,8 @@ impl ReportReader {
             column_summary,
             bytes_read,
             continues_oversized_group: false,
+            may_have_report_ids,
+            split_reports: SplitReports::default(),
         })
     }
 
@@ -134,7 +177,9 @@ impl ReportReader {
         let mut group = RowGroup {
             rows: vec![first],
             is_oversized: self.continues_oversized_group,
+            is_split: false,
         };
+        group.is_split = self.split_reports.contains(&group);
         self.continues_oversized_group = false;
         while let Some(next) = self.rows.peek() {
             let report_id = group.rows[0].get_report_id();
@@ -156,7 +201,7 @@ impl ReportReader {
 }
 
 impl Iterator for ReportReader {
-    type Item = Result<Result<ValidReport, Vec<Rejection>>, ImportError>;
+    type Item = Result<Result<ParsedReport, Vec<Rejection>>, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let group = self.read_group().transpose()?;

@@ -78,6 +78,8 @@ pub struct ReadOptions {
     pub confirmed_at: Option<Timestamp>,
     /// The currency of an amount that has none.
     pub currency: Option<String>,
+    /// Whether an invalid identifier is dropped from a report that also has a valid one.
+    pub skip_invalid: bool,
 }
 
 impl Default for ReadOptions {
@@ -96,6 +98,7 @@ impl Default for ReadOptions {
             category: None,
             confirmed_at: None,
             currency: None,
+            skip_invalid: false,
         }
     }
 }

@@ -30,6 +30,9 @@ pub struct ImportArgs {
     /// Where to write rejected rows. [default: FILE.rejected.csv]
     #[arg(long, value_name = "FILE")]
     rejected: Option<PathBuf>,
+    /// Where to list the cells that --skip-invalid drops. [default: FILE.dropped.csv]
+    #[arg(long, value_name = "FILE")]
+    dropped: Option<PathBuf>,
     /// Where to keep the position of an unfinished import. [default: FILE.checkpoint]
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
@@ -95,6 +98,9 @@ struct InputArgs {
     /// Currency of amounts that have none.
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
+    /// Import a report without its invalid identifiers, if it has a valid one, and list them.
+    #[arg(long)]
+    skip_invalid: bool,
 }
 
 impl From<InputArgs> for ReadOptions {
@@ -113,6 +119,7 @@ impl From<InputArgs> for ReadOptions {
             category: args.category,
             confirmed_at: args.confirmed_at,
             currency: args.currency,
+            skip_invalid: args.skip_invalid,
         }
     }
 }
@@ -135,6 +142,7 @@ struct ImportOutput<'a> {
     #[serde(flatten)]
     summary: &'a ImportSummary,
     rejected_file: Option<&'a Path>,
+    dropped_file: Option<&'a Path>,
     elapsed_s: f64,
 }
 
@@ -149,6 +157,7 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
     let config = args.connection.load_config()?;
     let mut job = ImportJob::new(&args.file, format!("{:?} {}", config.urls, config.token));
     job.rejected_path = args.rejected.unwrap_or(job.rejected_path);
+    job.dropped_path = args.dropped.unwrap_or(job.dropped_path);
     job.checkpoint_path = args.checkpoint.unwrap_or(job.checkpoint_path);
     job.concurrency = args.upload.concurrency.into();
     let client = Client::new(config)?;
@@ -176,6 +185,7 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
     let output = ImportOutput {
         summary: &summary,
         rejected_file: (summary.rejected_rows > 0).then_some(&job.rejected_path),
+        dropped_file: (summary.dropped_cells > 0).then_some(&job.dropped_path),
         elapsed_s: start.elapsed().as_secs_f64(),
     };
     print_result(args.upload.json, &output, &format_output(&output))?;
@@ -189,7 +199,10 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
 
 fn format_output(
     ImportOutput {
-        summary, elapsed_s, ..
+        summary,
+        dropped_file,
+        elapsed_s,
+        ..
     }: &ImportOutput,
 ) -> String {
     let mut lines = Vec::from_iter(
@@ -202,6 +215,13 @@ fn format_output(
         summary.rows, summary.identifiers
     ));
     lines.push(format_outcomes(&summary.reports));
+    lines.extend(dropped_file.map(|path| {
+        format!(
+            "dropped cells: {}, listed in {}",
+            summary.dropped_cells,
+            path.display()
+        )
+    }));
     lines.extend(
         summary
             .first_rejections
@@ -228,11 +248,13 @@ fn print_reports(reader: ReportReader) -> anyhow::Result<()> {
     let mut rejected_count = 0;
     for result in reader {
         match result? {
-            Ok(report) => writeln!(
-                stdout,
-                "{}",
-                serde_json::to_string(&ReportRequest::from(report))?
-            )?,
+            Ok(parsed) => {
+                for cell in parsed.dropped_cells {
+                    writeln!(std::io::stderr(), "dropped a cell on {}", cell.rejection)?;
+                }
+                let request = ReportRequest::from(parsed.report);
+                writeln!(stdout, "{}", serde_json::to_string(&request)?)?;
+            }
             Err(rejections) => {
                 for rejection in rejections {
                     writeln!(std::io::stderr(), "{rejection}")?;

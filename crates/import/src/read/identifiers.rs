@@ -1,0 +1,118 @@
+//! Reads the identifiers of a row.
+
+use std::borrow::Cow;
+
+use nilhaven_identifier::{
+    IdentifierType, NormalizedIdentifier, Rules, UnknownIdentifierType, is_missing_value, normalize,
+};
+
+use super::{Field, ReadOptions, convert::RowValues};
+
+/// The number of significant digits that a spreadsheet keeps.
+const SPREADSHEET_PRECISION: usize = 15;
+
+#[derive(Default)]
+pub(super) struct RowIdentifiers {
+    pub valid: Vec<NormalizedIdentifier>,
+    /// The cause and the text of each invalid cell.
+    pub invalid: Vec<(String, String)>,
+    /// What normalization version 1 read from the cells, if the row's report ID is derived.
+    pub version_1: Option<Vec<NormalizedIdentifier>>,
+}
+
+impl RowValues {
+    pub fn collect_identifiers(&self, options: &ReadOptions, identifiers: &mut RowIdentifiers) {
+        for (field, text) in &self.values {
+            if let Err(cause) = self.collect_cell(*field, text, options, identifiers) {
+                identifiers.invalid.push((cause, text.clone()));
+            }
+        }
+    }
+
+    fn collect_cell(
+        &self,
+        field: Field,
+        text: &str,
+        options: &ReadOptions,
+        identifiers: &mut RowIdentifiers,
+    ) -> Result<(), String> {
+        let (identifier_type, value) = match field {
+            Field::Identifier(identifier_type) => (identifier_type, Cow::Borrowed(text)),
+            Field::Value => {
+                let parsed = self.parse_value(Field::Type, parse_identifier_type)?;
+                let identifier_type = parsed.or(options.identifier_type);
+                (
+                    identifier_type.ok_or("type: the value is missing")?,
+                    text.into(),
+                )
+            }
+            Field::SortCode | Field::RoutingNumber | Field::AccountNumber => {
+                match self.join_account(field)? {
+                    Some((identifier_type, account)) => (identifier_type, account.into()),
+                    None => return Ok(()),
+                }
+            }
+            _ => return Ok(()),
+        };
+        let country = self
+            .get_value(Field::Country)
+            .or(options.country.as_deref());
+        if let Some(version_1) = &mut identifiers.version_1 {
+            version_1.extend(Rules::Version1.normalize(identifier_type, &value, country));
+        }
+        if is_missing_value(text) {
+            return Ok(());
+        }
+        if identifier_type != IdentifierType::Device && is_rounded_number(text) {
+            return Err(format!(
+                "{identifier_type}: all digits after the 15th are 0, as when a spreadsheet rounds a number; if they are correct, add a space between digit groups"
+            ));
+        }
+        let identifier = normalize(identifier_type, &value, country)
+            .map_err(|cause| format!("{identifier_type}: {cause}"))?;
+        identifiers.valid.push(identifier);
+        Ok(())
+    }
+
+    /// Checks the parts of a split account, and returns it once, for the account number's field.
+    fn join_account(&self, field: Field) -> Result<Option<(IdentifierType, String)>, String> {
+        let get_part = |field| {
+            self.get_value(field)
+                .map(|text| text.trim_matches(['\'', '=', '"']))
+        };
+        let account =
+            get_part(Field::AccountNumber).ok_or("account_number: the value is missing")?;
+        let (identifier_type, bank_field, digit_count, bank_code) =
+            match (get_part(Field::SortCode), get_part(Field::RoutingNumber)) {
+                (Some(code), None) => (IdentifierType::UkAccount, Field::SortCode, 6, code),
+                (None, Some(code)) => (IdentifierType::UsAccount, Field::RoutingNumber, 9, code),
+                _ => {
+                    return Err(
+                        "account_number: expected either sort_code or routing_number".into(),
+                    );
+                }
+            };
+        if bank_code.chars().filter(|c| c.is_numeric()).count() != digit_count {
+            return Err(format!(
+                "{bank_field}: expected {digit_count} digits; a spreadsheet may have removed leading zeros"
+            ));
+        }
+        Ok((field == Field::AccountNumber)
+            .then(|| (identifier_type, format!("{bank_code} {account}"))))
+    }
+}
+
+fn parse_identifier_type(name: &str) -> Result<IdentifierType, UnknownIdentifierType> {
+    match Field::from_name(name) {
+        Some(Field::Identifier(identifier_type)) => Ok(identifier_type),
+        _ => Err(UnknownIdentifierType),
+    }
+}
+
+/// No checksum covers a US account number, and a rounded 19-digit card passes Luhn 1 time in 10.
+/// With fewer than three zeros, too many correct numbers would be rejected.
+fn is_rounded_number(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+        && (text.trim_start_matches('0').get(SPREADSHEET_PRECISION..))
+            .is_some_and(|tail| tail.len() >= 3 && tail.bytes().all(|digit| digit == b'0'))
+}
