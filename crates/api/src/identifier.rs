@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use nilhaven_identifier::{IdentifierType, InvalidIdentifier, NormalizedIdentifier, normalize};
+use nilhaven_identifier::{IdentifierType, InvalidIdentifier, NormalizedIdentifier, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::{FieldError, ProblemCode};
@@ -46,12 +46,13 @@ impl fmt::Debug for Identifier {
 pub fn normalize_identifiers(
     identifiers: &[Identifier],
     max_count: usize,
+    rules: Rules,
 ) -> Result<Vec<NormalizedIdentifier>, FieldError> {
     check_identifier_count(identifiers.len(), max_count)?;
     identifiers
         .iter()
         .enumerate()
-        .map(|(index, identifier)| normalize_identifier(identifier, index))
+        .map(|(index, identifier)| normalize_identifier(identifier, index, rules))
         .collect()
 }
 
@@ -70,16 +71,19 @@ pub fn check_identifier_count(count: usize, max_count: usize) -> Result<(), Fiel
 pub fn normalize_identifier(
     identifier: &Identifier,
     index: usize,
+    rules: Rules,
 ) -> Result<NormalizedIdentifier, FieldError> {
     let country = identifier.country.as_deref();
-    normalize(identifier.identifier_type, &identifier.value, country).map_err(|error| FieldError {
-        code: ProblemCode::InvalidIdentifier,
-        field: match error {
-            InvalidIdentifier::UnknownCountry | InvalidIdentifier::PhoneCountryMissing => {
-                format!("identifiers[{index}].country")
-            }
-            _ => format!("identifiers[{index}].value"),
-        },
-        cause: error.to_string(),
-    })
+    rules
+        .normalize(identifier.identifier_type, &identifier.value, country)
+        .map_err(|error| FieldError {
+            code: ProblemCode::InvalidIdentifier,
+            field: match error {
+                InvalidIdentifier::UnknownCountry | InvalidIdentifier::PhoneCountryMissing => {
+                    format!("identifiers[{index}].country")
+                }
+                _ => format!("identifiers[{index}].value"),
+            },
+            cause: error.to_string(),
+        })
 }

@@ -20,7 +20,7 @@ pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeRespo
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,
 };
-pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier};
+pub use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
 pub use nilhaven_manifest::Verdict;
 pub use problem::{FieldError, Problem, ProblemCode};
 pub use query::{

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use nilhaven_identifier::NormalizedIdentifier;
+use nilhaven_identifier::{NormalizedIdentifier, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_CONFIRMATION_LEAD_HOURS, MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
@@ -133,8 +133,24 @@ pub struct ValidReport {
 impl ReportRequest {
     /// Checks every field and returns the canonical form.
     pub fn validate(&self) -> Result<ValidReport, FieldError> {
+        self.validate_under(Rules::Current)
+    }
+
+    /// Like [`Self::validate`], with the identifiers normalized under `rules`.
+    pub fn validate_under(&self, rules: Rules) -> Result<ValidReport, FieldError> {
+        self.validate_with(normalize_identifiers(
+            &self.identifiers,
+            MAX_REPORT_IDENTIFIERS,
+            rules,
+        )?)
+    }
+
+    /// Like [`Self::validate`], with `identifiers` instead of the request's. Their count is unchecked.
+    pub fn validate_with(
+        &self,
+        mut identifiers: Vec<NormalizedIdentifier>,
+    ) -> Result<ValidReport, FieldError> {
         validate_report_id(&self.report_id)?;
-        let mut identifiers = normalize_identifiers(&self.identifiers, MAX_REPORT_IDENTIFIERS)?;
         identifiers.sort_unstable_by(|left, right| left.as_bytes().cmp(right.as_bytes()));
         identifiers.dedup();
         let confirmed_at_ms = self.confirmed_at.as_millisecond();
@@ -292,6 +308,10 @@ pub struct ReportBatchRequest {
     /// The quota to charge.
     #[serde(default)]
     pub allowance: Allowance,
+    /// Whether the reports come from a backup, and may have identifiers that only an earlier
+    /// release accepted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub restore: bool,
 }
 
 /// The answer to `POST /v1/reports/batch`.

@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    ProblemCode, ReportOutcome, ReportRequest, ReportState, ValidReport, validate_report_id,
+    ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules, ValidReport, validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -136,7 +136,8 @@ pub async fn restore_backup(
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
     let entry_count = verify_backup(path)?;
-    let uploader = Uploader::connect(client).await?;
+    let mut uploader = Uploader::connect(client).await?;
+    uploader.is_restore = true;
     let mut reader = BackupReader::open(path)?;
     let results = stream_batches(move || reader.read_batch())
         .map(|lines| async { restore_batch(&uploader, lines?).await })
@@ -215,7 +216,9 @@ fn parse_entries(lines: &[Line]) -> Result<(Vec<ValidReport>, Vec<String>), Impo
     let (mut reports, mut retracted_ids) = (Vec::new(), Vec::new());
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
-            Ok(Entry::Report(report)) => report.validate().map(|report| reports.push(report)),
+            Ok(Entry::Report(report)) => report
+                .validate_under(Rules::Stored)
+                .map(|report| reports.push(report)),
             Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| retracted_ids.push(id)),
             _ => {
                 return Err(create_damage_error(

@@ -66,6 +66,8 @@ pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Statu
 /// use the quota up on its first parts and be refused for the rest, so none would ever succeed.
 pub(crate) struct Uploader {
     pub client: Client,
+    /// Whether the reports come from a backup.
+    pub is_restore: bool,
     identifiers_per_s: u32,
     next_request_at: Mutex<Instant>,
 }
@@ -77,6 +79,7 @@ impl Uploader {
             None | Some(0) => Err(ImportError::NoImportQuota),
             Some(identifiers_per_s) => Ok(Self {
                 client,
+                is_restore: false,
                 identifiers_per_s,
                 next_request_at: Mutex::new(Instant::now()),
             }),
@@ -96,6 +99,7 @@ impl Uploader {
             let mut batch = ReportBatchRequest {
                 reports: Vec::new(),
                 allowance: Allowance::Import,
+                restore: self.is_restore,
             };
             let mut identifier_count = 0;
             while identifier_count < batch_identifiers

@@ -229,6 +229,7 @@ fn build_report_schemas() -> Value {
             json!({"description": format!("At most {MAX_BATCH_IDENTIFIERS} identifiers in all.")}),
         ]),
         "allowance": describe_enum(&[Allowance::Live, Allowance::Import]),
+        "restore": {"type": "boolean", "description": "Also accept identifiers that only an earlier release accepted."},
     });
     let receipt = json!({
         "report_id": reference_schema("ReportId"),
@@ -252,7 +253,7 @@ fn build_report_schemas() -> Value {
         })),
         "ReportRecord": describe_object(record, &[optional.as_slice(), &["tokens"]].concat()),
         "ReportReceipt": describe_object(receipt, &[]),
-        "ReportBatchRequest": describe_request(batch, &["allowance"]),
+        "ReportBatchRequest": describe_request(batch, &["allowance", "restore"]),
         "ReportBatchResponse":
             describe_object(json!({"results": describe_array("ReportReceipt")}), &[]),
         "ReportPage": describe_object(page, &[]),

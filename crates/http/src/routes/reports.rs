@@ -11,7 +11,7 @@ use nilhaven_api::limits::{
 use nilhaven_api::{
     Allowance, Caller, FieldError, ProblemCode, ReportBatchRequest, ReportBatchResponse,
     ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest,
-    ReportState, ValidReport, normalize_identifier, validate_report_id,
+    ReportState, Rules, ValidReport, normalize_identifier, validate_report_id,
 };
 use percent_encoding::percent_decode_str;
 use tokio::sync::Semaphore;
@@ -42,13 +42,11 @@ impl<B: MemberBackend> ReportRoutes<B> {
     }
 
     pub(super) async fn save_report(&self, body: RequestBody) -> Result<Response, Rejection> {
-        let report =
-            parse_json::<ReportRequest>(&body.read_all(MAX_BODY_BYTES).await?)?.validate()?;
-        if let Some((_, error)) = self
-            .find_future_report(std::slice::from_ref(&report))
-            .await?
-        {
-            return Err(error.into());
+        let request = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        let (report, error_if_new) =
+            validate_report(&request, Rules::Current, Some(self.get_unix_ms()))?;
+        if let Some(error) = error_if_new {
+            self.reject_if_new(&report, error).await?;
         }
         let receipt = self
             .save_valid_reports(vec![report], Allowance::Live)
@@ -73,37 +71,44 @@ impl<B: MemberBackend> ReportRoutes<B> {
             Rejection::new(ProblemCode::NotSaved, detail)
         })?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
-        let (reports, allowance) = parse_batch(&body)?;
+        let batch = parse_batch(&body)?;
         drop(body);
+        let rules = if batch.restore {
+            Rules::Stored
+        } else {
+            Rules::Current
+        };
         // A restore uses the import allowance, and must bring back whatever was once saved.
-        if allowance == Allowance::Live
-            && let Some((index, error)) = self.find_future_report(&reports).await?
-        {
-            return Err(error.with_parent(&format!("reports[{index}]")).into());
+        let now_unix_ms = (batch.allowance == Allowance::Live).then(|| self.get_unix_ms());
+        let mut reports = Vec::with_capacity(batch.reports.len());
+        for (index, request) in batch.reports.into_iter().enumerate() {
+            let add_parent = |error: FieldError| error.with_parent(&format!("reports[{index}]"));
+            let (report, error_if_new) =
+                validate_report(&request, rules, now_unix_ms).map_err(add_parent)?;
+            if let Some(error) = error_if_new {
+                self.reject_if_new(&report, add_parent(error)).await?;
+            }
+            reports.push(report);
         }
-        let results = self.save_valid_reports(reports, allowance).await?;
+        let results = self.save_valid_reports(reports, batch.allowance).await?;
         Ok(create_json_response(&ReportBatchResponse { results }))
     }
 
-    /// Returns the index and the error of the first new report whose `confirmed_at` is too far ahead.
-    /// A report with a known ID passes, so that no clock changes the answer to a retry.
-    async fn find_future_report(
+    fn get_unix_ms(&self) -> i64 {
+        i64::try_from(self.backend.get_unix_ms()).unwrap_or(i64::MAX)
+    }
+
+    /// A report with a known ID passes, so that no clock or upgrade changes the answer to a retry.
+    async fn reject_if_new(
         &self,
-        reports: &[ValidReport],
-    ) -> Result<Option<(usize, FieldError)>, ReportError> {
-        let now_unix_ms = i64::try_from(self.backend.get_unix_ms()).unwrap_or(i64::MAX);
-        for (index, report) in reports.iter().enumerate() {
-            if let Err(error) = report.check_confirmation_time(now_unix_ms) {
-                let saved = self.backend.get_report(&report.report_id).await;
-                if saved
-                    .map_err(|cause| ReportError::NotSaved(cause.0))?
-                    .is_none()
-                {
-                    return Ok(Some((index, error)));
-                }
-            }
+        report: &ValidReport,
+        error: FieldError,
+    ) -> Result<(), Rejection> {
+        match self.backend.get_report(&report.report_id).await {
+            Ok(Some(_)) => Ok(()),
+            Ok(None) => Err(error.into()),
+            Err(cause) => Err(ReportError::NotSaved(cause.0).into()),
         }
-        Ok(None)
     }
 
     async fn save_valid_reports(
@@ -195,9 +200,11 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<Response, Rejection> {
         let request: ReportSearchRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
         let identifier =
-            normalize_identifier(&request.identifier, 0).map_err(|error| FieldError {
-                field: error.field.replace("identifiers[0]", "identifier"),
-                ..error
+            normalize_identifier(&request.identifier, 0, Rules::Stored).map_err(|error| {
+                FieldError {
+                    field: error.field.replace("identifiers[0]", "identifier"),
+                    ..error
+                }
             })?;
         let after = validate_after(request.after)?;
         let limit = request.limit.unwrap_or(MAX_PAGE_REPORTS);
@@ -227,8 +234,27 @@ fn validate_after(after: Option<String>) -> Result<Option<String>, FieldError> {
     Ok(after)
 }
 
-fn parse_batch(body: &[u8]) -> Result<(Vec<ValidReport>, Allowance), Rejection> {
-    let ReportBatchRequest { reports, allowance } = parse_json(body)?;
+/// Returns the report, and the error that it gets unless it is a retry of a saved report.
+fn validate_report(
+    request: &ReportRequest,
+    rules: Rules,
+    now_unix_ms: Option<i64>,
+) -> Result<(ValidReport, Option<FieldError>), FieldError> {
+    match request.validate_under(rules) {
+        Ok(report) => {
+            let error = now_unix_ms.and_then(|now| report.check_confirmation_time(now).err());
+            Ok((report, error))
+        }
+        Err(error) => match request.validate_under(Rules::Stored) {
+            Ok(report) => Ok((report, Some(error))),
+            Err(_) => Err(error),
+        },
+    }
+}
+
+fn parse_batch(body: &[u8]) -> Result<ReportBatchRequest, Rejection> {
+    let batch: ReportBatchRequest = parse_json(body)?;
+    let reports = &batch.reports;
     if !(1..=MAX_BATCH_REPORTS).contains(&reports.len()) {
         let cause = format!(
             "expected 1 to {MAX_BATCH_REPORTS} reports, found {}",
@@ -241,12 +267,7 @@ fn parse_batch(body: &[u8]) -> Result<(Vec<ValidReport>, Allowance), Rejection> 
         let cause = format!("expected at most {MAX_BATCH_IDENTIFIERS} identifiers, found {count}");
         return Err(FieldError::new("reports", cause).into());
     }
-    let validated = reports.iter().enumerate().map(|(index, report)| {
-        report
-            .validate()
-            .map_err(|error| error.with_parent(&format!("reports[{index}]")))
-    });
-    Ok((validated.collect::<Result<_, _>>()?, allowance))
+    Ok(batch)
 }
 
 fn build_page(saved: Vec<SavedReport>) -> ReportPage {
