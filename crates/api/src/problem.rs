@@ -52,6 +52,7 @@ define_problem_codes! {
     TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
     QueryExpired = "query_expired", 410, "The query ID is older than the retention period";
     BodyTooLarge = "body_too_large", 413, "The body exceeds the size limit";
+    UnsupportedEncoding = "unsupported_encoding", 415, "The body is compressed";
     InvalidRequest = "invalid_request", 422, "A field is missing, unknown or invalid";
     InvalidIdentifier = "invalid_identifier", 422, "An identifier is invalid or ambiguous";
     QueryIdInFuture = "query_id_in_future", 422, "The timestamp of the query ID is in the future";

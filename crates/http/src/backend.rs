@@ -77,6 +77,12 @@ pub trait MemberBackend: NodeBackend {
     /// it maps payment references to query IDs.
     fn get_member_secret(&self) -> [u8; 32];
 
+    /// Returns whether query IDs may have been decided under normalization version 1. Only then
+    /// does [`Self::query`] get a query with [`ValidQuery::is_retry_only`].
+    fn has_used_normalization_version_1(&self) -> bool {
+        false
+    }
+
     /// Returns the refusal for a query that arrives now, if the node is shedding load.
     ///
     /// Called once per query, before its identifiers are normalized. If it returns `None`,
@@ -199,6 +205,8 @@ pub struct ValidQuery {
     pub deadline: Option<Duration>,
     /// When the request's header was parsed.
     pub received_at: Instant,
+    /// Whether the query must not be scored. An ID without an answer gets [`QueryError::Conflict`].
+    pub is_retry_only: bool,
 }
 
 /// The answer to a query.

@@ -29,6 +29,8 @@ pub(crate) struct RequestBody {
     incoming: Option<Incoming>,
     pub(crate) connection: Arc<ConnectionState>,
     read_timeout: Duration,
+    /// Whether the request has a `Content-Encoding` that is a compression.
+    is_encoded: bool,
 }
 
 impl RequestBody {
@@ -36,11 +38,13 @@ impl RequestBody {
         incoming: Incoming,
         connection: Arc<ConnectionState>,
         read_timeout: Duration,
+        is_encoded: bool,
     ) -> Self {
         Self {
             incoming: (!incoming.is_end_stream()).then_some(incoming),
             connection,
             read_timeout,
+            is_encoded,
         }
     }
 
@@ -49,6 +53,10 @@ impl RequestBody {
         let Some(incoming) = &mut self.incoming else {
             return Ok(Bytes::new());
         };
+        if self.is_encoded {
+            let detail = "Content-Encoding is not supported; send the JSON body uncompressed";
+            return Err(Rejection::new(ProblemCode::UnsupportedEncoding, detail));
+        }
         check_size(incoming.size_hint().lower(), max_bytes)?;
         let budget = match max_bytes {
             0..=MAX_BODY_BYTES => Budget::SmallRequests,
@@ -82,6 +90,13 @@ impl Drop for RequestBody {
             runtime.spawn(timeout(DISCARD_TIMEOUT, discard));
         }
     }
+}
+
+/// Some clients send a charset as the `Content-Encoding` of a plain body, which is readable.
+pub(crate) fn is_compression(encoding: &hyper::header::HeaderValue) -> bool {
+    !["", "identity", "utf-8", "utf8"]
+        .iter()
+        .any(|plain| encoding.as_bytes().eq_ignore_ascii_case(plain.as_bytes()))
 }
 
 fn check_size(byte_count: u64, max_bytes: usize) -> Result<(), Rejection> {

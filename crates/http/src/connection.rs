@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 use crate::ServerOptions;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, is_compression};
 use crate::connection_table::ConnectionState;
 use crate::routes::{Router, answer_request};
 
@@ -93,8 +93,13 @@ impl<R: Router> ConnectionServer<R> {
         let has_new_request = AtomicBool::new(false);
         let service = service_fn(|request: hyper::Request<_>| {
             has_new_request.store(true, Ordering::Relaxed);
-            let request =
-                request.map(|body| RequestBody::new(body, state.clone(), self.body_timeout));
+            let is_encoded = (request
+                .headers()
+                .get_all(hyper::header::CONTENT_ENCODING)
+                .iter())
+            .any(is_compression);
+            let request = request
+                .map(|body| RequestBody::new(body, state.clone(), self.body_timeout, is_encoded));
             let router = self.router.clone();
             async move { Ok::<_, Infallible>(answer_request(router, request).await) }
         });

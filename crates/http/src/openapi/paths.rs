@@ -47,7 +47,13 @@ impl Operation {
     pub(super) fn with_body(self, schema: &str) -> Self {
         let content = json!({"application/json": {"schema": reference_schema(schema)}});
         self.with_field("requestBody", json!({"required": true, "content": content}))
-            .with_problems(&[MalformedJson, RequestTimeout, BodyTooLarge, InvalidRequest])
+            .with_problems(&[
+                MalformedJson,
+                RequestTimeout,
+                BodyTooLarge,
+                UnsupportedEncoding,
+                InvalidRequest,
+            ])
     }
 
     pub(super) fn with_json(self, status: u16, description: &str, schema: &str) -> Self {

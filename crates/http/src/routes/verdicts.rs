@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
     FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
-    RefusalResponse, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
+    RefusalResponse, Rules, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
 };
 use serde_json::value::RawValue;
 use uuid::Uuid;
@@ -18,6 +18,9 @@ use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::traffic::TrafficLog;
 use crate::{MemberBackend, QueryError, QueryOutcome, ValidQuery};
+
+/// How far the timestamp of a decided query ID can have been ahead of the committee's clock.
+const MAX_ID_LEAD_MS: u128 = 120_000;
 
 struct PreparedQuery {
     query_id: Uuid,
@@ -33,6 +36,7 @@ pub(super) struct VerdictRoutes<B> {
     resolver: QueryIdResolver,
     metrics: Arc<RequestMetrics>,
     pub(super) traffic: TrafficLog,
+    started_at: Instant,
 }
 
 impl<B: MemberBackend> VerdictRoutes<B> {
@@ -43,23 +47,20 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             resolver,
             metrics,
             traffic: TrafficLog::new(Instant::now()),
+            started_at: Instant::now(),
         }
     }
 
     pub(super) async fn answer_query(&self, body: RequestBody) -> Result<Response, Rejection> {
         let received_at = Instant::now();
-        let PreparedQuery {
-            query_id,
-            timestamp_field,
-            skipped,
-            admission,
-        } = self.prepare_query(&body.read_all(MAX_BODY_BYTES).await?, received_at)?;
-        let outcome = match admission {
-            Ok(query) => {
-                let result = self.backend.query(query).await;
-                result.map_err(|error| reject_query(error, timestamp_field))?
+        let body = body.read_all(MAX_BODY_BYTES).await?;
+        let (query_id, outcome, skipped) = match self.run_query(&body, received_at).await {
+            Ok(answer) => answer,
+            Err(rejection) => {
+                let answer = Box::pin(self.find_version_1_answer(&body, received_at)).await;
+                let (query_id, outcome) = answer.ok_or(rejection)?;
+                (query_id, outcome, Vec::new())
             }
-            Err(refusal) => refusal,
         };
         let now = Instant::now();
         let latency = now - received_at;
@@ -67,6 +68,59 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         self.traffic.record_query(&outcome, latency, now);
         let response = build_response(query_id, outcome, skipped);
         Ok(create_json_response(&response))
+    }
+
+    async fn run_query(
+        &self,
+        body: &[u8],
+        received_at: Instant,
+    ) -> Result<(Uuid, QueryOutcome, SkippedIdentifiers), Rejection> {
+        let prepared = self.prepare_query(body, received_at)?;
+        let outcome = match prepared.admission {
+            Ok(query) => {
+                let result = self.backend.query(query).await;
+                result.map_err(|error| reject_query(error, prepared.timestamp_field))?
+            }
+            Err(refusal) => refusal,
+        };
+        Ok((prepared.query_id, outcome, prepared.skipped))
+    }
+
+    /// Returns the answer that a rejected request got under normalization version 1, where its
+    /// identifiers were valid or had another fingerprint.
+    async fn find_version_1_answer(
+        &self,
+        body: &[u8],
+        received_at: Instant,
+    ) -> Option<(Uuid, QueryOutcome)> {
+        if !self.backend.has_used_normalization_version_1() {
+            return None;
+        }
+        let request: QueryRequest<&RawValue> = parse_json(body).ok()?;
+        let now_unix_ms = self.backend.get_unix_ms();
+        let query_id = self
+            .resolver
+            .resolve_query_id(&request, || now_unix_ms)
+            .ok()?;
+        // Version 1 decided nothing after this process started.
+        let start_unix_ms =
+            u128::from(now_unix_ms).saturating_sub(self.started_at.elapsed().as_millis());
+        let may_be_retry = (request.query_id.is_some() || request.payment_id.is_some())
+            && query_id.as_u128() >> 80 <= start_unix_ms + MAX_ID_LEAD_MS
+            && request.skip_invalid != Some(true);
+        let normalize_under = |rules| normalize_query(&request, rules, &mut Vec::new()).ok();
+        let identifiers = may_be_retry.then(|| normalize_under(Rules::Version1))??;
+        if normalize_under(Rules::Current).as_ref() == Some(&identifiers) {
+            return None;
+        }
+        let query = ValidQuery {
+            query_id,
+            identifiers,
+            deadline: validate_deadline(request.deadline_ms).ok()?,
+            received_at,
+            is_retry_only: true,
+        };
+        Some((query_id, self.backend.query(query).await.ok()?))
     }
 
     fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {
@@ -80,7 +134,8 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             Some(refusal) => Err(refusal),
             None => Ok(ValidQuery {
                 query_id,
-                identifiers: normalize_query(&request, &mut skipped)?,
+                identifiers: normalize_query(&request, Rules::Current, &mut skipped)?,
+                is_retry_only: false,
                 deadline,
                 received_at,
             }),
@@ -114,13 +169,14 @@ type SkippedIdentifiers = Vec<(usize, FieldError)>;
 /// Returns at least one valid identifier, and appends those that it skips to `skipped`.
 fn normalize_query(
     request: &QueryRequest<&RawValue>,
+    rules: Rules,
     skipped: &mut SkippedIdentifiers,
 ) -> Result<Vec<NormalizedIdentifier>, FieldError> {
     check_identifier_count(request.identifiers.len(), MAX_QUERY_IDENTIFIERS)?;
     let mut valid = Vec::with_capacity(request.identifiers.len());
     for (index, entry) in request.identifiers.iter().enumerate() {
         let parsed = parse_array_entry(entry, "identifiers", index);
-        match parsed.and_then(|identifier| normalize_identifier(&identifier, index)) {
+        match parsed.and_then(|identifier| normalize_identifier(&identifier, index, rules)) {
             Ok(identifier) => valid.push(identifier),
             Err(error) if request.skip_invalid == Some(true) => skipped.push((index, error)),
             Err(error) => return Err(error),

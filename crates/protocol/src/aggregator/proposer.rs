@@ -168,6 +168,14 @@ impl Proposer {
         }
     }
 
+    /// Starts a query that is rejected unless phase 1 finds that it has a value.
+    pub(super) fn start_retry(&mut self, key: QueryKey, node: u8, submit: &Submit, now: Micros) {
+        self.start_query(key, node, submit, Some(now), now);
+        if let Some(query) = self.queries.get_mut(&key) {
+            query.value = Some(Err(Rejection::NotDecided));
+        }
+    }
+
     fn remove_query(&mut self, key: &QueryKey) -> Option<Query> {
         let query = self.queries.remove(key)?;
         *self.query_counts.entry(key.member).or_default() -= 1;

@@ -31,6 +31,8 @@ pub struct Query {
     pub identifiers: PerIdentifier<Identifier>,
     /// How long the client waits, if it says so. The deadline applies in any case.
     pub timeout: Option<Micros>,
+    /// See [`Submit::is_retry_only`](crate::message::Submit::is_retry_only).
+    pub is_retry_only: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every query is submitted")]
@@ -175,6 +177,7 @@ impl Gateway {
             key,
             fingerprint,
             &tokens,
+            state.query.is_retry_only,
             state.deadline,
             &context.versions,
             now,

@@ -97,6 +97,9 @@ pub enum Rejection {
     /// Fewer than k members answered, although a majority of aggregators may still reach k.
     #[error("too few members answered")]
     TooFewResponders,
+    /// The query has [`Submit::is_retry_only`], and its ID has no value.
+    #[error("the query ID has no answer")]
+    NotDecided,
 }
 
 /// A member node's heartbeat.
@@ -184,6 +187,8 @@ pub struct Submit {
     pub manifest_version: u32,
     /// One sealed token for each identifier.
     pub sealed_tokens: PerIdentifier<SealedToken>,
+    /// Whether only an earlier value of the query ID may be opened. Members never score such a query.
+    pub is_retry_only: bool,
     /// The last moment that leaves time for hops 6 and 7, on the receiver's monotonic clock.
     pub cut_off: Micros,
     /// When the gateway stops waiting, on the receiver's monotonic clock.

@@ -129,6 +129,11 @@ impl MemberBackend for Node {
         self.driver.lock_node().get_committee_unix_ms(read_clocks())
     }
 
+    fn has_used_normalization_version_1(&self) -> bool {
+        let versions = self.manifests.get_versions();
+        versions.get_newest().manifest.normalization_version == 1
+    }
+
     fn get_member_secret(&self) -> [u8; 32] {
         *self.fingerprint_key.as_bytes()
     }

@@ -52,7 +52,7 @@ impl Node {
         let (member, encryption_key) = (config.member, identity.encryption_key.clone());
         let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
             anyhow::ensure!(
-                manifest.normalization_version == nilhaven_identifier::NORMALIZATION_VERSION,
+                nilhaven_identifier::SUPPORTED_VERSIONS.contains(&manifest.normalization_version),
                 "the manifest needs normalization version {}, but this binary implements version {}",
                 manifest.normalization_version,
                 nilhaven_identifier::NORMALIZATION_VERSION

@@ -53,6 +53,7 @@ impl Node {
             query_id: QueryId(query.query_id.into_bytes()),
             identifiers: query.identifiers.iter().map(convert_identifier).collect(),
             timeout: query.deadline.map(|timeout| timeout.as_micros() as Micros),
+            is_retry_only: query.is_retry_only,
         };
         let received_at = convert_to_micros(query.received_at);
         let outcome = self
@@ -100,7 +101,9 @@ impl Node {
             Outcome::Rejected(Rejection::Overloaded) => refuse(RefusalCause::Overloaded),
             Outcome::Rejected(Rejection::QuotaExceeded) => Err(QueryError::QuotaExceeded),
             Outcome::Rejected(Rejection::Expired) => Err(QueryError::Expired),
-            Outcome::Conflict => Err(QueryError::Conflict),
+            Outcome::Conflict | Outcome::Rejected(Rejection::NotDecided) => {
+                Err(QueryError::Conflict)
+            }
             Outcome::FutureId => Err(QueryError::InFuture),
         }
     }

@@ -57,6 +57,10 @@ impl Coordinator {
         {
             return Err(Rejection::QuotaExceeded);
         }
+        if submit.is_retry_only {
+            self.proposer.start_retry(key, node, submit, now.monotonic);
+            return Ok(());
+        }
         self.queue_handoffs(&query);
         // The queries of a failed coordinator have no time to spare.
         if submit.failed_coordinators & self.proposer.failed_peers != 0 && !self.is_isolated() {
