@@ -78,6 +78,10 @@ impl MemberBackend for MockBackend {
         COMMITTEE_UNIX_MS
     }
 
+    fn has_used_normalization_version_1(&self) -> bool {
+        true
+    }
+
     fn get_member_secret(&self) -> [u8; 32] {
         self.member_secret
     }

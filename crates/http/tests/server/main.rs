@@ -4,6 +4,7 @@ mod backend;
 mod client;
 mod connections;
 mod isolation;
+mod normalization;
 mod operations;
 mod queries;
 mod reports;

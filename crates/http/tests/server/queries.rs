@@ -7,7 +7,7 @@ use nilhaven_http::{QueryError, QueryOutcome, ServerOptions};
 use serde_json::{Value, json};
 
 use crate::backend::MockBackend;
-use crate::client::{TOKEN, TestNode};
+use crate::client::{TOKEN, TestNode, build_request, send_on_stream};
 
 pub const ROUTE: &str = "POST /v1/verdicts";
 const QUERY_ID: &str = "01943f2e-7c00-7abc-8def-0123456789ab";
@@ -327,4 +327,17 @@ async fn admission_refusal_precedes_normalization() {
     assert_eq!(answer["cause"], "overloaded");
     assert_eq!(answer["query_id"], QUERY_ID);
     assert!(node.backend.queries.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_compressed_body_gets_415() {
+    let node = TestNode::start_member().await;
+    for (encoding, expected_status) in [("gzip", 415), ("br", 415), ("identity", 200)] {
+        let mut request = build_request(ROUTE, Some(TOKEN), &create_query(json!({})).to_string());
+        request
+            .headers_mut()
+            .insert("content-encoding", encoding.parse().unwrap());
+        let reply = send_on_stream(node.connect().await, hyper::Version::HTTP_11, request).await;
+        assert_eq!(reply.unwrap().status, expected_status, "{encoding}");
+    }
 }

@@ -281,6 +281,7 @@ mod tests {
             QueryKey { query_id, member },
             fingerprint,
             &[],
+            false,
             0,
             &versions,
             0,

@@ -1,0 +1,49 @@
+//! Retries of queries that were decided under normalization version 1.
+
+use nilhaven_http::QueryError;
+use serde_json::{Value, json};
+
+use crate::backend::COMMITTEE_UNIX_MS;
+use crate::client::TestNode;
+use crate::queries::ROUTE;
+
+fn create_device_query(device: &str, unix_ms: u64) -> Value {
+    let query_id = uuid::Builder::from_unix_timestamp_millis(unix_ms, &[7; 10]).into_uuid();
+    json!({"query_id": query_id, "identifiers": [{"type": "device", "value": device}]})
+}
+
+/// Returns the identifier of each query that the backend got, and whether it was only a retry.
+fn take_queries(node: &TestNode) -> Vec<(String, bool)> {
+    (node.backend.queries.lock().drain(..))
+        .map(|query| (query.identifiers[0].value().to_owned(), query.is_retry_only))
+        .collect()
+}
+
+#[tokio::test]
+async fn a_conflict_is_checked_against_the_earlier_form() {
+    let node = TestNode::start_member().await;
+    *node.backend.query_result.lock() = Some(Err(QueryError::Conflict));
+    let reply = node
+        .send_request(ROUTE, create_device_query("'d-17", COMMITTEE_UNIX_MS))
+        .await;
+    reply.assert_problem(409, "query_id_conflict", Some("identifiers"));
+    assert_eq!(
+        take_queries(&node),
+        [("d-17".into(), false), ("'d-17".into(), true)]
+    );
+}
+
+#[tokio::test]
+async fn a_newly_invalid_identifier_gets_only_an_earlier_answer() {
+    let node = TestNode::start_member().await;
+    let query = create_device_query("<NA>", COMMITTEE_UNIX_MS);
+    assert_eq!(node.send_request(ROUTE, &query).await.status, 200);
+    assert_eq!(take_queries(&node), [("<NA>".into(), true)]);
+
+    let later_query = create_device_query("<NA>", COMMITTEE_UNIX_MS + 600_000);
+    assert_eq!(node.send_request(ROUTE, later_query).await.status, 422);
+    assert_eq!(take_queries(&node), []);
+
+    *node.backend.query_result.lock() = Some(Err(QueryError::Conflict));
+    assert_eq!(node.send_request(ROUTE, &query).await.status, 422);
+}
