@@ -1,7 +1,7 @@
 //! The timing model: every duration of the query path, derived from the deadline.
 //!
-//! - A [`Budget`] gives each hop its measured time, and reserves one more round of scoring for a
-//!   hedge or a takeover. The rest of the deadline is spare.
+//! - A [`Budget`] gives each hop its measured time, and reserves a round trip for a
+//!   hedge. The rest of the deadline is spare.
 //! - The *queue time*, how long work waits for a processor, is the only load signal.
 //! - A [`Pacer`] spends spare time on batching in proportion to the queue time. Once the queue time
 //!   passes its target, it refuses a proportion of new queries.
@@ -78,16 +78,19 @@ impl Budget {
         self.evaluation + self.submission + self.scoring + self.opening
     }
 
-    /// Returns what is left of the deadline after the hops and a second round of scoring.
+    /// Returns what is left of the deadline after the hops and a hedge, which goes to near nodes.
     pub const fn get_spare_time(&self) -> Micros {
-        GATEWAY_TIMEOUT.saturating_sub(self.get_path_time() + self.scoring)
+        GATEWAY_TIMEOUT.saturating_sub(self.get_path_time() + self.scoring / 2)
     }
 }
 
 const _: () = {
-    // With round trips of 10 to 40 ms, a typical query outlives the detection of any one failure.
+    // With round trips of 10 to 40 ms, a typical query can be scored again after its coordinator fails.
     let regional = Budget::from_round_trip(25 * MILLISECOND, 45 * MILLISECOND);
-    assert!(regional.get_spare_time() >= 2 * HEARTBEAT_INTERVAL + MIN_MARGIN + MIN_BATCHING_TIME);
+    assert!(
+        regional.get_spare_time()
+            >= regional.scoring / 2 + 2 * HEARTBEAT_INTERVAL + MIN_MARGIN + MIN_BATCHING_TIME
+    );
     // With 30 to 60 ms, it fits if nothing fails.
     let continental = Budget::from_round_trip(45 * MILLISECOND, 65 * MILLISECOND);
     assert!(continental.get_path_time() + MIN_BATCHING_TIME + MIN_MARGIN <= GATEWAY_TIMEOUT);

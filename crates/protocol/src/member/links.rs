@@ -195,6 +195,8 @@ pub(super) struct Links {
     routes: Vec<Vec<Route>>,
     refresh_at: Micros,
     pub clock: CommitteeClock,
+    /// The budget of a query on the best route.
+    pub budget: Budget,
     /// Whether a node may have become suspect since the gateway last hedged its queries.
     pub has_new_suspect: bool,
     /// The size of a quorum.
@@ -278,12 +280,13 @@ impl Links {
         let live_links = self.links.iter().filter(|link| link.is_live(now));
         let round_trips = list_organization_maxima(live_links.map(|link| (link, link.round_trip)));
         let route = self.routes.iter().flatten().next()?;
-        Some(Budget {
+        self.budget = Budget {
             evaluation: select_smallest(round_trips.into_iter(), self.threshold)?,
             submission: route.submission_time,
             scoring: route.scoring_time,
             opening: route.opening_time,
-        })
+        };
+        Some(self.budget)
     }
 
     fn refresh_suspicions(&mut self, now: Micros) {

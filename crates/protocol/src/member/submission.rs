@@ -117,7 +117,11 @@ impl Submission {
         }
         let manifest_version = self.message.manifest_version;
         let routes = links.list_routes(self.committee, self.tried, manifest_version, now);
-        let opening_target = self.deadline.saturating_sub(links.opening_margin.get());
+        // A missed deadline is worse than a missing member, so spare time doubles the margin.
+        let margin = links.opening_margin.get();
+        let opening_target = self
+            .deadline
+            .saturating_sub(margin + margin.min(links.budget.get_spare_time() / 2));
         let route = routes.min_by_key(|(route, _)| {
             // A hedge joins the takeover of the first successor that works.
             let mut successors = self.message.successors.iter();
