@@ -24,6 +24,8 @@ pub struct Driver<N: Node> {
     node: Mutex<N>,
     /// The results of jobs on other threads, each with its sample of the queue time.
     job_outputs: Mutex<Vec<(N::JobOutput, Micros)>>,
+    /// Links queue their events here, so that none of their threads waits for a step to end.
+    network_events: Mutex<Vec<Event>>,
     step_requested: Notify,
 }
 
@@ -33,6 +35,7 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
             network,
             node: Mutex::new(node),
             job_outputs: Mutex::default(),
+            network_events: Mutex::default(),
             step_requested: Notify::new(),
         })
     }
@@ -50,19 +53,23 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
     }
 
     pub fn handle_network_event(&self, event: Event) {
+        self.network_events.lock().push(event);
+        self.step_requested.notify_one();
+    }
+
+    fn pass_network_event(&self, node: &mut N, event: Event) {
         let now = read_clocks();
         match event {
             Event::Connected(peer) => {
                 tracing::info!(%peer, "connected");
-                self.update_node(|node| node.handle_connect(peer, now));
+                node.handle_connect(peer, now);
             }
             Event::Disconnected(peer) => {
                 tracing::info!(%peer, "disconnected");
-                self.update_node(|node| node.handle_disconnect(peer, now));
+                node.handle_disconnect(peer, now);
             }
             Event::Frame(sender, frame) => {
-                if let Err(error) = self.update_node(|node| node.handle_frame(sender, &frame, now))
-                {
+                if let Err(error) = node.handle_frame(sender, &frame, now) {
                     self.network.reject_frame(sender, &error);
                 }
             }
@@ -73,6 +80,7 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
     pub async fn run(self: Arc<Self>, mut handle_event: impl FnMut(N::Event)) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(convert_to_instant(0)));
         let (mut frames, mut events) = (Vec::<Frame>::new(), Vec::new());
+        let mut inputs = Vec::new();
         let mut last_step_ended_at = read_monotonic();
         loop {
             tokio::select! {
@@ -85,6 +93,10 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
             std::pin::pin!(self.step_requested.notified()).enable();
             let timeout = {
                 let mut node = self.node.lock();
+                std::mem::swap(&mut inputs, &mut self.network_events.lock());
+                for event in inputs.drain(..) {
+                    self.pass_network_event(&mut node, event);
+                }
                 let job_queue_time = self.run_step(&mut node);
                 frames.extend(std::iter::from_fn(|| node.poll_transmit()));
                 events.extend(std::iter::from_fn(|| node.poll_event()));
