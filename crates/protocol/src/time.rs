@@ -47,6 +47,7 @@ pub(crate) fn select_median_clock(
 pub(crate) struct RoundTripEstimator {
     samples: std::collections::VecDeque<Micros>,
     median: Option<Micros>,
+    minimum: Option<Micros>,
 }
 
 impl RoundTripEstimator {
@@ -57,8 +58,17 @@ impl RoundTripEstimator {
             self.samples.pop_front();
         }
         self.samples.push_back(round_trip);
+        let drifted = self
+            .minimum
+            .map_or(round_trip, |minimum| minimum + minimum / 512 + 1);
+        self.minimum = Some(drifted.min(round_trip));
         let rank = self.samples.len().div_ceil(2);
         self.median = select_smallest(self.samples.iter().copied(), rank);
+    }
+
+    /// Returns the round trip without queues. It rises slowly, to follow a change of route.
+    pub fn get_minimum(&self) -> Option<Micros> {
+        self.minimum
     }
 
     pub fn get(&self) -> Option<Micros> {

@@ -50,49 +50,47 @@ const BATCHING_GAIN: Micros = 24;
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
-/// The measured time of a query's hops.
+/// The round trips from which each hop's time follows. They exclude queues: otherwise load would
+/// shrink the spare time, and less batching would add more load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Budget {
-    /// Hops 1 and 2: the round trip to the t-th nearest OPRF server.
-    pub evaluation: Micros,
-    /// Hop 3: from the gateway to the coordinator.
-    pub submission: Micros,
-    /// Hops 4 and 5: until nearly all members have answered.
-    pub scoring: Micros,
-    /// Hops 6 and 7: through the t-th nearest acceptor to the gateway.
-    pub opening: Micros,
+    /// From the gateway to its t-th nearest aggregator.
+    pub quorum_round_trip: Micros,
+    /// From a coordinator to its farthest members.
+    pub member_round_trip: Micros,
 }
 
 impl Budget {
-    /// Returns the budget of a query whose other hops are all on links of `round_trip`.
-    pub const fn from_round_trip(round_trip: Micros, scoring: Micros) -> Self {
-        Self {
-            evaluation: round_trip,
-            submission: round_trip / 2,
-            scoring,
-            opening: round_trip,
-        }
-    }
-
     const fn get_path_time(&self) -> Micros {
-        self.evaluation + self.submission + self.scoring + self.opening
+        let evaluation = self.quorum_round_trip;
+        let submission = self.quorum_round_trip / 2;
+        let scoring = self.member_round_trip + MIN_MARGIN;
+        let opening = self.quorum_round_trip;
+        evaluation + submission + scoring + opening
     }
 
     /// Returns what is left of the deadline after the hops and a hedge, which goes to near nodes.
     pub const fn get_spare_time(&self) -> Micros {
-        GATEWAY_TIMEOUT.saturating_sub(self.get_path_time() + self.scoring / 2)
+        GATEWAY_TIMEOUT.saturating_sub(self.get_path_time() + self.member_round_trip * 2 / 3)
     }
 }
 
 const _: () = {
     // With round trips of 10 to 40 ms, a typical query can be scored again after its coordinator fails.
-    let regional = Budget::from_round_trip(25 * MILLISECOND, 45 * MILLISECOND);
-    assert!(
-        regional.get_spare_time()
-            >= regional.scoring / 2 + 2 * HEARTBEAT_INTERVAL + MIN_MARGIN + MIN_BATCHING_TIME
-    );
+    let regional = Budget {
+        quorum_round_trip: 25 * MILLISECOND,
+        member_round_trip: 40 * MILLISECOND,
+    };
+    let takeover_time = 2 * HEARTBEAT_INTERVAL
+        + regional.quorum_round_trip / 2
+        + regional.member_round_trip
+        + MIN_MARGIN;
+    assert!(regional.get_path_time() + MIN_BATCHING_TIME + takeover_time <= GATEWAY_TIMEOUT);
     // With 30 to 60 ms, it fits if nothing fails.
-    let continental = Budget::from_round_trip(45 * MILLISECOND, 65 * MILLISECOND);
+    let continental = Budget {
+        quorum_round_trip: 45 * MILLISECOND,
+        member_round_trip: 60 * MILLISECOND,
+    };
     assert!(continental.get_path_time() + MIN_BATCHING_TIME + MIN_MARGIN <= GATEWAY_TIMEOUT);
     assert!(MAX_MARGIN < STALL_TIMEOUT && QUERY_LIFETIME < LINK_TIMEOUT);
 };
@@ -187,16 +185,19 @@ mod tests {
     fn create_pacer(round_trip_ms: Micros, queue_time: Micros) -> Pacer {
         let mut pacer = Pacer::new(&Tuning::default());
         let round_trip = round_trip_ms * MILLISECOND;
-        pacer.budget = Budget::from_round_trip(round_trip, round_trip + 20 * MILLISECOND);
+        pacer.budget = Budget {
+            quorum_round_trip: round_trip,
+            member_round_trip: round_trip + 15 * MILLISECOND,
+        };
         (0..200).for_each(|_| pacer.observe_queue_time(queue_time));
         pacer
     }
 
     #[test]
     fn batching_grows_with_the_load_within_the_spare_time() {
-        let idle = create_pacer(27, 0);
+        let idle = create_pacer(30, 0);
         assert_eq!(idle.get_batching_time(), idle.idle_batching_time);
-        let busy = create_pacer(27, 5 * MILLISECOND);
+        let busy = create_pacer(30, 5 * MILLISECOND);
         assert_eq!(busy.get_batching_time(), busy.budget.get_spare_time());
         assert!(busy.get_batching_time() > idle.get_batching_time());
         let far = create_pacer(45, 5 * MILLISECOND);

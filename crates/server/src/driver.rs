@@ -13,10 +13,10 @@ use tokio::sync::Notify;
 use crate::clock::{convert_to_instant, read_clocks, read_monotonic};
 use crate::network::Network;
 use crate::thread_pools::{spawn_bulk_work, spawn_live_work};
-use crate::wake_pacing::{get_busy_since, set_wake_interval};
+use crate::wake_pacing::{set_wake_interval, take_busy_time};
 
 /// The most OPRF elements that a step processes itself. Waking another thread costs more than a few.
-const INLINE_ELEMENT_LIMIT: usize = 32;
+const INLINE_ELEMENT_LIMIT: usize = 64;
 
 /// A state machine with its network.
 pub struct Driver<N: Node> {
@@ -100,11 +100,10 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
                 let job_queue_time = self.run_step(&mut node);
                 frames.extend(std::iter::from_fn(|| node.poll_transmit()));
                 events.extend(std::iter::from_fn(|| node.poll_event()));
-                let waiting_since = get_busy_since().max(last_step_ended_at);
-                last_step_ended_at = read_monotonic();
-                node.observe_queue_time(
-                    job_queue_time.max(last_step_ended_at.saturating_sub(waiting_since)),
-                );
+                let now = read_monotonic();
+                let busy_time =
+                    take_busy_time(std::mem::replace(&mut last_step_ended_at, now), now);
+                node.observe_queue_time(job_queue_time.max(busy_time));
                 set_wake_interval(node.get_wake_interval());
                 convert_to_instant(node.get_timeout())
             };

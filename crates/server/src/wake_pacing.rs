@@ -21,6 +21,8 @@ thread_local! {
     static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
     /// When that wait ended, less the time by which the sleep overran.
     static BUSY_SINCE: Cell<Micros> = const { Cell::new(0) };
+    /// How long the thread's last run of work took.
+    static BUSY_TIME: Cell<Micros> = const { Cell::new(0) };
     /// The smoothed length of those waits.
     static MEAN_WAIT: Cell<Micros> = const { Cell::new(0) };
     /// How much longer than intended the last sleep took.
@@ -36,6 +38,7 @@ pub fn set_wake_interval(interval: Micros) {
 pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
         let (interval, mut wake_at) = (WAKE_INTERVAL.load(Relaxed), read_monotonic());
+        BUSY_TIME.set(wake_at.saturating_sub(BUSY_SINCE.get()));
         if MEAN_WAIT.get() < interval {
             let duration = (BUSY_SINCE.get() + interval).saturating_sub(wake_at);
             wake_at += duration;
@@ -52,7 +55,9 @@ pub fn pace_wakes(builder: &mut Builder) {
     });
 }
 
-/// Returns since when the calling runtime thread has worked, or waited for a core, without going idle.
-pub fn get_busy_since() -> Micros {
-    BUSY_SINCE.get()
+/// Returns how long an input may have waited since the previous call, at `last_call_at`, while the calling
+/// runtime thread worked or waited for a core.
+pub fn take_busy_time(last_call_at: Micros, now: Micros) -> Micros {
+    let busy_time = BUSY_TIME.take().max(now.saturating_sub(BUSY_SINCE.get()));
+    busy_time.min(now - last_call_at)
 }

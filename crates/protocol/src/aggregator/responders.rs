@@ -9,7 +9,7 @@ use crate::consortium::Consortium;
 use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Ping};
 use crate::time::{Micros, select_smallest};
-use crate::timing::{LINK_TIMEOUT, MAX_MARGIN, MIN_MARGIN, STALL_TIMEOUT};
+use crate::timing::{Budget, LINK_TIMEOUT, MAX_MARGIN, MIN_MARGIN, STALL_TIMEOUT};
 
 /// How a request, or a node, is doing against the time that members usually take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,8 +28,8 @@ pub(super) struct BatchTimes {
     pub usual: Micros,
     /// Until k members count.
     pub quorum: Micros,
-    /// The round trip to the median member.
-    pub median_round_trip: Micros,
+    /// The budget of the median member's queries.
+    pub budget: Budget,
 }
 
 /// Tracks two quantiles of the time that responses take beyond their round trip. One estimate serves
@@ -78,6 +78,7 @@ struct Responder {
     is_ready: bool,
     manifest_version: u32,
     round_trip: Micros,
+    min_round_trip: Micros,
     /// The requests that are newer than every answered one, oldest first.
     outstanding: VecDeque<Request>,
 }
@@ -167,6 +168,7 @@ impl Responders {
         node.is_ready = ping.is_responder_ready && ping.round_trip.is_some();
         node.manifest_version = ping.manifest_version;
         node.round_trip = ping.round_trip.unwrap_or_default().into();
+        node.min_round_trip = ping.min_round_trip.into();
         // Forgetting a lost request lets the node be tried again.
         node.outstanding
             .retain(|request| now < request.sent_at + LINK_TIMEOUT);
@@ -338,16 +340,29 @@ impl Responders {
             counting_round_trips,
             consortium.manifest.min_responders.into(),
         );
-        let available = round_trips.iter().flatten().copied();
-        let get_percentile = |percent: usize| {
-            let rank = (available.clone().count() * percent).div_ceil(100);
-            select_smallest(available.clone(), rank).unwrap_or_default()
+        let get_percentile = |values: &[Option<Micros>], percent: usize| {
+            let values = values.iter().flatten().copied();
+            select_smallest(values.clone(), (values.count() * percent).div_ceil(100))
+                .unwrap_or_default()
         };
-        let service_time = self.service_time.median + self.service_time.spread;
+        let min_round_trips = Vec::from_iter(members.iter().map(|member| {
+            let available = self
+                .list_nodes(member.id)
+                .iter()
+                .filter(|node| node.is_available(now));
+            available.map(|node| node.min_round_trip).min()
+        }));
+        let (longest, service_time) = (
+            get_percentile(&round_trips, 95),
+            self.service_time.median + self.service_time.spread,
+        );
         BatchTimes {
-            usual: get_percentile(95) + service_time,
-            quorum: quorum.unwrap_or(get_percentile(95)) + service_time,
-            median_round_trip: get_percentile(50),
+            usual: longest + service_time,
+            quorum: quorum.unwrap_or(longest) + service_time,
+            budget: Budget {
+                quorum_round_trip: get_percentile(&min_round_trips, 50),
+                member_round_trip: get_percentile(&min_round_trips, 95),
+            },
         }
     }
 }

@@ -131,6 +131,10 @@ impl Link {
         self.history.round_trip.get()
     }
 
+    pub fn get_min_round_trip(&self) -> Option<Micros> {
+        self.history.round_trip.get_minimum()
+    }
+
     pub fn is_live(&self, now: Micros) -> bool {
         now < self.live_until
     }
@@ -195,7 +199,7 @@ pub(super) struct Links {
     routes: Vec<Vec<Route>>,
     refresh_at: Micros,
     pub clock: CommitteeClock,
-    /// The budget of a query on the best route.
+    /// The budget of this gateway's queries.
     pub budget: Budget,
     /// Whether a node may have become suspect since the gateway last hedged its queries.
     pub has_new_suspect: bool,
@@ -277,14 +281,18 @@ impl Links {
         self.clock = CommitteeClock::new(&self.links, self.threshold, now);
         self.refresh_suspicions(now);
         self.refresh_routes(now);
-        let live_links = self.links.iter().filter(|link| link.is_live(now));
-        let round_trips = list_organization_maxima(live_links.map(|link| (link, link.round_trip)));
-        let route = self.routes.iter().flatten().next()?;
+        let select_for_quorum = |read: &dyn Fn(&Link, &Status) -> Option<Micros>| {
+            let values = self
+                .links
+                .iter()
+                .filter_map(|link| Some((link, read(link, link.get_live_status(now)?)?)));
+            select_smallest(list_organization_maxima(values).into_iter(), self.threshold)
+        };
         self.budget = Budget {
-            evaluation: select_smallest(round_trips.into_iter(), self.threshold)?,
-            submission: route.submission_time,
-            scoring: route.scoring_time,
-            opening: route.opening_time,
+            quorum_round_trip: select_for_quorum(&|link, _| link.get_min_round_trip())?,
+            member_round_trip: select_for_quorum(&|_, status| {
+                Some(status.member_round_trip.into())
+            })?,
         };
         Some(self.budget)
     }
@@ -411,6 +419,7 @@ mod tests {
                 suspected: 0,
                 peer_round_trips: vec![Some(10_000); 5],
                 scoring_time: 0,
+                member_round_trip: 0,
                 quorum_scoring_time: 0,
                 queue_time: 0,
                 reaches_fewer_members: false,

@@ -299,13 +299,14 @@ impl MemberNode {
 
     fn send_ping(&mut self, node: AggregatorAddress, now: Micros) {
         let context = &mut self.context;
-        let round_trip = context
-            .links
-            .get(node)
-            .and_then(|link| link.get_measured_round_trip());
+        let Some(link) = context.links.get(node) else {
+            return;
+        };
+        let narrow = |round_trip: Option<Micros>| u32::try_from(round_trip?).ok();
         let ping = Ping {
             sent_at: now,
-            round_trip: round_trip.and_then(|round_trip| round_trip.try_into().ok()),
+            round_trip: narrow(link.get_measured_round_trip()),
+            min_round_trip: narrow(link.get_min_round_trip()).unwrap_or_default(),
             manifest_version: context.versions.get_newest().manifest.version,
             is_responder_ready: self.announced.0,
         };

@@ -109,6 +109,8 @@ pub struct Ping {
     pub sent_at: Micros,
     /// The sender's estimate of this link's round-trip time.
     pub round_trip: Option<u32>,
+    /// The same without queues; 0 if it is unknown.
+    pub min_round_trip: u32,
     /// The sender's newest manifest version.
     pub manifest_version: u32,
     /// Whether the sender can score batches.
@@ -136,6 +138,8 @@ pub struct Status {
     pub peer_round_trips: Vec<Option<u32>>,
     /// How long the sender expects to wait for a batch's responses.
     pub scoring_time: u32,
+    /// The round trip, without queues, within which nearly all members are from the sender.
+    pub member_round_trip: u32,
     /// How long the sender expects to wait until k members count.
     pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.

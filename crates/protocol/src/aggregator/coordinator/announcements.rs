@@ -97,6 +97,7 @@ impl Coordinator {
                 .map(|round_trip| round_trip.map(narrow))
                 .collect(),
             scoring_time: narrow(self.scoring_times.usual),
+            member_round_trip: narrow(self.scoring_times.budget.member_round_trip),
             quorum_scoring_time: narrow(self.scoring_times.quorum),
             queue_time: narrow(self.pacer.get_local_queue_time()),
             reaches_fewer_members: self.reaches_fewer_members(now.monotonic),

@@ -32,7 +32,7 @@ use crate::message::{
 };
 use crate::time::{MILLISECOND, Micros, Now};
 use crate::timing::{
-    Budget, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT, Pacer, REFRESH_INTERVAL,
+    HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT, Pacer, REFRESH_INTERVAL,
 };
 use crate::tuning::Tuning;
 
@@ -350,10 +350,7 @@ impl Coordinator {
             self.scoring_times = self
                 .responders
                 .estimate_batch_times(self.versions.get_newest(), time);
-            self.pacer.budget = Budget::from_round_trip(
-                self.scoring_times.median_round_trip,
-                self.scoring_times.usual,
-            );
+            self.pacer.budget = self.scoring_times.budget;
         }
         let is_heartbeat_due = time >= self.next_heartbeat_at;
         if is_heartbeat_due {
