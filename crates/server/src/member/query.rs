@@ -1,19 +1,27 @@
 //! Passes queries and tokenizations to the state machine, and converts their results for the API.
 
+use nilhaven_api::limits::MAX_REPORT_IDENTIFIERS;
 use nilhaven_api::{IdentifierResult, RefusalCause};
 use nilhaven_crypto::Token;
 use nilhaven_http::{QueryError, QueryOutcome, ValidQuery};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::member::{Identifier, Outcome, Query};
-use nilhaven_protocol::message::{Allowance, Rejection};
+use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::Micros;
+use tokio::sync::Semaphore;
 
 use crate::clock::{convert_to_micros, read_clocks};
 use crate::member::node::Node;
 
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
+
+/// The identifiers of one OPRF request, which leaves room for its check element.
+const CHUNK_SIZE: usize = MAX_ELEMENTS - 1;
+
+/// Bounds the work that batches add to one step of the query thread.
+static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
 
 impl Node {
     /// Returns the verified tokens of reported `identifiers`.
@@ -23,12 +31,36 @@ impl Node {
         allowance: Allowance,
     ) -> Result<Vec<Token>, Rejection> {
         let identifiers = Vec::from_iter(identifiers.into_iter().map(convert_identifier));
-        self.driver
-            .update_node(|state| {
-                self.tokenizations
-                    .register_ticket(state.start_tokenization(&identifiers, allowance))
-            })
-            .await
+        let chunks = identifiers
+            .chunks(CHUNK_SIZE)
+            .map(|chunk| self.tokenize_chunk(chunk, allowance));
+        Ok(futures::future::try_join_all(chunks).await?.concat())
+    }
+
+    async fn tokenize_chunk(
+        &self,
+        chunk: &[Identifier],
+        allowance: Allowance,
+    ) -> Result<Vec<Token>, Rejection> {
+        // A single report does not queue behind batches.
+        let _permit = match chunk.len() {
+            0..=MAX_REPORT_IDENTIFIERS => None,
+            _ => Some(CHUNK_PERMITS.acquire().await),
+        };
+        let (driver, waiters, chunk) = (
+            self.driver.clone(),
+            self.tokenizations.clone(),
+            chunk.to_vec(),
+        );
+        // The caller's thread has a low priority, and would stall queries if preempted with the lock.
+        let tokenization = self.query_runtime.spawn(async move {
+            driver
+                .update_node(|state| {
+                    waiters.register_ticket(state.start_tokenization(&chunk, allowance))
+                })
+                .await
+        });
+        tokenization.await.unwrap_or(Err(Rejection::Unavailable))
     }
 
     /// Returns a provisional refusal.
