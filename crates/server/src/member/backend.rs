@@ -90,6 +90,12 @@ impl NodeBackend for Node {
         self.list_not_ready_reasons().is_empty()
     }
 
+    fn can_serve_queries(&self) -> bool {
+        let (state, now) = (self.driver.lock_node(), read_clocks());
+        (state.has_quorums(now) || state.has_working_sibling(now.monotonic))
+            && !self.responder.is_draining.load(Ordering::Relaxed)
+    }
+
     async fn get_status(&self) -> NodeStatus {
         let versions = self.manifests.get_versions();
         let entry = versions.get_newest().manifest.get_member(self.member);
