@@ -32,6 +32,7 @@ const fn get_address(aggregator: u8) -> AggregatorAddress {
 
 fn create_status(ping_time: Micros) -> Status {
     Status {
+        member_round_trip: 0,
         echo: Some(ping_time),
         now: Now {
             monotonic: ping_time,
