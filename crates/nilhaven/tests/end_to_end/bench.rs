@@ -84,10 +84,10 @@ fn run_with_every_fault_has_no_violations_and_its_history_checks_again() {
     assert!(summary["packets_per_query"].as_f64().unwrap() >= 2.0);
     assert_eq!(summary["timeline"].as_array().unwrap().len(), 14);
     assert!(summary["hot_queries"]["queries"].as_u64().unwrap() > 100);
-    assert!(
-        summary["timeline"][5]["mean_responders"].as_f64().unwrap() <= 4.0,
-        "one cohort is down"
-    );
+    let [responders, members_counted] = ["mean_responders", "mean_members_counted"]
+        .map(|key| summary["timeline"][5][key].as_f64().unwrap());
+    assert!(responders <= 5.0, "one member is down");
+    assert!(members_counted > responders, "that member is covered");
 
     run_in(&directory, "bench check run.history --json checked.json");
     assert_eq!(read_json(&directory.join("checked.json")), summary);
