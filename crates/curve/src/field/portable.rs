@@ -46,29 +46,35 @@ impl Field for PortableField {
         decode_integer(&bytes)
     }
 
+    #[inline(always)]
     fn add(&self, other: &Self) -> Self {
         Self::compute_loose(|result| fiat_25519_add(result, &self.0, &other.0))
     }
 
+    #[inline(always)]
     fn sub(&self, other: &Self) -> Self {
         Self::compute_loose(|result| fiat_25519_sub(result, &self.0, &other.0))
     }
 
+    #[inline(always)]
     fn mul_unreduced(&self, other: &Self) -> Self {
         Self::compute_tight(|result| {
             fiat_25519_carry_mul(result, &self.to_loose(), &other.to_loose())
         })
     }
 
+    #[inline(always)]
     fn square_unreduced(&self) -> Self {
         Self::compute_tight(|result| fiat_25519_carry_square(result, &self.to_loose()))
     }
 
     /// Every result is already carried.
+    #[inline(always)]
     fn reduce(self) -> Self {
         self
     }
 
+    #[inline(always)]
     fn select(&self, mask: u64, other: &Self) -> Self {
         Self(TightElement(std::array::from_fn(|index| {
             self.0[index].select(mask, other.0[index])

@@ -62,8 +62,13 @@ impl Words for u64 {
     }
 
     fn look_up(table: &[u64; 16], index: Self) -> Self {
-        (0..).zip(table).fold(0, |result, (entry_index, &entry)| {
-            result.select((index % 16).compare_equal(entry_index), entry)
-        })
+        let mut entries = *table;
+        for half_length in [8, 4, 2, 1] {
+            let is_lower = (index & half_length as u64).compare_equal(0);
+            for entry in 0..half_length {
+                entries[entry] = entries[entry + half_length].select(is_lower, entries[entry]);
+            }
+        }
+        entries[0]
     }
 }
