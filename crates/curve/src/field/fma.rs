@@ -206,6 +206,11 @@ impl<V: Floats> Field for FmaField<V> {
         )
     }
 
+    #[inline(always)]
+    fn square_inline(&self) -> Self {
+        self.compute_square()
+    }
+
     /// Products are already carried, and factors can be short sums of them.
     #[inline(always)]
     fn reduce(self) -> Self {
