@@ -1,0 +1,94 @@
+# The lane-parallel curve kernel
+
+## Problem
+
+Curve arithmetic was 54% of the CPU time of 0.2.0 at 27,000 queries/s. `curve25519-dalek` spreads one point over a vector's
+lanes, and takes square roots serially. The OPRF always has several independent points, and no library offers one in each lane
+([oprf.md](oprf.md), whose two benchmark programs are in d6730d8).
+
+All times are from a Zen 5 virtual machine at about 3.2 GHz, at load averages of 15 to 300. Only figures within one table are
+comparable. Nothing here was measured on a processor without IFMA: `avx2-fma` was forced.
+
+## Result
+
+Microseconds per identifier, with 2 identifiers at the gateway and 32 at a server. Each cell is the fastest sample and the
+median of three runs, with all five programs running at once.
+
+| | blind | each server | finalize | verify | all parties, fastest |
+|---|---|---|---|---|---|
+| 0.2.0, IFMA | 27.0, 37.2 | 21.6, 30.0 | 32.0, 53.1 | | 124 |
+| `avx512-ifma` | 6.1, 7.0 | 4.5, 5.1 | 4.3, 5.4 | 1.3, 1.6 | 25 |
+| 0.2.0, AVX2 | 30.1, 38.2 | 43.6, 54.1 | 36.7, 55.1 | | 198 |
+| `avx2-fma` | 9.5, 11.4 | 14.3, 24.0 | 5.5, 7.9 | 4.7, 6.7 | 63 |
+| `portable` | 37.6, 60.9 | 55.8, 86.3 | 10.0, 13.6 | 12.8, 19.1 | 228 |
+
+An earlier series gave 115 and 167 for 0.2.0. A prototype separated the two large changes on an idle machine: lanes alone took
+the total from 111 to 22 (AVX2: 145 to 73), and uncompressed points then to 17 (57). Integer AVX2 lanes gave 95.
+
+## The floating-point field
+
+A limb product takes four operations. Two changes to the prototype's representation cut a multiplication from 179 vector
+operations to 171, and a squaring from 122 to 111, by count:
+
+- Limbs are fractions, so a carry is one `vroundpd` instead of an addition and a subtraction.
+- Each column's bias cancels against the next column's, so five of six are never subtracted.
+
+The rest was the compiler's scheduling. Each row is one alternating comparison, of the median us per point:
+
+| change | measured on | before | after | kept |
+|---|---|---|---|---|
+| field operations as calls, instead of inlined into each formula | variable base | 20.3 | 17.7 | yes |
+| an empty `asm!` barrier after each accumulation | variable base | 16.6 | 16.7 | no |
+| the accumulation itself in `asm!`, three columns at a time | variable base | 15.1 | 14.5 | yes |
+| the second factor read again instead of spilled | variable base | 15.0 | 14.1 | yes |
+| squarings inlined in exponentiations | hashing 2 inputs | 5.7 | 4.5 | yes |
+| everything inlined again, after those changes (ratio to IFMA in the same run) | variable base | 3.85 | 3.84 | no |
+
+My first guess, that `#[inline(never)]` kept the multiplication out of line, was wrong: on a function with
+`target_feature`, it took effect only for callers with the same features.
+
+**Roofline.** A variable-base product of four points is about 360,000 arithmetic operations: 7 us per point at four per cycle.
+The fastest sample is 11.1. A multiplication is 274 instructions, since a three-operand FMA overwrites an input and every product
+needs a register copy. About 240 seem possible by hand. With IFMA, the fastest sample is 3.1 us.
+
+Rejected by operation count, without being built: the Montgomery ladder (353,000 before the extra multiplication of a projective
+input and the recovery of y), 5-bit windows (longer scans cancel five saved additions), Karatsuba, and twelve limbs that need no
+error terms. A sliding window would reveal the key share through branches. Interleaving two vectors at a server was not tried.
+
+## Limb bounds
+
+The fields are generic over their vector type, so a test runs the real formulas on intervals. The margin is as thin as the
+prototype's estimate: factors that are sums of 3 and 4 terms, as in a doubling, are exact, and 4 and 4 are not provably so. That
+case is the test's control.
+
+## The fallback
+
+`curve25519-dalek` cannot build a point from coordinates, so it cannot read the new wire format. The fallback is the same group
+code on `fiat-crypto`'s field, with a carry after every addition. It is slower than 0.2.0's AVX2 path, and was not compared with
+0.2.0 on ARM. A lone element at a server is no faster than before on any backend.
+
+## Constant time
+
+Valgrind finds no secret-dependent branch or address on `avx2-fma` and `portable`. The first statistical test compared raw times,
+and failed: under load it missed its control, a leak of one addition, on `avx2-fma` (t = 2.7). Taking each time relative to its
+batch's median gave controls of 13 to 29, and at most 2.5 for the 21 real cases.
+
+## Verifying every evaluation
+
+Sampling could not stop a server that corrupted only requests of one element. Checking each request before use would cost a third
+element for every two. The deferred check costs two weighted sums, the "verify" column above.
+
+- One check for each server would take three times the sums. The check is on the combined result instead, and only a failure
+  leads to sums for each server.
+- Those sums go to any quorum, and interpolation gives the others' correct answers, so silence does not protect a server.
+  Each answer in that quorum is checked separately: otherwise two servers could implicate a third.
+- Soundness does not depend on hiding the check. It is appended to a query's request when there is one.
+- An excluded server is used again when it reconnects, which would have given it a new second each time. A failure therefore
+  switches the gateway to checks before use for 10 minutes.
+
+## Import
+
+The target of 200,000 identifiers/s was not shown. With other jobs on every core, 1,000,000 rows took 11.9 s with 16 batches in
+flight and 9.1 s with 48. Later runs under heavier load gave 21,000 to 52,000 rows/s. The nodes used 64 us of CPU per row with
+IFMA, of which the OPRF's threads had 34% and the store's 58%. The store's disk threads take 5 us per row on each node. The default
+`import_per_s` quota is 100,000, and was left alone because it also limits enumeration.
