@@ -84,7 +84,7 @@ impl<F: Field> Completed<F> {
         })
     }
 
-    pub fn to_extended(&self) -> Extended<F> {
+    pub fn compute_extended(&self) -> Extended<F> {
         out_of_line!(
             F,
             Extended {
@@ -144,7 +144,7 @@ impl<F: Field> Extended<F> {
     }
 
     #[inline(always)]
-    pub fn to_cached(&self) -> Cached<F> {
+    pub fn compute_cached(&self) -> Cached<F> {
         out_of_line!(
             F,
             Cached {
@@ -199,8 +199,8 @@ pub fn add_points<F: Field>(left: &[Point], right: &[Point]) -> Vec<Point> {
         let lane_count = F::Words::LANE_COUNT;
         let mut sums = Vec::with_capacity(left.len());
         for (left, right) in left.chunks(lane_count).zip(right.chunks(lane_count)) {
-            let sum = Extended::<F>::load(left).add(&Extended::load(right).to_cached());
-            sum.to_extended().store(left.len(), &mut sums);
+            let sum = Extended::<F>::load(left).add(&Extended::load(right).compute_cached());
+            sum.compute_extended().store(left.len(), &mut sums);
         }
         sums
     })

@@ -31,7 +31,7 @@ pub fn create_table<F: Field>(base: &Point) -> BaseTable {
             window_base.store(1, &mut window_bases);
             let mut next_base = window_base.double();
             next_base.double_repeatedly(WINDOW_WIDTH - 1);
-            window_base = next_base.to_extended();
+            window_base = next_base.compute_extended();
         }
         let lane_count = F::Words::LANE_COUNT;
         let mut windows = vec![Window::default(); Digits::WINDOW_COUNT];
@@ -49,12 +49,12 @@ pub fn create_table<F: Field>(base: &Point) -> BaseTable {
 #[inline(always)]
 fn fill_windows<F: Field>(windows: &mut [Window], bases: &[Point]) {
     let mut multiple = Extended::<F>::load(bases);
-    let step = multiple.double().to_extended().to_cached();
+    let step = multiple.double().compute_extended().compute_cached();
     let mut entries = [step.niels; ENTRY_COUNT];
     let mut z_inverses = [step.z; ENTRY_COUNT];
     for index in 0..ENTRY_COUNT {
-        (entries[index], z_inverses[index]) = (multiple.to_cached().niels, multiple.z);
-        multiple = multiple.add(&step).to_extended();
+        (entries[index], z_inverses[index]) = (multiple.compute_cached().niels, multiple.z);
+        multiple = multiple.add(&step).compute_extended();
     }
     invert_all(&mut z_inverses);
     for (index, entry) in entries.iter().enumerate() {
@@ -99,7 +99,7 @@ pub fn multiply_base<F: Field>(table: &BaseTable, scalars: &[Scalar]) -> Vec<Poi
                     t_times_2d: look_up_coordinate(&window.0[2], index),
                 };
                 entry.negate_lanes(is_negative);
-                product = product.add_niels(&entry, &product.z).to_extended();
+                product = product.add_niels(&entry, &product.z).compute_extended();
             }
             product.store(chunk.len(), &mut products);
         }

@@ -55,7 +55,7 @@ fn map_to_points<F: Field>(inputs: &[[u8; 32]]) -> Vec<Point> {
                 g: n.reduce().mul(&F::splat(SQRT_AD_MINUS_ONE)),
                 h: one.sub(&s_squared).reduce(),
             };
-            point.to_extended().store(*lane_count, &mut points);
+            point.compute_extended().store(*lane_count, &mut points);
         }
         points
     })

@@ -29,7 +29,7 @@ pub fn encode_points<F: Field>(points: &[Point], scales: &[[u8; 32]]) -> Vec<Unc
             multiple.double_repeatedly(1);
             let scale = F::gather(scales, ZERO, decode_integer);
             (multiple.e, multiple.g) = (multiple.e.mul(&scale), multiple.g.mul(&scale));
-            let Extended { x, y, z, .. } = multiple.to_extended();
+            let Extended { x, y, z, .. } = multiple.compute_extended();
             let (x, y, z) = (x.to_integers(), y.to_integers(), z.to_integers());
             encodings.extend(
                 (0..points.len()).map(|lane| [&x[lane], &y[lane], &z[lane]].map(encode_integer)),
@@ -57,7 +57,7 @@ pub fn decode_points<F: Field>(encodings: &[UncompressedPoint]) -> Vec<Option<Po
             let is_on_curve = left.is_equal(&right).store();
             let mut multiple = Completed::from_projective(x, y, z);
             multiple.double_repeatedly(3);
-            let multiple = multiple.to_extended();
+            let multiple = multiple.compute_extended();
             // The multiple's X is zero for all eight points of small order.
             let is_degenerate = multiple.x.mul(&z).is_zero().store();
             multiple.store(chunk.len(), &mut points);

@@ -19,11 +19,11 @@ impl<F: Field> OddMultiples<F> {
     #[inline(always)]
     fn new(points: &[Point]) -> Self {
         let mut multiple = Extended::<F>::load(points);
-        let step = multiple.double().to_extended().to_cached();
-        let mut entries = [multiple.to_cached(); ENTRY_COUNT];
+        let step = multiple.double().compute_extended().compute_cached();
+        let mut entries = [multiple.compute_cached(); ENTRY_COUNT];
         for entry in &mut entries[1..] {
-            multiple = multiple.add(&step).to_extended();
-            *entry = multiple.to_cached();
+            multiple = multiple.add(&step).compute_extended();
+            *entry = multiple.compute_cached();
         }
         Self(entries)
     }
@@ -68,12 +68,12 @@ pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point
             let mut product = Completed::identity();
             for index in (0..Digits::WINDOW_COUNT).rev() {
                 let multiple = multiples.select_multiple(Words::splat(digits.get_window(index)));
-                product = product.to_extended().add(&multiple);
+                product = product.compute_extended().add(&multiple);
                 if index > 0 {
                     product.double_repeatedly(WINDOW_WIDTH);
                 }
             }
-            product.to_extended().store(chunk.len(), &mut products);
+            product.compute_extended().store(chunk.len(), &mut products);
         }
         products
     })
@@ -95,18 +95,20 @@ pub fn compute_weighted_sum<F: Field>(points: &[Point], weights: &[u64]) -> Poin
             padded_weights[..weights.len()].copy_from_slice(weights);
             let mut windows = F::Words::load(&padded_weights);
             for sum in &mut window_sums {
-                *sum = sum.add(&multiples.select_multiple(windows)).to_extended();
+                *sum = sum
+                    .add(&multiples.select_multiple(windows))
+                    .compute_extended();
                 windows = windows.shr(WINDOW_WIDTH);
             }
         }
         let mut total = Completed::identity();
         for (index, sum) in window_sums.iter().enumerate().rev() {
-            total = total.to_extended().add(&sum.to_cached());
+            total = total.compute_extended().add(&sum.compute_cached());
             if index > 0 {
                 total.double_repeatedly(WINDOW_WIDTH);
             }
         }
-        total.to_extended().store(lane_count, &mut lane_sums);
+        total.compute_extended().store(lane_count, &mut lane_sums);
     });
     while lane_sums.len() > 1 {
         let (left, right) = lane_sums.split_at(lane_sums.len() / 2);
@@ -136,7 +138,7 @@ pub fn combine_rows<F: Field>(rows: &[(i32, &[Point])]) -> Vec<Point> {
             let end = point_count.min(start + F::Words::LANE_COUNT);
             addends.clear();
             for (_, points) in rows {
-                addends.push(Extended::<F>::load(&points[start..end]).to_cached());
+                addends.push(Extended::<F>::load(&points[start..end]).compute_cached());
             }
             let mut sum = Completed::identity();
             for index in (0..digit_count).rev() {
@@ -149,14 +151,14 @@ pub fn combine_rows<F: Field>(rows: &[(i32, &[Point])]) -> Vec<Point> {
                         } else {
                             0
                         }));
-                        sum = sum.to_extended().add(&addend);
+                        sum = sum.compute_extended().add(&addend);
                     }
                 }
                 if index > 0 {
                     sum.double_repeatedly(1);
                 }
             }
-            sum.to_extended().store(end - start, &mut sums);
+            sum.compute_extended().store(end - start, &mut sums);
         }
         sums
     })

@@ -5,6 +5,7 @@ mod bench;
 mod client_commands;
 mod client_failover;
 mod consortium;
+mod curve_backend;
 mod data_owner;
 mod disk_faults;
 mod harness;
