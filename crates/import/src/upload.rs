@@ -16,8 +16,8 @@ use tokio::{
 
 use crate::ImportError;
 
-/// Batches in flight: at 50,000 identifiers/s, enough for a latency of 320 ms per batch.
-pub const DEFAULT_CONCURRENCY: usize = 16;
+/// Batches in flight: at 200,000 identifiers/s, enough for a latency of 160 ms per batch.
+pub const DEFAULT_CONCURRENCY: usize = 32;
 
 /// A request is closed at this many identifiers. At most 1,063 identifiers of 512 bytes stay below
 /// the body limit of 4 MiB even if JSON escapes every byte.

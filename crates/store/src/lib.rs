@@ -21,6 +21,7 @@ mod raft_types;
 mod recovery;
 mod replica;
 mod report;
+mod retokenization;
 mod scorer_agreement;
 mod status;
 mod storage;

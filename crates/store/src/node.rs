@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
@@ -42,6 +43,8 @@ pub(crate) struct Node {
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,
     pub write_gate: RwLock<Option<WriteGate>>,
+    /// See [`crate::Store::set_levels_withheld`].
+    pub are_levels_withheld: AtomicBool,
     pub unix_clock: RwLock<UnixClock>,
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,
@@ -70,6 +73,7 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
+            && !self.are_levels_withheld.load(Ordering::Acquire)
             && self.get_replica().is_ok_and(|replica| replica.is_voter())
     }
 

@@ -73,7 +73,7 @@ impl Store {
             let is_own = progress.applied?.leader_id.node_id == replica.raft_id;
             (is_own && progress.scorer.is_some()).then(|| progress.get_position())
         });
-        position.filter(|_| replica.raft.is_leader())
+        position.filter(|_| replica.raft.is_leader() && !self.are_levels_withheld())
     }
 
     /// Like [`Store::get_leader_position`], after a quorum has confirmed this node's leadership.

@@ -133,12 +133,14 @@ pub(crate) enum Operation {
     BeginShard { id: BuildId, buckets: Range<u16> },
     CommitShard { id: BuildId, label: ShardLabel },
     DiscardShards,
+    Retokenize(StoredReport),
+    SetNormalizationVersion(u16),
 }
 
 impl Operation {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Save(report) => report.estimate_bytes(),
+            Self::Save(report) | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
             _ => 128,
         }

@@ -97,17 +97,26 @@ impl StoredReport {
         tokens
     }
 
-    /// Compares what the client sent. Identifier order and tokens are not part of that.
+    /// Compares what the client sent. Identifier order and tokens are not part of that, and
+    /// neither is the normalization version, since a retry can precede the report's retokenization.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
+        let list_current_forms = |report: &ValidReport| -> HashSet<_> {
+            (report.identifiers.iter())
+                .map(|identifier| {
+                    identifier
+                        .resolve_alias()
+                        .unwrap_or_else(|| identifier.clone())
+                })
+                .collect()
+        };
         this.category == other.category
             && this.confirmed_at_ms == other.confirmed_at_ms
             && this.amount_minor == other.amount_minor
             && this.currency == other.currency
             && this.expires_at_ms == other.expires_at_ms
             && (this.identifiers == other.identifiers
-                || this.identifiers.iter().collect::<HashSet<_>>()
-                    == other.identifiers.iter().collect())
+                || list_current_forms(this) == list_current_forms(other))
     }
 
     /// Returns an upper estimate of the encoded size.

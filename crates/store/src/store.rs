@@ -57,7 +57,7 @@ pub(crate) struct Inner {
     pub node: Arc<Node>,
     pub runtime: Handle,
     live_writes: WriteQueue,
-    imports: WriteQueue,
+    pub imports: WriteQueue,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -128,6 +128,7 @@ impl Store {
             renewal_failures: Notify::new(),
             scorer,
             write_gate: RwLock::default(),
+            are_levels_withheld: false.into(),
             unix_clock: RwLock::new(Arc::new(read_system_clock)),
             replica: RwLock::default(),
             controls,
@@ -260,7 +261,7 @@ impl Store {
         .await
     }
 
-    async fn read_records<T: Send + 'static>(
+    pub(crate) async fn read_records<T: Send + 'static>(
         &self,
         read: impl FnOnce(&State) -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
@@ -295,6 +296,9 @@ impl Store {
     /// # Panics
     /// If `tokens` and `levels` differ in length.
     pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
+        if self.are_levels_withheld() {
+            return Err(Stale);
+        }
         self.inner.node.lease.read_state(|state| {
             let rules = state.rules.load();
             rules

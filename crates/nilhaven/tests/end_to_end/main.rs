@@ -13,6 +13,7 @@ mod key_share;
 mod launcher;
 mod publishing;
 mod quotas;
+mod retokenization;
 mod scoring_service;
 mod status;
 mod store_growth;

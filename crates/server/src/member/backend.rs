@@ -31,7 +31,9 @@ impl Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
-        if !self.store.is_ready() {
+        if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
+            reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
+        } else if !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
         if reasons.is_empty() && !is_announced {

@@ -6,6 +6,7 @@ mod levels;
 mod node;
 mod query;
 mod reports;
+mod retokenization;
 mod waiters;
 
 use std::sync::Arc;

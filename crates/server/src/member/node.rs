@@ -84,6 +84,7 @@ impl Node {
             scorer: config.scorer.clone(),
             options: Default::default(),
         })?;
+        store.set_levels_withheld(true);
         let standby = MemberStandby::start(
             config,
             identity.tls.clone(),
@@ -165,6 +166,8 @@ impl Node {
         });
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(move |event| handler.handle_event(event)));
+        let migrator = Arc::clone(&node);
+        tokio::spawn(async move { migrator.migrate_reports().await });
         Ok(node)
     }
 

@@ -9,6 +9,7 @@ use fjall::Slice;
 use itertools::Itertools;
 use nilhaven_api::Category;
 use nilhaven_crypto::Token;
+use nilhaven_identifier::NORMALIZATION_VERSION;
 use nilhaven_index::{Features, Index};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -16,8 +17,8 @@ use rand::{RngExt, SeedableRng};
 use super::directory::{DataDirectory, sync_path};
 use super::engine::open_database;
 use super::schema::{
-    ExpiryEntry, PROGRESS_KEY, Progress, Record, create_leader_key, create_report_key,
-    create_tally_key,
+    ExpiryEntry, NORMALIZATION_KEY, PROGRESS_KEY, Progress, Record, create_leader_key,
+    create_report_key, create_tally_key,
 };
 use super::state::{INDEX_DIRECTORY, RECORDS_DIRECTORY, State, convert_index_error, encode_marker};
 use super::tally::Tally;
@@ -156,11 +157,21 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
                 .for_each(|(_, features)| tally.add_report(features));
             (create_tally_key(&group[0].0), encode(&tally))
         });
+    let mut identifiers = reports
+        .iter()
+        .flat_map(|report| &report.content.identifiers);
+    let is_outdated = identifiers.any(|identifier| identifier.resolve_alias().is_some());
+    let normalization_version = if is_outdated {
+        1
+    } else {
+        NORMALIZATION_VERSION
+    };
     let rows = expiries
         .iter()
         .map(|entry| (entry.to_key(), Vec::new()))
         .chain([
             (create_leader_key(applied.index), encode(&applied)),
+            (NORMALIZATION_KEY.to_vec(), encode(&normalization_version)),
             (PROGRESS_KEY.to_vec(), encode(&progress)),
         ])
         .chain(report_rows)

@@ -10,6 +10,7 @@ pub(crate) mod log;
 mod log_database;
 pub(crate) mod machine;
 mod migration;
+mod retokenization;
 pub(crate) mod schema;
 pub(crate) mod shards;
 pub(crate) mod snapshot;

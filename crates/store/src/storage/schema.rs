@@ -6,6 +6,7 @@
 //! | `c`, build ID, token hash | the level in that build, and the current level |
 //! | `e`, expiry time, report ID | empty |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
+//! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `p` | [`Progress`] |
 //! | `r`, report ID | [`Record`] |
 //! | `t`, token | the tally of a token with several live reports |
@@ -25,6 +26,7 @@ use crate::report::{ReportRecord, ReportState, StoredReport};
 pub(super) const SHARD_PREFIX: u8 = b'b';
 pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
+pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const REPORT_PREFIX: u8 = b'r';
 

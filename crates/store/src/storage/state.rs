@@ -284,7 +284,7 @@ impl State {
         self.removal.0.get_or_init(|| self.path.clone());
     }
 
-    pub(super) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+    pub(crate) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         self.records
             .get(key)
             .map_err(convert_error)?

@@ -12,7 +12,9 @@ use nilhaven_scoring::ScorerSettings;
 use openraft::EntryPayload;
 use parking_lot::MutexGuard;
 
-use super::schema::{Progress, Record, create_leader_key, create_report_key, create_tally_key};
+use super::schema::{
+    NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key, create_tally_key,
+};
 use super::shards::Shards;
 use super::state::State;
 use super::tally::Tally;
@@ -111,6 +113,12 @@ impl<'a> Transaction<'a> {
             }
             Operation::CommitShard { id, label } => {
                 Ok(Outcome::Applied(self.commit_shard(*id, label)))
+            }
+            Operation::Retokenize(report) => self.retokenize_report(report).map(Outcome::Applied),
+            Operation::SetNormalizationVersion(version) => {
+                self.pending_rows
+                    .insert(NORMALIZATION_KEY.to_vec(), Some(encode(version)));
+                Ok(Outcome::Applied(true))
             }
             Operation::DiscardShards => {
                 self.discard_shards();
