@@ -1,14 +1,17 @@
 //! The operations with which a member migrates its reports to a new normalization version.
 
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use crate::error::StoreError;
+use crate::error::{StoreError, Unavailability};
 use crate::raft_types::Operation;
 use crate::report::StoredReport;
 use crate::storage::schema::NORMALIZATION_KEY;
 use crate::storage::state::State;
 use crate::store::Store;
+
+/// Keeps a log entry of the largest reports near 1 MiB.
+const REPORTS_PER_ENTRY: usize = 32;
 
 impl Store {
     /// While levels are withheld, this node is not ready, answers no lookup and publishes nothing.
@@ -31,33 +34,39 @@ impl Store {
         let node = self.inner.node.clone();
         let version = self.read_records(move |_| {
             let read_version = |state: &State| state.read_value(NORMALIZATION_KEY);
-            node.lease
-                .read_state(read_version)
-                .map_err(io::Error::other)?
+            node.lease.read_state(read_version).ok().transpose()
         });
-        Ok(version.await?.unwrap_or(1))
+        Ok(version
+            .await?
+            .ok_or(Unavailability::Recovering)?
+            .unwrap_or(1))
     }
 
-    /// Durably records that every report's tokens have normalization `version`.
+    /// On the leader, durably records that every report's tokens have normalization `version`.
     pub async fn set_normalization_version(&self, version: u16) -> Result<(), StoreError> {
-        let operations = [Operation::SetNormalizationVersion(version)].into_iter();
-        self.inner
-            .imports
-            .write(&self.inner.node, operations, false)
-            .await?;
+        self.write_without_gate(vec![Operation::SetNormalizationVersion(version)])
+            .await
+    }
+
+    /// On the leader, durably gives saved reports the identifiers and tokens of `reports`, matched
+    /// by ID. A retracted or unknown ID is skipped. Repeating the call is safe.
+    pub async fn retokenize_reports(&self, reports: &[StoredReport]) -> Result<(), StoreError> {
+        (reports.iter().enumerate())
+            .try_for_each(|(position, report)| report.validate(position))?;
+        for chunk in reports.chunks(REPORTS_PER_ENTRY) {
+            let operations = chunk.iter().cloned().map(Operation::Retokenize).collect();
+            self.write_without_gate(operations).await?;
+        }
         Ok(())
     }
 
-    /// Durably gives saved reports the identifiers and tokens of `reports`, matched by ID. A
-    /// retracted or unknown ID is skipped. Repeating the call is safe.
-    pub async fn retokenize_reports(&self, reports: Vec<StoredReport>) -> Result<(), StoreError> {
-        (reports.iter().enumerate())
-            .try_for_each(|(position, report)| report.validate(position))?;
-        let operations = reports.into_iter().map(Operation::Retokenize);
-        self.inner
-            .imports
-            .write(&self.inner.node, operations, false)
-            .await?;
+    /// The write gate waits for a publication, which cannot happen while levels are withheld.
+    async fn write_without_gate(&self, operations: Vec<Operation>) -> Result<(), StoreError> {
+        let node = self.inner.node.clone();
+        let replica = node.get_replica()?;
+        let write = async move { replica.write_as_leader(&node, Arc::new(operations)).await };
+        let result = self.inner.runtime.spawn(write).await;
+        result.map_err(|_| Unavailability::Stopped)??;
         Ok(())
     }
 }

@@ -57,7 +57,7 @@ pub(crate) struct Inner {
     pub node: Arc<Node>,
     pub runtime: Handle,
     live_writes: WriteQueue,
-    pub imports: WriteQueue,
+    imports: WriteQueue,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,

@@ -64,7 +64,7 @@ impl Node {
                     .collect()
                     .await;
             report_count += migrated.len();
-            self.store.retokenize_reports(migrated).await?;
+            self.store.retokenize_reports(&migrated).await?;
         }
         self.store
             .set_normalization_version(NORMALIZATION_VERSION)
