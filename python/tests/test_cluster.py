@@ -1,5 +1,6 @@
 """The client against real node processes."""
 
+import asyncio
 import os
 import signal
 import time
@@ -10,12 +11,15 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from nilhaven import (
+    AsyncClient,
     Client,
     Identifier,
     ProblemError,
     Refusal,
     Report,
     RetryPolicy,
+    SkippedIdentifier,
+    TokenInfo,
     VerdictResponse,
     create_query_id,
 )
@@ -26,9 +30,9 @@ QUERY_POLICY = RetryPolicy(timeout_s=30, attempt_timeout_s=1)
 REPORT_POLICY = RetryPolicy(timeout_s=60, attempt_timeout_s=2)
 
 
-def connect(cluster, member_index, token=None):
+def connect(cluster, member_index, token=None, client_class=Client):
     member = cluster["members"][member_index]
-    return Client(
+    return client_class(
         [node["url"] for node in member["nodes"]],
         token or member["api_token"],
         query_policy=QUERY_POLICY,
@@ -123,6 +127,50 @@ def test_invalid_requests_name_the_cause(cluster):
     assert (error.status, error.field) == (422, "identifiers[0].value")
     assert_problem("report_not_found", client.get_report, "missing")
     assert_problem("unauthorized", connect(cluster, 0, token="wrong").get_report, "missing")
+
+
+def test_an_invalid_identifier_can_be_skipped(cluster):
+    identifiers = [Identifier("iban", "GB00"), Identifier("device", "d-4")]
+    response = wait_until(
+        lambda: connect(cluster, 0).query(identifiers, skip_invalid=True),
+        lambda response: isinstance(response, VerdictResponse),
+    )
+    skipped, queried = response.identifiers
+    assert isinstance(skipped, SkippedIdentifier)
+    assert (skipped.field, queried.verdict) == ("identifiers[0].value", "clear")
+    assert str(response) == "clear (4 of 4 members counted)"
+
+
+def test_the_async_client_finds_and_purges_reports(cluster):
+    phone = Identifier("phone", "020 7946 0456", country="GB")
+    expires_at = CONFIRMED_AT + timedelta(days=1)
+
+    async def run_calls():
+        async with connect(cluster, 2, client_class=AsyncClient) as client:
+
+            async def list_states():
+                return [saved.state async for saved in client.search_reports(phone)]
+
+            await asyncio.gather(
+                client.save_report(Report("a", [phone], "other", CONFIRMED_AT)),
+                client.save_report(Report("b", [phone], "other", CONFIRMED_AT, expires_at=expires_at)),
+            )
+            assert await list_states() == ["live", "expired"]
+            await client.purge_reports(datetime.now(timezone.utc))
+            assert await list_states() == ["live"]
+            assert await client.request_compaction() > 0
+
+    asyncio.run(run_calls())
+    assert [saved.report.report_id for saved in connect(cluster, 2).search_reports(phone)] == ["a"]
+
+
+def test_a_token_is_created_with_scopes_and_revoked(cluster):
+    admin = connect(cluster, 1)
+    payments = connect(cluster, 1, admin.create_token("payments", ["query"]))
+    payments.query([Identifier("device", "d-5")])
+    assert_problem("forbidden", payments.retract_report, "case-1")
+    admin.revoke_token("payments")
+    assert TokenInfo("payments", ("query",), revoked=True) in admin.list_tokens()
 
 
 def test_requests_fail_over_from_a_paused_node(cluster):

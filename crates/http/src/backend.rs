@@ -282,7 +282,7 @@ pub enum RetractOutcome {
 pub struct SavedReport {
     /// The ID.
     pub report_id: String,
-    /// `None` if the ID was retracted without a report having been saved.
+    /// `None` if the ID is retracted.
     pub report: Option<ValidReport>,
     /// Whether the report counts.
     pub state: ReportState,

@@ -164,6 +164,26 @@ impl Index {
         })
     }
 
+    /// Merges the checkpoints requested so far into the shard files, after which no file holds a
+    /// token that they removed. Later checkpoints proceed between its steps.
+    pub async fn compact_files(&self) -> Result<(), IndexError> {
+        let read_last_log_id = |disk: &mut Disk| Ok(disk.catalog.logs.last().map(|log| log.id));
+        let last_log_id = self.worker.submit_job(read_last_log_id).await?;
+        let advance_compaction = move |disk: &mut Disk| {
+            let is_unfinished = disk
+                .catalog
+                .logs
+                .iter()
+                .any(|log| Some(log.id) == last_log_id);
+            if is_unfinished {
+                disk.advance_compaction()?;
+            }
+            Ok(is_unfinished)
+        };
+        while self.worker.submit_job(advance_compaction).await? {}
+        Ok(())
+    }
+
     /// Returns the marker of the last completed checkpoint, if there is one.
     pub fn get_durable_marker(&self) -> Option<Vec<u8>> {
         self.durable_marker.lock().clone()

@@ -47,6 +47,8 @@ pub struct StoreOptions {
     pub retained_log_bytes: u64,
     /// Token changes between index checkpoints, which bounds what a restart replays.
     pub checkpoint_interval_changes: u64,
+    /// Time from an erasure until the nodes start to remove its content from their files.
+    pub compaction_delay_ms: u64,
 }
 
 impl Default for StoreOptions {
@@ -57,6 +59,8 @@ impl Default for StoreOptions {
             cache_bytes: 32 << 20,
             retained_log_bytes: 128 << 20,
             checkpoint_interval_changes: 500_000,
+            // Leaves 4 hours of the promised day for the rewrite.
+            compaction_delay_ms: 20 * 3_600_000,
         }
     }
 }

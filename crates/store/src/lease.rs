@@ -92,9 +92,11 @@ pub(crate) async fn read_current_state(
         .await?;
     replica.record_leader_contact();
     let applied = replica.storage.machine.wait_until_applied(read_index);
-    tokio::time::timeout(LEASE_DURATION, applied)
+    let state = tokio::time::timeout(LEASE_DURATION, applied)
         .await
-        .map_err(|_| Unavailability::Recovering)
+        .map_err(|_| Unavailability::Recovering)?;
+    node.api_tokens.confirm_table(&state.api_tokens.load());
+    Ok(state)
 }
 
 pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {

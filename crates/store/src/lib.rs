@@ -5,9 +5,12 @@
 //! served from memory, and only under a freshness lease. Any start may be from an old or empty
 //! disk: the `recovery` module explains why that is safe.
 
+mod api_tokens;
 mod clock;
 mod codec;
+mod compaction;
 mod config;
+mod data_management;
 mod error;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

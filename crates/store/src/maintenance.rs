@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::Instant;
 
+use crate::compaction::request_due_compaction;
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
 use crate::replica::Replica;
@@ -24,6 +25,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
     // A random phase keeps the nodes that start together from flushing together.
     let mut flush_at = Instant::now() + FLUSH_INTERVAL.mul_f64(rand::random());
+    let mut erasure_seen_at = None;
     loop {
         replica.snapshots.drop_abandoned_transfer();
         publish_metrics(node);
@@ -33,6 +35,7 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
                 flush_at = Instant::now() + FLUSH_INTERVAL;
                 let _ = replica.storage.flush_memtables().await;
             }
+            request_due_compaction(node, replica, &mut erasure_seen_at).await;
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
                 log_clock(node, replica).await;
@@ -83,6 +86,11 @@ async fn purge_log(node: &Node, replica: &Replica) {
     let Some(purge_index) = replica.storage.log.find_purge_index(max_bytes, kept_bytes) else {
         return;
     };
+    purge_log_through(replica, purge_index).await;
+}
+
+/// Asks Raft to purge the applied entries up to and including `purge_index`.
+pub(crate) async fn purge_log_through(replica: &Replica, purge_index: u64) {
     let applied = replica.raft.metrics().borrow_watched().last_applied;
     // Raft purges only up to its latest snapshot, and building one syncs the state.
     if replica.raft.trigger().snapshot().await.is_ok()

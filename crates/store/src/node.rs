@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::api_tokens::cache::TokenCache;
 use crate::config::StoreOptions;
 use crate::error::Unavailability;
 use crate::lease::Lease;
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub directory: Arc<DataDirectory>,
     pub links: Arc<Links>,
     pub lease: Lease,
+    pub api_tokens: TokenCache,
     /// Notified when the lease could not be renewed.
     pub renewal_failures: Notify,
     /// The scorer in this node's configuration, which may differ from the replicated one.
@@ -69,6 +71,10 @@ impl Node {
 
     pub(crate) fn get_unix_time_ms(&self) -> Option<i64> {
         self.unix_clock.read()()?.try_into().ok()
+    }
+
+    pub(crate) fn has_lease(&self) -> bool {
+        self.lease.read_state(|_| ()).is_ok()
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -158,6 +164,7 @@ impl Node {
                 .get_vote()
                 .map_or(0, |vote| rules::get_generation(vote.leader_id.term)),
             applied_index: current.progress.applied.map(|log_id| log_id.index),
+            compacted_index: current.state.get_compacted_index(),
             live_report_count: current.progress.live_report_count,
             token_count: current.state.index.len() as u64,
             index_memory_bytes: current.state.index.memory_bytes() as u64,

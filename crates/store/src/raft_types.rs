@@ -4,10 +4,12 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
+use nilhaven_api::{ScopeSet, TokenError};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::machine::StateMachine;
 use crate::storage::shards::{BuildId, ShardLabel};
@@ -135,6 +137,8 @@ pub(crate) enum Operation {
     DiscardShards,
     Retokenize(StoredReport),
     SetNormalizationVersion(u16),
+    Compact,
+    ChangeApiToken(TokenChange),
 }
 
 impl Operation {
@@ -154,4 +158,8 @@ pub(crate) enum Outcome {
     Retract(RetractOutcome),
     /// Whether any other operation is in effect.
     Applied(bool),
+    Compact {
+        log_index: u64,
+    },
+    ChangeApiToken(Result<ScopeSet, TokenError>),
 }

@@ -181,7 +181,7 @@ impl fmt::Debug for StoredReport {
 pub struct ReportRecord {
     /// The client's ID.
     pub report_id: String,
-    /// `None` if the ID was retracted before any report arrived under it.
+    /// `None` if the ID is retracted.
     pub report: Option<StoredReport>,
     /// Whether the report counts.
     pub state: ReportState,

@@ -34,6 +34,8 @@ pub struct StoreStatus {
     pub generation: u32,
     /// Index of the last applied log entry.
     pub applied_index: Option<u64>,
+    /// The node's files hold no content that was erased before this log index.
+    pub compacted_index: u64,
     /// Time since the node last confirmed that it was up to date.
     pub lease_age_ms: Option<u64>,
     /// Reports that count.

@@ -16,6 +16,7 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::api_tokens::cache::{TokenCache, exchange_tokens};
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
 use crate::lease::{Lease, read_current_state};
@@ -57,7 +58,7 @@ pub(crate) struct Inner {
     pub node: Arc<Node>,
     pub runtime: Handle,
     live_writes: WriteQueue,
-    imports: WriteQueue,
+    pub imports: WriteQueue,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -125,6 +126,7 @@ impl Store {
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
+            api_tokens: TokenCache::default(),
             renewal_failures: Notify::new(),
             scorer,
             write_gate: RwLock::default(),
@@ -141,6 +143,7 @@ impl Store {
             &node,
             |node| async move { node.links.run_keep_alive().await },
         );
+        spawn_task(&node, |node| async move { exchange_tokens(&node).await });
         if node.group.first() == Some(&number) {
             spawn_task(&node, |node| async move { run_coordinator(&node).await });
         }
@@ -214,21 +217,27 @@ impl Store {
         outcomes.into_iter().map(convert_outcome).collect()
     }
 
-    /// Retracts a report permanently, with the durability of a save.
+    /// Retracts a report permanently and erases its content, with the durability of a save.
     pub async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, StoreError> {
         validate_report_id(report_id, 0)?;
         let operation = Operation::Retract {
             report_id: report_id.to_owned(),
         };
-        match self
-            .inner
-            .live_writes
-            .write(&self.inner.node, [operation].into_iter(), false)
-            .await?[..]
-        {
-            [Outcome::Retract(outcome)] => Ok(outcome),
+        match self.write_operation(operation).await? {
+            Outcome::Retract(outcome) => Ok(outcome),
             _ => Err(Unavailability::InvalidMessage.into()),
         }
+    }
+
+    pub(crate) async fn write_operation(
+        &self,
+        operation: Operation,
+    ) -> Result<Outcome, Unavailability> {
+        let queue = &self.inner.live_writes;
+        let mut outcomes = queue
+            .write(&self.inner.node, [operation].into_iter(), false)
+            .await?;
+        outcomes.pop().ok_or(Unavailability::InvalidMessage)
     }
 
     /// Reads one report. The result reflects every write acknowledged before the call.

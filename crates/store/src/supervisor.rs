@@ -9,6 +9,8 @@ use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::api_tokens::cache::follow_stored_tokens;
+use crate::compaction::run_compactions;
 use crate::lease::run_lease_renewal;
 use crate::maintenance::run_maintenance;
 use crate::node::Node;
@@ -110,6 +112,8 @@ async fn run_until_freeze(
             run_lease_renewal(node, replica),
             run_maintenance(node, replica),
             run_scorer_agreement(node, replica),
+            run_compactions(node, replica),
+            follow_stored_tokens(node, replica),
             replica.defer_elections_after_votes()
         )
     };

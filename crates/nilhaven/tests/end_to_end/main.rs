@@ -6,6 +6,7 @@ mod client_commands;
 mod client_failover;
 mod consortium;
 mod curve_backend;
+mod data_management;
 mod data_owner;
 mod disk_faults;
 mod harness;

@@ -6,17 +6,19 @@ use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
-    AggregatorLink, Injection, ManifestReceipt, NodeStatus, RefusalCause, ReportOutcome,
-    StoreState, ValidReport,
+    AggregatorLink, Caller, Credential, Injection, ManifestReceipt, NodeStatus,
+    NormalizedIdentifier, RefusalCause, ReportOutcome, StoreState, TokenError, TokenFreshness,
+    TokenInfo, TokenName, TokenSecret, ValidReport,
 };
 use nilhaven_http::{
-    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError, QueryOutcome,
-    ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
+    InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor, QueryError,
+    QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::time::MILLISECOND;
+use nilhaven_store::StoreError;
 
 use crate::member::node::Node;
 use crate::member::reports::convert_record;
@@ -51,7 +53,7 @@ impl Node {
             connected_nodes: status.connected_peers.len() as u8 + 1,
             node_count: self.replica_count as u8,
             applied_index: status.applied_index.unwrap_or_default(),
-            compacted_index: 0,
+            compacted_index: status.compacted_index,
             identifier_count: status.token_count,
         }
     }
@@ -96,6 +98,7 @@ impl NodeBackend for Node {
         let (state, now) = (self.driver.lock_node(), read_clocks());
         (state.has_quorums(now) || state.has_working_sibling(now.monotonic))
             && !self.responder.is_draining.load(Ordering::Relaxed)
+            && self.store.has_confirmed_api_tokens()
     }
 
     async fn get_status(&self) -> NodeStatus {
@@ -114,6 +117,19 @@ impl NodeBackend for Node {
                 .manifests
                 .create_status(endpoints, self.list_not_ready_reasons())
         }
+    }
+
+    async fn find_caller(
+        &self,
+        credential: Credential<'_>,
+        freshness: TokenFreshness,
+    ) -> Result<Option<Caller>, Unavailable> {
+        let caller = self.store.find_caller(credential, freshness).await;
+        caller.map_err(|cause| {
+            Unavailable(format!(
+                "the report store is unavailable, so the member's other nodes cannot confirm the bearer token: {cause}"
+            ))
+        })
     }
 
     async fn get_manifest(&self) -> Bytes {
@@ -169,16 +185,14 @@ impl MemberBackend for Node {
 
     async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
         let record = self.store.get_report(report_id).await;
-        Ok(record
-            .map_err(|error| Unavailable(error.to_string()))?
-            .map(convert_record))
+        Ok(record.map_err(convert_read_error)?.map(convert_record))
     }
 
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
         match self.store.retract_report(report_id).await {
             Ok(nilhaven_store::RetractOutcome::Unknown) => Ok(RetractOutcome::NotFound),
             Ok(_) => Ok(RetractOutcome::Retracted),
-            Err(error) => Err(ReportError::NotSaved(error.to_string())),
+            Err(error) => Err(convert_write_error(error)),
         }
     }
 
@@ -188,7 +202,72 @@ impl MemberBackend for Node {
         limit: usize,
     ) -> Result<Vec<SavedReport>, Unavailable> {
         let records = self.store.export_reports(after, limit).await;
-        let records = records.map_err(|error| Unavailable(error.to_string()))?;
+        let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())
     }
+
+    async fn search_reports(
+        &self,
+        identifier: NormalizedIdentifier,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<SavedReport>, Unavailable> {
+        let records = self.store.search_reports(identifier, after, limit).await;
+        let records = records.map_err(convert_read_error)?;
+        Ok(records.into_iter().map(convert_record).collect())
+    }
+
+    async fn purge_reports(
+        &self,
+        before_ms: i64,
+        after: Option<PurgeCursor>,
+    ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
+        self.store
+            .purge_reports(before_ms, after)
+            .await
+            .map_err(convert_write_error)
+    }
+
+    async fn request_compaction(&self) -> Result<u64, ReportError> {
+        self.store
+            .request_compaction()
+            .await
+            .map_err(convert_write_error)
+    }
+
+    async fn create_token(
+        &self,
+        holder: Caller,
+        secret: &TokenSecret,
+    ) -> Result<Result<TokenInfo, TokenError>, ReportError> {
+        self.store
+            .create_api_token(holder, secret)
+            .await
+            .map_err(convert_write_error)
+    }
+
+    async fn list_tokens(&self) -> Result<Vec<TokenInfo>, Unavailable> {
+        self.store
+            .list_api_tokens()
+            .await
+            .map_err(convert_read_error)
+    }
+
+    async fn revoke_token(
+        &self,
+        name: TokenName,
+    ) -> Result<Result<TokenInfo, TokenError>, ReportError> {
+        self.store
+            .revoke_api_token(name)
+            .await
+            .map_err(convert_write_error)
+    }
+}
+
+fn convert_read_error(error: StoreError) -> Unavailable {
+    Unavailable(error.to_string())
+}
+
+fn convert_write_error(error: StoreError) -> ReportError {
+    ReportError::NotSaved(error.to_string())
 }

@@ -64,6 +64,8 @@ pub(crate) enum Request {
         position: LogPosition,
         is_import: bool,
     },
+    /// Asks for the API tokens and revocations that the receiver knows of.
+    ApiTokens,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::links::IncomingRequest;
 use super::messages::{AppendResponse, RaftMessage, Reply, Request};
+use crate::api_tokens::cache::get_known_tokens;
 use crate::codec::encode;
 use crate::error::Unavailability;
 use crate::node::Node;
@@ -70,6 +71,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::Probe => {
             encode_reply(coordinator::create_node_report(node, &*node.get_replica()?).await)
         }
+        Request::ApiTokens => encode_reply(Ok(get_known_tokens(node))),
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

@@ -3,11 +3,11 @@
 //! | entry | contents |
 //! |---|---|
 //! | `FORMAT`, `LOCK` | the format version; an advisory lock against a second process |
-//! | `log/` | the Raft log and vote |
+//! | `log/` or `log.N/` | the Raft log and vote, after `N` rewrites |
 //! | `state-N/` | report records and the index; the highest `N` is current |
 //! | `incoming-*/` | a directory under construction, renamed once it is complete and durable |
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
-//! | `quarantine/` | the last contents that were found corrupt |
+//! | `quarantine/` | the last contents that were found corrupt, until the next compaction |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};
@@ -165,6 +165,15 @@ impl DataDirectory {
             }
         }
         sync_path(&self.path)
+    }
+
+    pub(crate) fn delete_quarantine(&self) -> io::Result<()> {
+        let quarantine = self.path.join("quarantine");
+        if quarantine.exists() {
+            fs::remove_dir_all(quarantine)?;
+            sync_path(&self.path)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn is_damaged(&self) -> bool {

@@ -65,7 +65,7 @@ pub(super) fn create_keyspace(database: &Database, name: &str) -> io::Result<Key
 }
 
 /// Starts writing the memtables of `keyspaces` to table files, unless they are nearly empty.
-pub(super) fn flush_memtables(database: &Database, keyspaces: &[&Keyspace]) -> io::Result<()> {
+pub(super) fn flush_memtables(database: &Database, keyspaces: &[Keyspace]) -> io::Result<()> {
     if database.write_buffer_size() >= MIN_FLUSH_BYTES {
         for keyspace in keyspaces {
             keyspace.rotate_memtable().map_err(convert_error)?;

@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::engine::convert_error;
 use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
+use super::state::RECORDS;
 use super::transaction::Transaction;
 use crate::codec::create_corruption_error;
 use crate::report::{ReportState, StoredReport};
@@ -63,6 +64,8 @@ impl Transaction<'_> {
     pub(super) fn update_expiry(&mut self, unix_time_ms: i64) -> io::Result<()> {
         if self.progress.is_cursor_ahead_of(unix_time_ms) {
             let entries = self.list_expiry_entries(Direction::Backward)?;
+            // A retraction may have deleted the entry at the cursor.
+            self.progress.expiry_cursor = entries.first().cloned();
             for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
                 if entry.expires_at_ms <= unix_time_ms {
                     break;
@@ -73,6 +76,8 @@ impl Transaction<'_> {
             }
         } else if self.progress.is_expiry_due(unix_time_ms) {
             let entries = self.list_expiry_entries(Direction::Forward)?;
+            // A retraction may have deleted the entry that was due.
+            self.progress.next_expiry_ms = entries.first().map(|next| next.expires_at_ms);
             for (position, entry) in entries.iter().enumerate().take(MAX_REPORTS_PER_UPDATE) {
                 if entry.expires_at_ms > unix_time_ms {
                     break;
@@ -90,11 +95,7 @@ impl Transaction<'_> {
         let record = self
             .read_record(report_id)?
             .ok_or_else(|| create_corruption_error("an expiry entry has no report"))?;
-        if record.state == ReportState::Retracted {
-            Ok(())
-        } else {
-            self.write_record(report_id, record, new_state)
-        }
+        self.write_record(report_id, record, new_state)
     }
 
     /// Lists the stored and pending entries nearest to the cursor, one more than an update handles.
@@ -115,14 +116,16 @@ impl Transaction<'_> {
                 Bound::Included(cursor_key),
             ),
         };
-        let stored = self
-            .state
-            .records
+        let version = self.state.database.get_version();
+        let stored = version.keyspaces[RECORDS]
             .range(range.clone())
-            .map(|row| ExpiryEntry::from_key(&row.key().map_err(convert_error)?));
+            .map(|row| row.key().map_err(convert_error))
+            .filter_ok(|key| !self.pending_rows.contains_key(&**key))
+            .map(|key| ExpiryEntry::from_key(&key?));
         let pending = self
             .pending_rows
             .range(range)
+            .filter(|(_, value)| value.is_some())
             .map(|(key, _)| ExpiryEntry::from_key(key));
         let mut entries: Vec<_> = match direction {
             Direction::Forward => stored

@@ -16,10 +16,12 @@ use rand::{RngExt, SeedableRng};
 
 use super::directory::{DataDirectory, sync_path};
 use super::engine::open_database;
+use super::erasure::Erasure;
 use super::schema::{
-    ExpiryEntry, NORMALIZATION_KEY, PROGRESS_KEY, Progress, Record, create_leader_key,
+    ERASURE_KEY, ExpiryEntry, NORMALIZATION_KEY, PROGRESS_KEY, Progress, Record, create_leader_key,
     create_report_key, create_tally_key,
 };
+use super::search::{create_search_key, hash_identifier};
 use super::state::{INDEX_DIRECTORY, RECORDS_DIRECTORY, State, convert_index_error, encode_marker};
 use super::tally::Tally;
 use crate::codec::encode;
@@ -141,6 +143,7 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
         let record = Record {
             state: ReportState::Live,
             report: Some(Cow::Borrowed(report)),
+            is_erased: false,
         };
         (
             create_report_key(&report.content.report_id),
@@ -166,6 +169,20 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
     } else {
         NORMALIZATION_VERSION
     };
+    // The reports are in ID order, so this is the order of the keys.
+    let search_rows = reports
+        .iter()
+        .enumerate()
+        .flat_map(|(position, report)| {
+            let identifiers = report.content.identifiers.iter();
+            identifiers.map(move |identifier| (hash_identifier(identifier), position))
+        })
+        .sorted_unstable()
+        .dedup()
+        .map(|(hash, position)| {
+            let report_id = reports[position].content.report_id.as_bytes();
+            (create_search_key(hash, report_id), Vec::new())
+        });
     let rows = expiries
         .iter()
         .map(|entry| (entry.to_key(), Vec::new()))
@@ -175,7 +192,9 @@ fn write_state(path: &Path, reports: &[StoredReport], filler: Filler) -> io::Res
             (PROGRESS_KEY.to_vec(), encode(&progress)),
         ])
         .chain(report_rows)
+        .chain(search_rows)
         .chain(tally_rows)
+        .chain([(ERASURE_KEY.to_vec(), encode(&Erasure::default()))])
         .map(|(key, value)| (Slice::from(key), Slice::from(value)));
     State::build_records(path, rows)?;
     let tokens = postings.into_iter().chain(filler.generate_tokens());

@@ -3,19 +3,19 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use fjall::{Database, Keyspace};
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 
 use super::directory::DataDirectory;
-use super::engine::{
-    convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
-    sync_database,
-};
+use super::engine::{convert_error, create_database, create_keyspace};
+use super::rewritable::{DatabaseVersion, RewritableDatabase, list_versions};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Entry, LogId, Vote};
 
+/// The index of the only keyspace.
+const LOG: usize = 0;
 const VOTE_KEY: &[u8] = b"v";
 const PURGED_KEY: &[u8] = b"p";
 /// Entries are read back only for a follower that is behind, and then only once.
@@ -47,23 +47,19 @@ impl LogSummary {
 
 #[derive(Clone)]
 pub(super) struct LogDatabase {
-    keyspace: Keyspace,
-    database: Database,
+    pub rows: Arc<RewritableDatabase>,
 }
 
 impl LogDatabase {
     pub(super) fn open(directory: &DataDirectory) -> io::Result<Self> {
         let path = directory.get_log_path();
-        if !path.exists() {
+        if list_versions(&path)?.is_empty() {
             let incoming = directory.create_incoming()?;
             create_keyspace(&create_database(incoming.path(), CACHE_BYTES)?, "log")?;
             directory.publish(incoming, &path)?;
         }
-        let database = open_database(&path, CACHE_BYTES)?;
-        Ok(Self {
-            keyspace: open_keyspace(&database, "log")?,
-            database,
-        })
+        let rows = RewritableDatabase::open(path, &["log"], CACHE_BYTES)?;
+        Ok(Self { rows })
     }
 
     /// Scans the log, which also verifies its checksums and that it has no gap.
@@ -71,7 +67,10 @@ impl LogDatabase {
         let purged: Option<LogId> = self.read_value(PURGED_KEY)?;
         let mut entry_sizes = VecDeque::new();
         let mut last_value = None;
-        for (index, row) in (purged.next_index()..).zip(self.scan(purged.next_index()..u64::MAX)) {
+        let version = self.rows.get_version();
+        for (index, row) in
+            (purged.next_index()..).zip(scan_entries(&version, purged.next_index()..u64::MAX))
+        {
             let (key, value) = row.into_inner().map_err(convert_error)?;
             if *key != create_entry_key(index) {
                 return Err(create_corruption_error(format!(
@@ -94,7 +93,8 @@ impl LogDatabase {
     }
 
     pub(super) fn read_entries(&self, range: Range<u64>) -> io::Result<Vec<Entry>> {
-        self.scan(range)
+        let version = self.rows.get_version();
+        scan_entries(&version, range)
             .map(|row| decode(&row.value().map_err(convert_error)?))
             .collect()
     }
@@ -102,46 +102,46 @@ impl LogDatabase {
     /// Applies each group of writes atomically and in order, then makes all of them durable.
     pub(super) fn write_and_sync(&self, groups: Vec<Vec<LogWrite>>) -> io::Result<()> {
         for writes in groups {
-            let mut batch = self.database.batch().durability(None);
+            let mut rows = Vec::new();
             for write in writes {
                 match write {
                     LogWrite::Append {
                         index,
                         encoded_entry,
                     } => {
-                        batch.insert(&self.keyspace, create_entry_key(index), encoded_entry);
+                        rows.push((
+                            LOG,
+                            create_entry_key(index).into(),
+                            Some(encoded_entry.into()),
+                        ));
                     }
-                    LogWrite::Delete(range) => range
-                        .for_each(|index| batch.remove(&self.keyspace, create_entry_key(index))),
+                    LogWrite::Delete(range) => {
+                        rows.extend(range.map(|index| (LOG, create_entry_key(index).into(), None)));
+                    }
                     LogWrite::SetVote(vote) => {
-                        batch.insert(&self.keyspace, VOTE_KEY, encode(&vote))
+                        rows.push((LOG, VOTE_KEY.into(), Some(encode(&vote).into())));
                     }
                     LogWrite::SetPurged(log_id) => {
-                        batch.insert(&self.keyspace, PURGED_KEY, encode(&log_id))
+                        rows.push((LOG, PURGED_KEY.into(), Some(encode(&log_id).into())));
                     }
                 }
             }
-            batch.commit().map_err(convert_error)?;
+            self.rows.write_rows(rows)?;
         }
-        sync_database(&self.database)
+        self.rows.sync()
     }
 
     pub(super) fn flush_memtables(&self) -> io::Result<()> {
-        flush_memtables(&self.database, &[&self.keyspace])
-    }
-
-    fn scan(&self, range: Range<u64>) -> fjall::Iter {
-        self.keyspace
-            .range(create_entry_key(range.start)..create_entry_key(range.end))
+        self.rows.flush_memtables()
     }
 
     fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        self.keyspace
-            .get(key)
-            .map_err(convert_error)?
-            .map(|value| decode(&value))
-            .transpose()
+        self.rows.read_value(LOG, key)
     }
+}
+
+fn scan_entries(version: &DatabaseVersion, range: Range<u64>) -> fjall::Iter {
+    version.keyspaces[LOG].range(create_entry_key(range.start)..create_entry_key(range.end))
 }
 
 fn create_entry_key(index: u64) -> [u8; 9] {

@@ -88,10 +88,17 @@ impl StateMachine {
 
     /// Waits until the state includes `log_id`, and returns that state.
     pub(crate) async fn wait_until_applied(&self, log_id: LogId) -> Arc<State> {
+        self.wait_for_state(|current| current.progress.applied >= Some(log_id))
+            .await
+    }
+
+    /// Checks `condition` after each applied batch, and returns the state that meets it.
+    pub(crate) async fn wait_for_state(
+        &self,
+        condition: impl FnMut(&AppliedState) -> bool,
+    ) -> Arc<State> {
         let mut receiver = self.shared.current.subscribe();
-        let current = receiver
-            .wait_for(|current| current.progress.applied >= Some(log_id))
-            .await;
+        let current = receiver.wait_for(condition).await;
         current.expect("`self` holds the sender").state.clone()
     }
 
@@ -128,6 +135,14 @@ impl StateMachine {
             .run(run)
             .await?
             .ok_or_else(|| io::Error::other("this run of Raft has been superseded"))
+    }
+
+    /// Like [`Self::run_exclusive`], for an `operation` that leaves the progress unchanged.
+    pub(super) async fn run_on_state<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(AppliedState) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.run_exclusive(|_, current| operation(current)).await
     }
 
     async fn apply_batch(&self, batch: Vec<EntryResponder<Types>>) -> io::Result<()> {

@@ -11,7 +11,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fjall::Slice;
-use itertools::Itertools;
 use nilhaven_index::CATEGORY_COUNT;
 use openraft::EntryPayload;
 use serde::Deserialize;
@@ -166,7 +165,11 @@ fn convert_state_row(key: &[u8], value: Slice) -> io::Result<Option<Slice>> {
         Some(b'r') => {
             let (state, _, report): RecordV1 = decode(&value)?;
             let report = report.map(Cow::Owned);
-            encode(&Record { state, report })
+            encode(&Record {
+                state,
+                report,
+                is_erased: false,
+            })
         }
         Some(b't') => {
             let (category_counts, [amounts, days, _]): TallyV1 = decode(&value)?;

@@ -1,8 +1,10 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
+mod backfill;
 pub(crate) mod directory;
 mod engine;
 mod engine_check;
+mod erasure;
 mod expiry;
 pub(crate) mod initial;
 pub(crate) mod level_rules;
@@ -11,7 +13,9 @@ mod log_database;
 pub(crate) mod machine;
 mod migration;
 mod retokenization;
+mod rewritable;
 pub(crate) mod schema;
+mod search;
 pub(crate) mod shards;
 pub(crate) mod snapshot;
 pub(crate) mod state;

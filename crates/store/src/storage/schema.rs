@@ -4,12 +4,15 @@
 //! |---|---|
 //! | `b`, build ID | one build of a shard |
 //! | `c`, build ID, token hash | the level in that build, and the current level |
+//! | `a` | the API tokens, once one has been created |
 //! | `e`, expiry time, report ID | empty |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `p` | [`Progress`] |
 //! | `r`, report ID | [`Record`] |
+//! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
+//! | `x` | which erasures await a compaction |
 
 use std::borrow::Cow;
 use std::io;
@@ -25,10 +28,13 @@ use crate::report::{ReportRecord, ReportState, StoredReport};
 
 pub(super) const SHARD_PREFIX: u8 = b'b';
 pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
+pub(super) const API_TOKENS_KEY: &[u8] = b"a";
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const REPORT_PREFIX: u8 = b'r';
+pub(super) const SEARCH_PREFIX: u8 = b's';
+pub(super) const ERASURE_KEY: &[u8] = b"x";
 
 /// How far the state has come. It is written atomically with every change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,9 +81,20 @@ impl Progress {
 pub(crate) struct Record<'a> {
     pub state: ReportState,
     pub report: Option<Cow<'a, StoredReport>>,
+    /// Whether a retraction has removed `report`, as opposed to arriving before it.
+    pub is_erased: bool,
 }
 
 impl Record<'_> {
+    /// Creates the record of a retracted ID.
+    pub(super) fn create_tombstone(is_erased: bool) -> Self {
+        Self {
+            state: ReportState::Retracted,
+            is_erased,
+            report: None,
+        }
+    }
+
     pub(super) fn into_report_record(self, report_id: String) -> ReportRecord {
         ReportRecord {
             report_id,

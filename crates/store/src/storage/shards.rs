@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
 use super::schema::{LEVEL_CHANGE_PREFIX, SHARD_PREFIX};
-use super::state::State;
+use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::{create_corruption_error, decode, encode};
 
@@ -70,11 +70,12 @@ pub(crate) struct Shards {
 impl Shards {
     pub(super) fn load(state: &State) -> io::Result<Self> {
         let mut shards = Self::default();
-        for row in state.records.prefix([SHARD_PREFIX]) {
+        let version = state.database.get_version();
+        for row in version.keyspaces[RECORDS].prefix([SHARD_PREFIX]) {
             let build: Build = decode(&row.value().map_err(convert_error)?)?;
             shards.builds.insert(build.id, build);
         }
-        for row in state.records.prefix([LEVEL_CHANGE_PREFIX]) {
+        for row in version.keyspaces[RECORDS].prefix([LEVEL_CHANGE_PREFIX]) {
             let (key, value) = row.into_inner().map_err(convert_error)?;
             let (_, id, hash): (u8, BuildId, TokenHash) = decode(&key)?;
             let build = shards.builds.get_mut(&id);

@@ -14,7 +14,8 @@ use tempfile::TempDir;
 
 use super::directory::DataDirectory;
 use super::engine::convert_error;
-use super::state::{INDEX_DIRECTORY, State, convert_index_error};
+use super::rewritable::DatabaseVersion;
+use super::state::{INDEX_DIRECTORY, RECORDS, State, convert_index_error};
 use crate::codec::{decode, encode};
 use crate::raft_types::{LogId, Types};
 
@@ -53,6 +54,7 @@ impl SnapshotData {
 /// The records and the index at one log position.
 pub(crate) struct SnapshotSource {
     records: fjall::Snapshot,
+    version: Arc<DatabaseVersion>,
     index: BoxFuture<'static, io::Result<nilhaven_index::Snapshot>>,
     state: Arc<State>,
 }
@@ -60,8 +62,10 @@ pub(crate) struct SnapshotSource {
 impl SnapshotSource {
     /// Syncs `state`, which is at `applied`. The caller must exclude writers.
     pub(super) fn new(state: Arc<State>, applied: Option<LogId>) -> io::Result<Self> {
+        let version = state.database.get_version();
         Ok(Self {
-            records: state.database.snapshot(),
+            records: version.database.snapshot(),
+            version,
             index: state.open_index_snapshot(applied)?,
             state,
         })
@@ -70,15 +74,18 @@ impl SnapshotSource {
     pub(crate) fn encode_chunks(self) -> io::Result<impl Iterator<Item = io::Result<Bytes>>> {
         let Self {
             records,
+            version,
             index,
             state,
         } = self;
         let mut index = futures::executor::block_on(index)?;
-        let record_chunks = records.iter(&state.records).batching(move |rows| {
-            // A superseded state is deleted when its last reference is dropped.
-            let _keep_open = &state;
-            encode_records(rows).transpose()
-        });
+        let record_chunks = records
+            .iter(&version.keyspaces[RECORDS])
+            .batching(move |rows| {
+                // A superseded version or state is deleted when its last reference is dropped.
+                let _keep_open = (&version, &state);
+                encode_records(rows).transpose()
+            });
         let index_chunks = iter::from_fn(move || {
             index
                 .read_chunk(CHUNK_BYTES)

@@ -7,10 +7,11 @@
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
-use arc_swap::ArcSwapOption;
-use fjall::{Database, Keyspace, Slice};
+use arc_swap::{ArcSwap, ArcSwapOption};
+use fjall::Slice;
 use futures::future::BoxFuture;
 use nilhaven_crypto::Token;
 use nilhaven_index::{Features, Index, IndexError};
@@ -18,16 +19,16 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use super::engine::{
-    convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
-    sync_database,
-};
+use super::engine::{convert_error, create_database, create_keyspace, sync_database};
+use super::erasure::Erasure;
 use super::level_rules::LevelRules;
+use super::rewritable::RewritableDatabase;
 use super::schema::{
-    PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key, create_report_key,
-    parse_report_id,
+    API_TOKENS_KEY, ERASURE_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
+    create_report_key, parse_report_id,
 };
 use super::shards::Shards;
+use crate::api_tokens::table::TokenTable;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::LogId;
@@ -35,11 +36,16 @@ use crate::report::ReportRecord;
 
 pub(super) const RECORDS_DIRECTORY: &str = "records";
 pub(super) const INDEX_DIRECTORY: &str = "index";
+/// The indexes of the keyspaces.
+pub(super) const RECORDS: usize = 0;
+pub(super) const CHANGES: usize = 1;
 /// The key of `pruned_before` in `changes`. It sorts before every log index.
 const PRUNED_KEY: &[u8] = &[0];
 /// The key in `changes` of the first log index that it does not include. `fjall` silently cuts its
 /// journal at a corrupt entry, which can leave a flushed keyspace ahead of the other.
 const END_KEY: &[u8] = &[0, 0];
+/// The key of `compacted_index` in `changes`, which a snapshot does not copy to another node.
+pub(super) const COMPACTED_KEY: &[u8] = &[0, 0, 0];
 /// Replaying a row of `changes` costs about as much as replaying this many tokens.
 const CHANGE_ROW_COST: u64 = 8;
 
@@ -80,9 +86,12 @@ pub(crate) struct State {
     pub rules: ArcSwapOption<LevelRules>,
     /// The shards at the last applied entry. A transaction holds the lock, and leaves `None` if it fails.
     pub(super) shards: Mutex<Option<(Shards, Progress)>>,
-    pub(super) records: Keyspace,
-    changes: Keyspace,
-    pub(super) database: Database,
+    /// A copy of the row `API_TOKENS_KEY`.
+    pub api_tokens: ArcSwap<TokenTable>,
+    /// A copy of the row `ERASURE_KEY`.
+    pub erasure: Mutex<Erasure>,
+    pub(super) compacted_index: AtomicU64,
+    pub(super) database: Arc<RewritableDatabase>,
     checkpoints: Mutex<CheckpointState>,
     checkpoint_interval_changes: u64,
     path: PathBuf,
@@ -134,13 +143,24 @@ impl State {
     }
 
     pub(super) fn open(path: PathBuf, options: &StoreOptions) -> io::Result<(Self, Progress)> {
-        let database = open_database(&path.join(RECORDS_DIRECTORY), options.cache_bytes)?;
+        let database = RewritableDatabase::open(
+            path.join(RECORDS_DIRECTORY),
+            &["records", "changes"],
+            options.cache_bytes,
+        )?;
         let state = Self {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
             rules: ArcSwapOption::empty(),
             shards: Mutex::default(),
-            records: open_keyspace(&database, "records")?,
-            changes: open_keyspace(&database, "changes")?,
+            api_tokens: ArcSwap::new(
+                database
+                    .read_value(RECORDS, API_TOKENS_KEY)?
+                    .unwrap_or_default(),
+            ),
+            erasure: Mutex::default(),
+            compacted_index: AtomicU64::new(
+                database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
+            ),
             database,
             checkpoints: Mutex::default(),
             checkpoint_interval_changes: options.checkpoint_interval_changes,
@@ -154,6 +174,10 @@ impl State {
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);
         *state.shards.lock() = Some((shards, progress.clone()));
+        *state.erasure.lock() = match state.read_value(ERASURE_KEY)? {
+            Some(erasure) => erasure,
+            None => state.backfill_records()?,
+        };
         Ok((state, progress))
     }
 
@@ -171,15 +195,17 @@ impl State {
     }
 
     fn replay_changes(&self, progress: &Progress) -> io::Result<()> {
-        let end = self.changes.get(END_KEY).map_err(convert_error)?;
+        let version = self.database.get_version();
+        let end = version.keyspaces[CHANGES]
+            .get(END_KEY)
+            .map_err(convert_error)?;
         if end.is_some_and(|end| end != encode_marker(progress.applied)) {
             return Err(create_corruption_error(
                 "the records and the index changes end at different log indexes",
             ));
         }
         let marker = self.get_checkpoint_end()?;
-        let pruned_before = self
-            .changes
+        let pruned_before = version.keyspaces[CHANGES]
             .get(PRUNED_KEY)
             .map_err(convert_error)?
             .map_or(Ok(0), |value| decode(&value))?;
@@ -190,7 +216,7 @@ impl State {
             )));
         }
         self.checkpoints.lock().pruned_before = pruned_before;
-        for row in self.changes.range(marker.to_be_bytes()..) {
+        for row in version.keyspaces[CHANGES].range(marker.to_be_bytes()..) {
             let changes: IndexChanges = decode(&row.value().map_err(convert_error)?)?;
             self.index.apply(&changes);
             self.checkpoints
@@ -208,31 +234,36 @@ impl State {
         progress: &Progress,
     ) -> io::Result<()> {
         let mut checkpoints = self.checkpoints.lock();
-        let mut batch = self.database.batch();
-        for (key, value) in rows {
-            match value {
-                Some(value) => batch.insert(&self.records, key, value),
-                None => batch.remove(&self.records, key),
-            }
-        }
+        let version = self.database.get_version();
+        let mut batch: Vec<_> = rows
+            .into_iter()
+            .map(|(key, value)| (RECORDS, key.into(), value.map(Slice::from)))
+            .collect();
         if let Some(applied) = progress.applied.filter(|_| !changes.is_empty()) {
-            batch.insert(&self.changes, applied.index.to_be_bytes(), encode(changes));
+            batch.push((
+                CHANGES,
+                applied.index.to_be_bytes().into(),
+                Some(encode(changes).into()),
+            ));
             checkpoints.record_changes(changes, progress.applied);
         }
         let marker = self.get_checkpoint_end()?;
         if marker > checkpoints.pruned_before {
-            for row in self
-                .changes
+            for row in version.keyspaces[CHANGES]
                 .range(checkpoints.pruned_before.to_be_bytes()..marker.to_be_bytes())
             {
-                batch.remove(&self.changes, row.key().map_err(convert_error)?);
+                batch.push((CHANGES, row.key().map_err(convert_error)?, None));
             }
-            batch.insert(&self.changes, PRUNED_KEY, encode(&marker));
+            batch.push((CHANGES, PRUNED_KEY.into(), Some(encode(&marker).into())));
             checkpoints.pruned_before = marker;
         }
-        batch.insert(&self.changes, END_KEY, encode_marker(progress.applied));
-        batch.insert(&self.records, PROGRESS_KEY, encode(progress));
-        batch.commit().map_err(convert_error)?;
+        batch.push((
+            CHANGES,
+            END_KEY.into(),
+            Some(encode_marker(progress.applied).into()),
+        ));
+        batch.push((RECORDS, PROGRESS_KEY.into(), Some(encode(progress).into())));
+        self.database.write_rows(batch)?;
         self.index.apply(changes);
         if checkpoints.change_count >= self.checkpoint_interval_changes {
             checkpoints.change_count = 0;
@@ -272,11 +303,11 @@ impl State {
     }
 
     pub(super) fn flush_memtables(&self) -> io::Result<()> {
-        flush_memtables(&self.database, &[&self.records, &self.changes])
+        self.database.flush_memtables()
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        sync_database(&self.database)
+        self.database.sync()
     }
 
     /// Deletes the state's directory once its last reader is done.
@@ -285,11 +316,7 @@ impl State {
     }
 
     pub(crate) fn read_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        self.records
-            .get(key)
-            .map_err(convert_error)?
-            .map(|value| decode(&value))
-            .transpose()
+        self.database.read_value(RECORDS, key)
     }
 
     pub(crate) fn read_report(&self, report_id: String) -> io::Result<Option<ReportRecord>> {
@@ -309,7 +336,8 @@ impl State {
             Bound::Excluded(vec![REPORT_PREFIX + 1]),
         );
         let (mut page, mut page_bytes) = (Vec::new(), 0);
-        for row in self.records.range(range).take(limit) {
+        let version = self.database.get_version();
+        for row in version.keyspaces[RECORDS].range(range).take(limit) {
             let (key, value) = row.into_inner().map_err(convert_error)?;
             page.push(decode::<Record>(&value)?.into_report_record(parse_report_id(&key[1..])?));
             page_bytes += value.len();
@@ -322,8 +350,8 @@ impl State {
 
     /// Returns the first applied entry of the leader whose entry was applied at `log_index`.
     pub(crate) fn find_leader_start(&self, log_index: u64) -> io::Result<Option<LogId>> {
-        let row = self
-            .records
+        let version = self.database.get_version();
+        let row = version.keyspaces[RECORDS]
             .range(create_leader_key(0)..=create_leader_key(log_index))
             .next_back();
         row.map(|row| decode(&row.value().map_err(convert_error)?))

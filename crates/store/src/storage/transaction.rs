@@ -4,23 +4,29 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, hash_map};
 use std::io;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use nilhaven_api::{ScopeSet, TokenError};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use nilhaven_scoring::ScorerSettings;
 use openraft::EntryPayload;
 use parking_lot::MutexGuard;
 
+use super::erasure::Erasure;
 use super::schema::{
-    NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key, create_tally_key,
+    API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
+    create_tally_key,
 };
+use super::search::list_search_keys;
 use super::shards::Shards;
 use super::state::State;
 use super::tally::Tally;
+use crate::api_tokens::table::{TokenChange, TokenTable};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
-use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
+use crate::report::{ReportState, SaveOutcome, StoredReport};
 
 struct PendingTally {
     tally: Tally,
@@ -44,6 +50,11 @@ pub(super) struct Transaction<'a> {
     pub(super) progress: Progress,
     /// Rows of the `records` keyspace, by key. `None` deletes a row.
     pub(super) pending_rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// The leader's clock in the command that is being applied.
+    pub(super) unix_time_ms: Option<i64>,
+    pub(super) erasure: Erasure,
+    /// `None` if the transaction has no operation on tokens.
+    api_tokens: Option<Arc<TokenTable>>,
     pending_tallies: HashMap<Token, PendingTally>,
     /// Taken from `shards_slot`, to which a commit returns it.
     pub(super) shards: Shards,
@@ -62,6 +73,9 @@ impl<'a> Transaction<'a> {
             state,
             progress,
             pending_rows: BTreeMap::new(),
+            unix_time_ms: None,
+            erasure: *state.erasure.lock(),
+            api_tokens: None,
             pending_tallies: HashMap::default(),
             shards,
             shards_slot,
@@ -91,6 +105,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn apply_command(&mut self, command: &Command) -> io::Result<Vec<Outcome>> {
+        self.unix_time_ms = command.unix_time_ms;
         if let Some(unix_time_ms) = command.unix_time_ms {
             self.are_rules_changed |= self.progress.is_day_outdated(unix_time_ms);
             self.progress.unix_day = self.progress.select_day(unix_time_ms);
@@ -124,6 +139,12 @@ impl<'a> Transaction<'a> {
                 self.discard_shards();
                 Ok(Outcome::Applied(true))
             }
+            Operation::Compact => Ok(Outcome::Compact {
+                log_index: self.request_compaction(),
+            }),
+            Operation::ChangeApiToken(change) => {
+                Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))
+            }
         };
         let outcomes = command
             .operations
@@ -148,36 +169,34 @@ impl<'a> Transaction<'a> {
         if let Some(existing) = self.read_record(&report.content.report_id)? {
             return Ok(match existing.report {
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
-                _ if existing.state == ReportState::Retracted => SaveOutcome::Retracted,
-                _ => SaveOutcome::Duplicate,
+                Some(_) => SaveOutcome::Duplicate,
+                None => {
+                    // This late retry has put the content in the log again.
+                    self.record_erasure();
+                    SaveOutcome::Retracted
+                }
             });
         }
+        self.pending_rows
+            .extend(list_search_keys(report).map(|key| (key, Some(Vec::new()))));
         let initial_state = self.schedule_expiry(report);
         // A new record does not count yet, like an expired one.
         let record = Record {
             state: ReportState::Expired,
             report: Some(Cow::Borrowed(report)),
+            is_erased: false,
         };
         self.write_record(&report.content.report_id, record, initial_state)?;
         Ok(SaveOutcome::Created)
     }
 
-    fn retract_report(&mut self, report_id: &str) -> io::Result<RetractOutcome> {
-        let Some(record) = self.read_record(report_id)? else {
-            let tombstone = Record {
-                state: ReportState::Retracted,
-                report: None,
-            };
-            self.write_record(report_id, tombstone, ReportState::Retracted)?;
-            return Ok(RetractOutcome::Unknown);
-        };
-        match (&record.report, record.state) {
-            (None, _) => Ok(RetractOutcome::Unknown),
-            (_, ReportState::Retracted) => Ok(RetractOutcome::AlreadyRetracted),
-            _ => self
-                .write_record(report_id, record, ReportState::Retracted)
-                .map(|()| RetractOutcome::Retracted),
-        }
+    fn change_api_token(&mut self, change: TokenChange) -> Result<ScopeSet, TokenError> {
+        let stored = &self.state.api_tokens;
+        let table = self.api_tokens.get_or_insert_with(|| stored.load_full());
+        let result = Arc::make_mut(table).apply_change(change);
+        self.pending_rows
+            .insert(API_TOKENS_KEY.to_vec(), Some(encode(table)));
+        result
     }
 
     pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
@@ -283,6 +302,12 @@ impl<'a> Transaction<'a> {
             self.state.update_rules(&self.progress, &self.shards);
         }
         *self.shards_slot = Some((self.shards, self.progress.clone()));
+        *self.state.erasure.lock() = self.erasure;
+        if let Some(table) = self.api_tokens {
+            // Without a leader the log is not replayed, so a revocation must be in the records.
+            self.state.sync()?;
+            self.state.api_tokens.store(table);
+        }
         Ok(self.progress)
     }
 }

@@ -1,5 +1,7 @@
 //! Tests of whole groups, through the public API.
 
+mod api_tokens;
+mod erasure;
 mod harness;
 mod random_faults;
 mod recovery;

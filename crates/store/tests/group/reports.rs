@@ -169,7 +169,7 @@ async fn export_pages_through_imports_and_retractions() {
     let retracted: Vec<_> = retracted
         .map(|record| (record.report_id.as_str(), record.report.is_some()))
         .collect();
-    assert_eq!(retracted, [("never-saved", false), ("report-17", true)]);
+    assert_eq!(retracted, [("never-saved", false), ("report-17", false)]);
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::path::Path;
 use bytes::Bytes;
 use nilhaven_crypto::Token;
 use openraft::RaftLogReader;
-use openraft::storage::RaftStateMachine;
+use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -19,6 +19,7 @@ use crate::report::ReportState;
 use crate::storage::directory::DataDirectory;
 use crate::storage::schema::{ExpiryEntry, Record};
 use crate::storage::snapshot::{SnapshotData, receive_state};
+use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
 use crate::test_data::{create_entry, create_report, mutate_bytes};
 
@@ -92,6 +93,23 @@ async fn assert_fixture_state(storage: &mut Storage) {
             .state,
         ReportState::Retracted
     );
+    let identifier = create_report("probe", &[2]).content.identifiers.remove(0);
+    let found = state.search_reports(&identifier, "", 10).unwrap();
+    assert!(
+        found
+            .iter()
+            .map(|record| &record.report_id)
+            .eq(["case-1", "case-2"])
+    );
+    assert_eq!(
+        state
+            .read_report("case-3".to_owned())
+            .unwrap()
+            .unwrap()
+            .report,
+        None
+    );
+    assert!(state.erasure.lock().pending_since_ms.is_some());
     // Expiring the rest reads the stored tally and expiry entries.
     apply_entries(
         &mut storage.machine,
@@ -147,6 +165,40 @@ async fn version_1_snapshot_installs() {
         .await
         .unwrap();
     assert_fixture_state(&mut storage).await;
+}
+
+/// Returns whether a file under `path`, of a closed database, contains `text`.
+fn contains_text(path: &Path, text: &str) -> bool {
+    if path.is_dir() {
+        let mut entries = fs::read_dir(path).unwrap();
+        return entries.any(|entry| contains_text(&entry.unwrap().path(), text));
+    }
+    memchr::memmem::find(&fs::read(path).unwrap(), text.as_bytes()).is_some()
+}
+
+#[tokio::test]
+async fn content_that_version_1_retracted_leaves_the_files() {
+    let directory = TempDir::new().unwrap();
+    unpack_directory(directory.path());
+    for name in ["log", "state-0"] {
+        assert!(contains_text(&directory.path().join(name), "device-3"));
+    }
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let current = storage.machine.get_current();
+    storage.rewrite_state(&current.state).await.unwrap();
+    storage
+        .log
+        .purge(current.progress.applied.unwrap())
+        .await
+        .unwrap();
+    storage.rewrite_log().await.unwrap();
+    drop((current, storage));
+    // The log's writer task closes its database once it runs.
+    tokio::task::yield_now().await;
+    assert!(contains_text(directory.path(), "device-1"));
+    assert!(!contains_text(directory.path(), "device-3"));
 }
 
 #[test]
@@ -270,7 +322,9 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
         .await
         .unwrap();
     let state = storage.machine.get_current().state;
-    state.records.rotate_memtable_and_wait().unwrap();
+    state.database.get_version().keyspaces[RECORDS]
+        .rotate_memtable_and_wait()
+        .unwrap();
 
     // The records are flushed, and their index changes are only in the journal.
     let copy = TempDir::new().unwrap();
@@ -290,6 +344,7 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
 fn encode_sample_record() -> Vec<u8> {
     encode(&Record {
         state: ReportState::Live,
+        is_erased: false,
         report: Some(std::borrow::Cow::Owned(create_report("case-1", &[1, 2]))),
     })
 }

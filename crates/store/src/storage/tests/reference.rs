@@ -70,6 +70,22 @@ fn assert_matches_reference(storage: &Storage, reference: &Reference, unix_time_
             expected.map(Features::to_bits)
         );
     }
+    for number in 0..TOKEN_COUNT {
+        let identifier = create_report("probe", &[number])
+            .content
+            .identifiers
+            .remove(0);
+        let found = current
+            .state
+            .search_reports(&identifier, "", usize::MAX)
+            .unwrap();
+        let found: Vec<_> = found.iter().flat_map(|record| &record.report).collect();
+        let stored = reference.values().flatten();
+        let expected: Vec<_> = stored
+            .filter(|report| report.content.identifiers.contains(&identifier))
+            .collect();
+        assert_eq!(found, expected);
+    }
     let records = current
         .state
         .read_reports(None, usize::MAX, usize::MAX)
@@ -119,6 +135,9 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
                 .install_snapshot(&snapshot.meta, snapshot.snapshot)
                 .await
                 .unwrap();
+        } else if action == 10 {
+            let state = storage.machine.get_current().state;
+            storage.rewrite_state(&state).await.unwrap();
         } else if action == 9 {
             drop(storage);
             // The log's writer task closes its database once it runs.

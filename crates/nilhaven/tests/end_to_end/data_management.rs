@@ -1,0 +1,223 @@
+//! A member finds, erases and protects its own reports.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{
+    TestCluster, build_command, build_query, build_report, list_files, run_failing, wait_until,
+};
+
+const NODES: [&str; 3] = ["m00-0", "m00-1", "m00-2"];
+
+fn build_member_command(cluster: &TestCluster, token: &str, arguments: &str) -> Command {
+    let urls = NODES.map(|node| cluster.file.find_node(node).unwrap().url.as_str());
+    let mut command = build_command(&arguments.split(' ').collect::<Vec<_>>());
+    command
+        .env("NILHAVEN_URL", urls.join(","))
+        .env("NILHAVEN_TOKEN", token);
+    command
+}
+
+#[track_caller]
+fn run_command(cluster: &TestCluster, token: &str, arguments: &str) -> String {
+    let output = build_member_command(cluster, token, arguments)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+    String::from_utf8(output.stdout)
+        .unwrap()
+        .trim_end()
+        .to_owned()
+}
+
+/// Returns whether the data directory or the log of `node` contains `text`.
+fn is_on_disk(cluster: &TestCluster, node: &str, text: &str) -> bool {
+    let node = cluster.file.find_node(node).unwrap();
+    list_files(&node.data_dir)
+        .iter()
+        .chain([&node.log])
+        .any(|path| {
+            // The running node may have deleted the file.
+            let bytes = std::fs::read(path).unwrap_or_default();
+            memchr::memmem::find(&bytes, text.as_bytes()).is_some()
+        })
+}
+
+#[test]
+fn a_card_is_found_retracted_and_removed_from_every_file() {
+    const RETRACTED: &str = "4539148803436467";
+    const EXPIRED: &str = "5425233430109903";
+    const KEPT: &str = "4263982640269299";
+    let cluster = TestCluster::start();
+    let token = &cluster.file.members[0].api_token;
+    let run = |arguments: &str| run_command(&cluster, token, arguments);
+    let save = format!("report --id case-1 --category card_fraud card:{RETRACTED}");
+    run(&save);
+    run(&format!(
+        "report --id case-2 --category card_fraud card:{KEPT} --expires-at 2999-01-01"
+    ));
+    run(&format!(
+        "report --id case-3 --category other card:{EXPIRED} --confirmed-at 2020-01-01 --expires-at 2021-01-01"
+    ));
+    let search = "report search card:4539-1488-0343-6467";
+    assert!(run(search).starts_with("case-1\tlive\tcard_fraud\t"));
+
+    run("report retract case-1");
+    assert_eq!(
+        run("report purge --expired-before 2020-06-01"),
+        "purged 0 expired reports"
+    );
+    assert_eq!(
+        run("report purge --expired-before now"),
+        "purged 1 expired reports"
+    );
+    assert_eq!(run(search), "");
+    let stderr = run_failing(&mut build_member_command(&cluster, token, &save));
+    assert!(stderr.contains("\"case-1\" is retracted"), "{stderr}");
+    let export = cluster.send_until_available("m00-1", "GET", "/v1/reports", "");
+    assert_eq!(export.json["retracted_ids"], json!(["case-1", "case-3"]));
+    let cards = [RETRACTED, EXPIRED, KEPT];
+    assert_eq!(
+        cards.map(|card| export.text.contains(card)),
+        [false, false, true]
+    );
+
+    let find_cards = || NODES.map(|node| cards.map(|card| is_on_disk(&cluster, node, card)));
+    assert_eq!(find_cards(), [[true; 3]; 3]);
+    assert_eq!(
+        run("compact"),
+        "the compaction is verified on 3 of the member's 3 nodes"
+    );
+    assert_eq!(find_cards(), [[false, false, true]; 3]);
+    assert_eq!(
+        cluster
+            .send_until_available("m00-2", "POST", "/v1/compactions", "{}")
+            .status,
+        202
+    );
+}
+
+#[test]
+fn a_search_pages_through_the_members_own_reports_without_aggregators() {
+    let cluster = TestCluster::start();
+    for report_id in ["b", "d", "a", "c"] {
+        cluster.save_report(
+            "m00-0",
+            report_id,
+            &["shared", &format!("device-{report_id}")],
+        );
+    }
+    cluster.save_report("m01-0", "foreign", &["shared"]);
+    for aggregator in ["a0", "a1", "a2"] {
+        cluster.processes.kill_node(aggregator).unwrap();
+    }
+    let search = |body: Value| {
+        cluster.send_until_available("m00-2", "POST", "/v1/report-searches", &body.to_string())
+    };
+    let identifier = json!({"type": "device", "value": "shared"});
+    for (after, report_ids, next_after) in
+        [(None, ["a", "b"], Some("b")), (Some("b"), ["c", "d"], None)]
+    {
+        let page = search(json!({"identifier": identifier, "after": after, "limit": 2})).json;
+        let reports = page["reports"].as_array().unwrap();
+        assert!(
+            reports
+                .iter()
+                .map(|report| &report["report_id"])
+                .eq(report_ids),
+            "{page}"
+        );
+        assert_eq!(page["next_after"].as_str(), next_after);
+    }
+    let invalid = search(json!({"identifier": {"type": "iban", "value": "GB00"}}));
+    invalid.assert_problem(422, "invalid_identifier");
+    assert_eq!(invalid.json["field"], "identifier.value");
+    search(json!({"identifier": identifier, "limit": 0})).assert_problem(422, "invalid_request");
+}
+
+#[test]
+fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
+    let cluster = TestCluster::start();
+    let config = &cluster.file.members[0].api_token;
+    let [payments, analysts, operator] = [
+        "payments --scope query",
+        "analysts --scope report",
+        "operator --scope admin",
+    ]
+    .map(|arguments| run_command(&cluster, config, &format!("token create {arguments}")));
+    let get_status = |node: &str, token: &str, method: &str, path: &str, body: &str| {
+        wait_until("a status other than 503", || {
+            let response = cluster.send_with_token(node, token, method, path, body);
+            (response.status != 503)
+                .then_some(response.status)
+                .ok_or(response)
+        })
+    };
+    let query = build_query(&["d-1"]).to_string();
+    let report = build_report("case-1", &["d-1"]).to_string();
+    let search = r#"{"identifier": {"type": "device", "value": "d-1"}}"#;
+    for (method, path, body, expected) in [
+        ("GET", "/v1/status", "", [200, 200]),
+        ("POST", "/v1/verdicts", &query, [200, 403]),
+        ("POST", "/v1/reports", &report, [403, 201]),
+        ("POST", "/v1/reports/batch", "{}", [403, 422]),
+        ("POST", "/v1/report-searches", search, [403, 200]),
+        ("GET", "/v1/reports/case-1", "", [403, 200]),
+        ("DELETE", "/v1/reports/case-1", "", [403, 200]),
+        ("GET", "/v1/reports", "", [403; 2]),
+        ("POST", "/v1/report-purges", "{}", [403; 2]),
+        ("POST", "/v1/compactions", "{}", [403; 2]),
+        ("GET", "/v1/tokens", "", [403; 2]),
+        ("POST", "/v1/tokens", "{}", [403; 2]),
+        ("DELETE", "/v1/tokens/config", "", [403; 2]),
+        ("PUT", "/v1/manifest", "{}", [403; 2]),
+        ("PUT", "/v1/injection", "{}", [403; 2]),
+    ] {
+        let statuses =
+            [&payments, &analysts].map(|token| get_status("m00-1", token, method, path, body));
+        assert_eq!(statuses, expected, "{method} {path}");
+    }
+    assert_eq!(get_status("m01-0", &operator, "GET", "/v1/status", ""), 401);
+    assert_eq!(
+        get_status("m00-1", &operator, "GET", "/v1/reports", ""),
+        200
+    );
+    cluster.wait_for_log(
+        "m00-1",
+        "retraction requested caller=analysts report_id=\"case-1\"",
+    );
+    cluster.wait_for_log("m00-1", "reports exported caller=operator");
+
+    for name in ["config", "payments"] {
+        run_command(&cluster, &operator, &format!("token revoke {name}"));
+    }
+    let stderr = run_failing(&mut build_member_command(
+        &cluster,
+        &operator,
+        "token revoke operator",
+    ));
+    assert!(
+        stderr.contains("the last token with the scope admin"),
+        "{stderr}"
+    );
+    assert!(
+        is_on_disk(&cluster, "m00-1", "operator")
+            && !is_on_disk(&cluster, "m00-1", &operator[3..19])
+    );
+
+    const RECOVERY: &str = "recovery-token-0123456789";
+    let config_path = &cluster.file.find_node("m00-2").unwrap().config;
+    let text = std::fs::read_to_string(config_path).unwrap();
+    std::fs::write(
+        config_path,
+        text.replace("[http]", &format!("[http]\nrecovery_token = {RECOVERY:?}")),
+    )
+    .unwrap();
+    cluster.processes.kill_node("m00-2").unwrap();
+    cluster.processes.erase_data("m00-2").unwrap();
+    cluster.restart_nodes(&["m00-2"]);
+    let statuses = [config, &payments, &operator, RECOVERY]
+        .map(|token| get_status("m00-2", token, "POST", "/v1/verdicts", &query));
+    assert_eq!(statuses, [401, 401, 200, 200]);
+}

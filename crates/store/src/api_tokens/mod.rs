@@ -1,0 +1,114 @@
+//! The bearer tokens of a member's HTTP API: replicated like reports, and checked from memory.
+
+pub(crate) mod cache;
+pub(crate) mod table;
+
+use std::time::Duration;
+
+use nilhaven_api::{
+    Caller, Credential, TokenError, TokenFreshness, TokenInfo, TokenName, TokenSecret,
+};
+
+use self::cache::refresh_tokens;
+use self::table::{TokenChange, TokenRecord, hash_credential};
+use crate::error::{StoreError, Unavailability};
+use crate::raft_types::{Operation, Outcome};
+use crate::store::Store;
+
+/// How long a request with an unknown token waits to learn whether another node just created it.
+const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Store {
+    /// Returns the holder of `credential`, or `None` if it is unknown or revoked.
+    ///
+    /// For a known token and a `required` below `Current`, it takes no lock and does not allocate
+    /// or wait. It fails if the node cannot reach `required`, or cannot rule out a new token.
+    pub async fn find_caller(
+        &self,
+        credential: Credential<'_>,
+        required: TokenFreshness,
+    ) -> Result<Option<Caller>, Unavailability> {
+        let node = &self.inner.node;
+        let hash = hash_credential(credential);
+        let (mut record, freshness) = node.api_tokens.find_record(&hash);
+        let is_final_rejection = match (record, credential) {
+            (Some(record), _) => record.is_revoked,
+            (None, Credential::Secret(secret)) => !TokenSecret::is_well_formed(secret),
+            (None, Credential::Config) => true,
+        };
+        if is_final_rejection {
+            return Ok(None);
+        }
+        let refresh_timeout = match required {
+            TokenFreshness::Current if !node.has_lease() => Some(node.get_request_timeout()),
+            _ if record.is_some() && freshness >= Some(required.min(TokenFreshness::Confirmed)) => {
+                None
+            }
+            _ if node.has_lease() => Some(UNKNOWN_TOKEN_TIMEOUT),
+            _ => return Err(Unavailability::Recovering),
+        };
+        if let Some(timeout) = refresh_timeout {
+            let task_node = node.clone();
+            let refresh = self
+                .inner
+                .runtime
+                .spawn(async move { refresh_tokens(&task_node, timeout).await });
+            refresh.await.map_err(|_| Unavailability::Stopped)??;
+            (record, _) = node.api_tokens.find_record(&hash);
+        }
+        Ok(record
+            .filter(|record| !record.is_revoked)
+            .map(|record| record.holder))
+    }
+
+    /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].
+    pub fn has_confirmed_api_tokens(&self) -> bool {
+        self.inner.node.api_tokens.is_confirmed()
+    }
+
+    /// Creates the token with which `secret` identifies `holder`, with the durability of a save.
+    pub async fn create_api_token(
+        &self,
+        holder: Caller,
+        secret: &TokenSecret,
+    ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
+        let hash = hash_credential(Credential::Secret(secret.as_str().as_bytes()));
+        self.change_api_token(holder.name, TokenChange::Create(holder, hash))
+            .await
+    }
+
+    /// Revokes a token permanently, with the durability of a save.
+    pub async fn revoke_api_token(
+        &self,
+        name: TokenName,
+    ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
+        self.change_api_token(name, TokenChange::Revoke(name)).await
+    }
+
+    /// Returns the tokens by name. The result reflects every change acknowledged before the call.
+    pub async fn list_api_tokens(&self) -> Result<Vec<TokenInfo>, StoreError> {
+        self.read_records(|state| Ok(state.api_tokens.load().list_tokens()))
+            .await
+    }
+
+    async fn change_api_token(
+        &self,
+        name: TokenName,
+        change: TokenChange,
+    ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
+        let Outcome::ChangeApiToken(result) = self
+            .write_operation(Operation::ChangeApiToken(change))
+            .await?
+        else {
+            return Err(Unavailability::InvalidMessage.into());
+        };
+        let is_revoked = matches!(change, TokenChange::Revoke(_));
+        Ok(result.map(|scopes| {
+            TokenRecord {
+                holder: Caller { name, scopes },
+                is_revoked,
+            }
+            .into()
+        }))
+    }
+}

@@ -1,0 +1,72 @@
+//! The store's operations for searching, purging and compacting.
+
+use nilhaven_api::limits::MAX_PURGE_REPORTS;
+use nilhaven_identifier::NormalizedIdentifier;
+
+use crate::error::{StoreError, Unavailability};
+use crate::raft_types::{Operation, Outcome};
+use crate::report::{ReportRecord, validate_report_id};
+use crate::storage::schema::ExpiryEntry;
+use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
+
+impl Store {
+    /// Returns the first `limit` reports on `identifier` whose IDs follow `after` in byte order.
+    /// The result reflects every write acknowledged before the call.
+    pub async fn search_reports(
+        &self,
+        identifier: NormalizedIdentifier,
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Vec<ReportRecord>, StoreError> {
+        after
+            .iter()
+            .try_for_each(|after| validate_report_id(after, 0))?;
+        let (after, limit) = (after.unwrap_or_default(), limit.min(MAX_EXPORT_PAGE_SIZE));
+        self.read_records(move |state| state.search_reports(&identifier, &after, limit))
+            .await
+    }
+
+    /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`.
+    ///
+    /// Returns their number and, if more may follow, the expiry time and the ID of the last one.
+    /// Passing that as `after` saves the next call a scan over the deleted rows.
+    pub async fn purge_reports(
+        &self,
+        before_ms: i64,
+        after: Option<(i64, String)>,
+    ) -> Result<(u64, Option<(i64, String)>), StoreError> {
+        after
+            .iter()
+            .try_for_each(|(_, after)| validate_report_id(after, 0))?;
+        let after = after.map(|(expires_at_ms, report_id)| ExpiryEntry {
+            expires_at_ms,
+            report_id,
+        });
+        let entries = self
+            .read_records(move |state| {
+                state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)
+            })
+            .await?;
+        let next_after = entries
+            .get(MAX_PURGE_REPORTS - 1)
+            .map(|last| (last.expires_at_ms, last.report_id.clone()));
+        let operations = entries.into_iter().map(|entry| Operation::Retract {
+            report_id: entry.report_id,
+        });
+        let outcomes = self
+            .inner
+            .imports
+            .write(&self.inner.node, operations, false)
+            .await?;
+        Ok((outcomes.len() as u64, next_after))
+    }
+
+    /// Asks every node to remove erased content from its files, with the durability of a save.
+    /// A node has finished once its [`crate::StoreStatus::compacted_index`] reaches the result.
+    pub async fn request_compaction(&self) -> Result<u64, StoreError> {
+        match self.write_operation(Operation::Compact).await? {
+            Outcome::Compact { log_index } => Ok(log_index),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
+    }
+}

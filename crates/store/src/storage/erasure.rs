@@ -1,0 +1,156 @@
+//! Erases retracted reports from the state, and tracks whether the files still hold their content.
+
+use std::io;
+use std::ops::Bound;
+use std::sync::atomic::Ordering;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::Storage;
+use super::engine::convert_error;
+use super::schema::{
+    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_report_key,
+};
+use super::search::list_search_keys;
+use super::state::{CHANGES, COMPACTED_KEY, RECORDS, State, convert_index_error};
+use super::transaction::Transaction;
+use crate::codec::encode;
+use crate::report::{ReportState, RetractOutcome, StoredReport};
+
+/// The replicated part of the tracking.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Erasure {
+    /// Log index of the latest request for a compaction, or 0.
+    pub requested_index: u64,
+    /// Unix time of the first erasure after that request; 0 if that time is unknown.
+    pub pending_since_ms: Option<i64>,
+}
+
+/// Returns the keys of the rows that exist only for `report`, besides its record.
+pub(super) fn list_derived_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
+    list_search_keys(report).chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
+}
+
+impl Transaction<'_> {
+    /// Replaces the record of `report_id` with a tombstone.
+    pub(super) fn retract_report(&mut self, report_id: &str) -> io::Result<RetractOutcome> {
+        let outcome = match self.read_record(report_id)? {
+            Some(record) if record.report.is_some() => {
+                for key in record
+                    .report
+                    .iter()
+                    .flat_map(|report| list_derived_keys(report))
+                {
+                    self.pending_rows.insert(key, None);
+                }
+                self.write_record(report_id, record, ReportState::Retracted)?;
+                self.record_erasure();
+                RetractOutcome::Retracted
+            }
+            Some(record) if record.is_erased => return Ok(RetractOutcome::AlreadyRetracted),
+            _ => RetractOutcome::Unknown,
+        };
+        let tombstone = Record::create_tombstone(outcome == RetractOutcome::Retracted);
+        self.pending_rows
+            .insert(create_report_key(report_id), Some(encode(&tombstone)));
+        Ok(outcome)
+    }
+
+    /// Records that the files hold content that the state does not.
+    pub(super) fn record_erasure(&mut self) {
+        if self.erasure.pending_since_ms.is_none() {
+            self.set_erasure(Erasure {
+                pending_since_ms: Some(self.unix_time_ms.unwrap_or(0)),
+                ..self.erasure
+            });
+        }
+    }
+
+    /// Returns the log index of the request.
+    pub(super) fn request_compaction(&mut self) -> u64 {
+        let requested_index = self.progress.applied.map_or(0, |log_id| log_id.index);
+        self.set_erasure(Erasure {
+            requested_index,
+            pending_since_ms: None,
+        });
+        requested_index
+    }
+
+    fn set_erasure(&mut self, erasure: Erasure) {
+        self.erasure = erasure;
+        self.pending_rows
+            .insert(ERASURE_KEY.to_vec(), Some(encode(&erasure)));
+    }
+}
+
+impl State {
+    pub(crate) fn is_compaction_requested(&self) -> bool {
+        self.erasure.lock().requested_index > self.get_compacted_index()
+    }
+
+    /// Returns the log index of the latest request that this node has completed, or 0.
+    pub(crate) fn get_compacted_index(&self) -> u64 {
+        self.compacted_index.load(Ordering::Relaxed)
+    }
+
+    /// The row is not synced: after its loss the node only compacts again.
+    pub(crate) fn record_compaction(&self, log_index: u64) -> io::Result<()> {
+        self.database.write_rows(vec![(
+            CHANGES,
+            COMPACTED_KEY.into(),
+            Some(encode(&log_index).into()),
+        )])?;
+        self.compacted_index.store(log_index, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Lists the first `limit` expired reports after `after` whose expiry time is below `before_ms`.
+    pub(crate) fn list_expired_reports(
+        &self,
+        before_ms: i64,
+        after: Option<ExpiryEntry>,
+        limit: usize,
+    ) -> io::Result<Vec<ExpiryEntry>> {
+        let cursor = self
+            .read_value::<Progress>(PROGRESS_KEY)?
+            .and_then(|progress| progress.expiry_cursor);
+        let range = (
+            Bound::Excluded(after.map_or(vec![EXPIRY_PREFIX], |entry| entry.to_key())),
+            Bound::Excluded(vec![EXPIRY_PREFIX + 1]),
+        );
+        let is_selected =
+            |entry: &ExpiryEntry| entry.expires_at_ms < before_ms && Some(entry) <= cursor.as_ref();
+        let version = self.database.get_version();
+        version.keyspaces[RECORDS]
+            .range(range)
+            .map(|row| ExpiryEntry::from_key(&row.key().map_err(convert_error)?))
+            .process_results(|entries| entries.take_while(is_selected).take(limit).collect())
+    }
+}
+
+impl Storage {
+    /// Rewrites the files of `state` without what it has erased so far.
+    pub(crate) async fn rewrite_state(&self, state: &State) -> io::Result<()> {
+        // The index changes hold tokens until a checkpoint includes them and a commit prunes them.
+        let checkpoint = self
+            .machine
+            .run_on_state(|current| current.state.open_index_snapshot(current.progress.applied));
+        drop(checkpoint.await?.await?);
+        let prune = self
+            .machine
+            .run_on_state(|current| current.state.commit([], &Vec::new(), &current.progress));
+        prune.await?;
+        state
+            .index
+            .compact_files()
+            .await
+            .map_err(convert_index_error)?;
+        state.database.rewrite_files().await
+    }
+
+    /// Rewrites the files of the log without the purged and truncated entries.
+    pub(crate) async fn rewrite_log(&self) -> io::Result<()> {
+        self.log.database.rows.rewrite_files().await
+    }
+}

@@ -1,0 +1,396 @@
+//! A `fjall` database that can be replaced by a copy of its live rows while it is in use.
+//!
+//! `fjall` keeps a deleted row in its journal until 64 MB more are written, and in its tables until
+//! a compaction happens to cover it. A copy has neither (journal/erasure.md).
+//!
+//! Version 0 is at `base_path`, and version N at `base_path.N`. The highest version with the file
+//! `COMPLETE` is current; version 0 needs none.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use fjall::{Database, Keyspace, PersistMode, Slice};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::directory::sync_path;
+use super::engine::{
+    convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
+    sync_database,
+};
+use crate::codec::decode;
+
+const COMPLETE_FILE: &str = "COMPLETE";
+/// Writers are blocked while the last changed rows are copied. Passes that do not block them go on
+/// until this few rows are left, or for `MAX_CATCH_UP_PASSES`.
+const CATCH_UP_BATCH_ROWS: usize = 4096;
+const MAX_CATCH_UP_PASSES: usize = 16;
+/// A rewrite stops before the disk is this full, so that it never causes a log write to fail.
+const MIN_FREE_BYTES: u64 = 256 << 20;
+/// Free space and cancellation are checked once per this many rows.
+const CHECK_INTERVAL_ROWS: usize = 4096;
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The index of a keyspace, a key, and the new value. `None` deletes the row.
+pub(super) type RowWrite = (usize, Slice, Option<Slice>);
+
+/// One open version. A reader must hold it for as long as it uses an iterator or a snapshot of it.
+pub(super) struct DatabaseVersion {
+    pub keyspaces: Vec<Keyspace>,
+    pub database: Database,
+    number: u64,
+}
+
+impl DatabaseVersion {
+    fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        for (keyspace, key, value) in rows {
+            match value {
+                Some(value) => batch.insert(&self.keyspaces[keyspace], key, value),
+                None => batch.remove(&self.keyspaces[keyspace], key),
+            }
+        }
+        batch.commit().map_err(convert_error)
+    }
+
+    fn read_row(&self, keyspace: usize, key: &[u8]) -> io::Result<Option<Slice>> {
+        self.keyspaces[keyspace].get(key).map_err(convert_error)
+    }
+
+    fn copy_rows(&self, source: &Self, mut keys: Vec<(usize, Slice)>) -> io::Result<()> {
+        keys.sort_unstable();
+        keys.dedup();
+        for chunk in keys.chunks(CATCH_UP_BATCH_ROWS) {
+            let rows = chunk.iter().map(|(keyspace, key)| {
+                io::Result::Ok((*keyspace, key.clone(), source.read_row(*keyspace, key)?))
+            });
+            self.write_rows(rows.try_collect()?)?;
+        }
+        sync_database(&self.database)
+    }
+}
+
+/// Every method but [`Self::rewrite_files`] and [`Self::get_version`] blocks.
+pub(super) struct RewritableDatabase {
+    current: ArcSwap<DatabaseVersion>,
+    /// During a rewrite, the rows written since they were copied. It is locked during each write.
+    changed_keys: Mutex<Option<Vec<(usize, Slice)>>>,
+    /// Held while a version other than the current one is being created or deleted.
+    rewrite_lock: Mutex<()>,
+    base_path: PathBuf,
+    cache_bytes: u64,
+}
+
+impl RewritableDatabase {
+    /// Opens the current version, and deletes the others.
+    pub(super) fn open(
+        base_path: PathBuf,
+        keyspace_names: &[&str],
+        cache_bytes: u64,
+    ) -> io::Result<Arc<Self>> {
+        let numbers = list_versions(&base_path)?.into_iter();
+        let number = numbers
+            .filter(|&number| {
+                get_version_path(&base_path, number)
+                    .join(COMPLETE_FILE)
+                    .exists()
+            })
+            .max()
+            .unwrap_or(0);
+        let database = open_database(&get_version_path(&base_path, number), cache_bytes)?;
+        let keyspaces = keyspace_names
+            .iter()
+            .map(|name| open_keyspace(&database, name))
+            .try_collect()?;
+        let opened = Self {
+            current: ArcSwap::from_pointee(DatabaseVersion {
+                keyspaces,
+                database,
+                number,
+            }),
+            changed_keys: Mutex::default(),
+            rewrite_lock: Mutex::default(),
+            base_path,
+            cache_bytes,
+        };
+        opened.delete_other_versions()?;
+        Ok(Arc::new(opened))
+    }
+
+    pub(super) fn get_version(&self) -> Arc<DatabaseVersion> {
+        self.current.load_full()
+    }
+
+    pub(super) fn read_value<T: DeserializeOwned>(
+        &self,
+        keyspace: usize,
+        key: &[u8],
+    ) -> io::Result<Option<T>> {
+        let value = self.get_version().read_row(keyspace, key)?;
+        value.map(|value| decode(&value)).transpose()
+    }
+
+    /// Writes `rows` atomically. They are durable after the next [`Self::sync`].
+    pub(super) fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
+        let mut changed_keys = self.changed_keys.lock();
+        if let Some(keys) = &mut *changed_keys {
+            keys.extend(
+                rows.iter()
+                    .map(|(keyspace, key, _)| (*keyspace, key.clone())),
+            );
+        }
+        self.get_version().write_rows(rows)
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        sync_database(&self.get_version().database)
+    }
+
+    pub(super) fn flush_memtables(&self) -> io::Result<()> {
+        let version = self.get_version();
+        flush_memtables(&version.database, &version.keyspaces)
+    }
+
+    /// Returns once no file holds a row that was deleted or overwritten before the call. After an
+    /// error or a cancellation the database is intact.
+    pub(super) async fn rewrite_files(self: &Arc<Self>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        let this = self.clone();
+        spawn_blocking(move || {
+            let result = this.replace_version(&|| sender.is_closed());
+            drop(sender.send(result));
+        });
+        let previous = receiver.await.map_err(io::Error::other)??;
+        // A snapshot transfer can read the previous version for minutes.
+        while Arc::strong_count(&previous) > 1 {
+            tokio::time::sleep(READER_POLL_INTERVAL).await;
+        }
+        let this = self.clone();
+        let delete_previous = move || {
+            drop(previous);
+            let _exclusive = this.rewrite_lock.lock();
+            this.delete_other_versions()
+        };
+        spawn_blocking(delete_previous).await?
+    }
+
+    /// Makes a copy current, and returns the previous version.
+    fn replace_version(&self, is_cancelled: &dyn Fn() -> bool) -> io::Result<Arc<DatabaseVersion>> {
+        let _exclusive = self.rewrite_lock.lock();
+        self.delete_other_versions()?;
+        let source = self.get_version();
+        *self.changed_keys.lock() = Some(Vec::new());
+        let result = self
+            .copy_version(&source, is_cancelled)
+            .and_then(|copy| self.publish_copy(&source, copy));
+        if result.is_err() {
+            *self.changed_keys.lock() = None;
+            self.delete_other_versions()?;
+        }
+        result.map(|()| source)
+    }
+
+    fn copy_version(
+        &self,
+        source: &DatabaseVersion,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> io::Result<DatabaseVersion> {
+        let number = source.number + 1;
+        let path = get_version_path(&self.base_path, number);
+        let database = create_database(&path, self.cache_bytes)?;
+        let mut keyspaces = Vec::new();
+        for source_keyspace in &source.keyspaces {
+            let keyspace = create_keyspace(&database, source_keyspace.name())?;
+            let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
+            for (row_index, row) in source_keyspace.iter().enumerate() {
+                if row_index % CHECK_INTERVAL_ROWS == 0 {
+                    if is_cancelled() {
+                        return Err(io::ErrorKind::Interrupted.into());
+                    }
+                    check_free_space(&path)?;
+                }
+                let (key, value) = row.into_inner().map_err(convert_error)?;
+                // A slice shares its whole block, and the table's index keeps one key per block.
+                ingestion
+                    .write(Slice::new(&key), value)
+                    .map_err(convert_error)?;
+            }
+            ingestion.finish().map_err(convert_error)?;
+            keyspaces.push(keyspace);
+        }
+        Ok(DatabaseVersion {
+            keyspaces,
+            database,
+            number,
+        })
+    }
+
+    fn publish_copy(&self, source: &DatabaseVersion, copy: DatabaseVersion) -> io::Result<()> {
+        let path = get_version_path(&self.base_path, copy.number);
+        sync_path(get_parent(&path))?;
+        for _ in 0..MAX_CATCH_UP_PASSES {
+            let keys = self
+                .changed_keys
+                .lock()
+                .replace(Vec::new())
+                .unwrap_or_default();
+            let is_last_pass = keys.len() <= CATCH_UP_BATCH_ROWS;
+            copy.copy_rows(source, keys)?;
+            if is_last_pass {
+                break;
+            }
+        }
+        let mut changed_keys = self.changed_keys.lock();
+        copy.copy_rows(source, changed_keys.take().unwrap_or_default())?;
+        File::create(path.join(COMPLETE_FILE))?;
+        if let Err(error) = sync_path(&path) {
+            // The copy must stop being current before `source` takes another write.
+            fs::remove_file(path.join(COMPLETE_FILE))?;
+            return Err(error);
+        }
+        self.current.store(Arc::new(copy));
+        Ok(())
+    }
+
+    fn delete_other_versions(&self) -> io::Result<()> {
+        let current_number = self.get_version().number;
+        for number in list_versions(&self.base_path)? {
+            if number != current_number {
+                fs::remove_dir_all(get_version_path(&self.base_path, number))?;
+                sync_path(get_parent(&self.base_path))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the numbers of the versions on disk, complete or not.
+pub(super) fn list_versions(base_path: &Path) -> io::Result<Vec<u64>> {
+    let paths = fs::read_dir(get_parent(base_path))?.map_ok(|entry| entry.path());
+    let numbers = paths.filter_map_ok(|path| {
+        let number = path
+            .extension()
+            .map_or(Some(0), |extension| extension.to_str()?.parse().ok())?;
+        (path == get_version_path(base_path, number)).then_some(number)
+    });
+    numbers.collect()
+}
+
+fn get_version_path(base_path: &Path, number: u64) -> PathBuf {
+    match number {
+        0 => base_path.to_owned(),
+        _ => base_path.with_extension(number.to_string()),
+    }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent()
+        .expect("a database is inside a data directory")
+}
+
+fn check_free_space(path: &Path) -> io::Result<()> {
+    let statistics = rustix::fs::statvfs(path)?;
+    if statistics.f_bavail.saturating_mul(statistics.f_frsize) < MIN_FREE_BYTES {
+        let cause = format!(
+            "the copy at {} would leave less than {MIN_FREE_BYTES} bytes free",
+            path.display()
+        );
+        return Err(io::Error::new(io::ErrorKind::StorageFull, cause));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use super::*;
+
+    fn open_rewritable(directory: &Path) -> Arc<RewritableDatabase> {
+        let path = directory.join("rows");
+        if list_versions(&path).unwrap().is_empty() {
+            create_keyspace(&create_database(&path, 1 << 20).unwrap(), "rows").unwrap();
+        }
+        RewritableDatabase::open(path, &["rows"], 1 << 20).unwrap()
+    }
+
+    fn read_rows(database: &RewritableDatabase) -> BTreeMap<Slice, Slice> {
+        let version = database.get_version();
+        version.keyspaces[0]
+            .iter()
+            .map(|row| row.into_inner().unwrap())
+            .collect()
+    }
+
+    #[tokio::test]
+    async fn no_concurrent_write_is_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = open_rewritable(directory.path());
+        let is_done = Arc::new(AtomicBool::new(false));
+        let (writer_database, writer_is_done) = (database.clone(), is_done.clone());
+        let writer = std::thread::spawn(move || {
+            let mut expected = BTreeMap::new();
+            for step in (1u32..).take_while(|_| !writer_is_done.load(Ordering::Relaxed)) {
+                let (key, deleted_key) = (
+                    Slice::from(step.to_be_bytes()),
+                    Slice::from((step / 4 * 2).to_be_bytes()),
+                );
+                expected.insert(key.clone(), key.clone());
+                expected.remove(&deleted_key);
+                writer_database
+                    .write_rows(vec![(0, key.clone(), Some(key)), (0, deleted_key, None)])
+                    .unwrap();
+                std::thread::sleep(Duration::from_micros(20));
+            }
+            expected
+        });
+        for _ in 0..4 {
+            database.rewrite_files().await.unwrap();
+        }
+        is_done.store(true, Ordering::Relaxed);
+        let expected = writer.join().unwrap();
+        assert!(!expected.is_empty() && read_rows(&database) == expected);
+        assert_eq!(list_versions(&database.base_path).unwrap(), [4]);
+        drop(database);
+        assert!(read_rows(&open_rewritable(directory.path())) == expected);
+    }
+
+    #[test]
+    fn a_crash_at_any_step_leaves_the_newest_rows() {
+        for is_published in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let database = open_rewritable(directory.path());
+            database
+                .write_rows(vec![(0, "key".into(), Some("old".into()))])
+                .unwrap();
+            assert!(database.replace_version(&|| true).is_err());
+            assert_eq!(list_versions(&database.base_path).unwrap(), [0]);
+            if is_published {
+                database.replace_version(&|| false).unwrap();
+            } else {
+                database
+                    .copy_version(&database.get_version(), &|| false)
+                    .unwrap();
+            }
+            database
+                .write_rows(vec![(0, "key".into(), Some("new".into()))])
+                .unwrap();
+            assert_eq!(list_versions(&database.base_path).unwrap().len(), 2);
+            drop(database);
+            let database = open_rewritable(directory.path());
+            assert_eq!(read_rows(&database), [("key".into(), "new".into())].into());
+            assert_eq!(
+                list_versions(&database.base_path).unwrap(),
+                [u64::from(is_published)]
+            );
+        }
+    }
+}

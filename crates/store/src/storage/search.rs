@@ -1,0 +1,68 @@
+//! The rows that lead from an identifier to the reports on it.
+//!
+//! They are keyed by a local hash and not by the token, so a search needs no aggregator and no quota.
+
+use std::io;
+use std::ops::Bound;
+
+use nilhaven_identifier::NormalizedIdentifier;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::engine::convert_error;
+use super::schema::{SEARCH_PREFIX, parse_report_id};
+use super::state::{RECORDS, State};
+use crate::report::{ReportRecord, StoredReport};
+
+/// The prefix byte and the hash, after which the report ID follows.
+const KEY_PREFIX_BYTES: usize = 9;
+
+pub(super) fn hash_identifier(identifier: &NormalizedIdentifier) -> u64 {
+    xxh3_64(identifier.as_bytes())
+}
+
+pub(super) fn create_search_key(identifier_hash: u64, report_id: &[u8]) -> Vec<u8> {
+    [
+        &[SEARCH_PREFIX][..],
+        &identifier_hash.to_be_bytes(),
+        report_id,
+    ]
+    .concat()
+}
+
+pub(super) fn list_search_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
+    let report_id = report.content.report_id.as_bytes();
+    let identifiers = report.content.identifiers.iter();
+    identifiers.map(move |identifier| create_search_key(hash_identifier(identifier), report_id))
+}
+
+impl State {
+    /// Reads the first `limit` reports on `identifier` whose IDs follow `after`.
+    pub(crate) fn search_reports(
+        &self,
+        identifier: &NormalizedIdentifier,
+        after: &str,
+        limit: usize,
+    ) -> io::Result<Vec<ReportRecord>> {
+        let hash = hash_identifier(identifier);
+        // UTF-8 has no byte 0xff.
+        let range = (
+            Bound::Excluded(create_search_key(hash, after.as_bytes())),
+            Bound::Excluded(create_search_key(hash, &[0xff])),
+        );
+        let version = self.database.get_version();
+        let mut page = Vec::new();
+        let mut rows = version.keyspaces[RECORDS].range(range);
+        while page.len() < limit
+            && let Some(row) = rows.next()
+        {
+            let report_id =
+                parse_report_id(&row.key().map_err(convert_error)?[KEY_PREFIX_BYTES..])?;
+            // Hashes can collide, and the report can have been retracted during the search.
+            page.extend(self.read_report(report_id)?.filter(|record| {
+                let report = record.report.as_ref();
+                report.is_some_and(|report| report.content.identifiers.contains(identifier))
+            }));
+        }
+        Ok(page)
+    }
+}
