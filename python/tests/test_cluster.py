@@ -153,7 +153,9 @@ def test_the_async_client_finds_and_purges_reports(cluster):
 
             await asyncio.gather(
                 client.save_report(Report("a", [phone], "other", CONFIRMED_AT)),
-                client.save_report(Report("b", [phone], "other", CONFIRMED_AT, expires_at=expires_at)),
+                client.save_report(
+                    Report("b", [phone], "other", CONFIRMED_AT, expires_at=expires_at)
+                ),
             )
             assert await list_states() == ["live", "expired"]
             await client.purge_reports(datetime.now(timezone.utc))

@@ -71,7 +71,10 @@ def nodes():
         node.server_close()
 
 
-def test_a_query_at_a_paused_node_is_hedged_with_the_same_id(nodes):
+def test_a_query_at_a_paused_node_is_hedged_with_the_same_id(nodes, monkeypatch):
+    # Only a missed probe can then cause the hedge.
+    monkeypatch.setattr("nilhaven._failover.QUERY_HEDGE_DELAY_S", 60)
+
     async def query_twice():
         urls = [node.url for node in nodes]
         async with AsyncClient(urls, "token", query_policy=POLICY) as client:

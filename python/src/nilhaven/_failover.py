@@ -2,11 +2,10 @@
 
 import asyncio
 import json
+import math
 import random
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -22,12 +21,11 @@ SUSPICION_PERIOD_S = 5.0
 PROBE_INTERVAL_S = 0.5
 INITIAL_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1.0
-# A query is hedged after this multiple of the 90th percentile of the recent latencies. The upper
-# bound is just above the 200 ms within which a running node answers.
-HEDGE_LATENCY_FACTOR = 1.25
-MIN_HEDGE_DELAY_S = 0.04
-MAX_HEDGE_DELAY_S = 0.22
-LATENCY_SAMPLE_COUNT = 64
+# A running node answers a query within 200 ms.
+QUERY_HEDGE_DELAY_S = 0.22
+# A query takes over half of that, so its own silence shows a paused node too late. A node that is
+# silent for this long gets a probe, and has this long again, plus two round trips, to answer.
+SILENCE_LIMIT_S = 0.02
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,8 +33,8 @@ class RetryPolicy:
     """`timeout_s` limits the whole call, and `attempt_timeout_s` the wait for one node.
 
     After `hedge_delay_s` without a response the next node is asked too, and the first answer
-    counts. With `None`, queries derive the delay from recent latencies, and other calls do not
-    hedge.
+    counts. With `None`, a query is hedged once its node misses a probe, and other calls are not
+    hedged.
     """
 
     timeout_s: float
@@ -50,7 +48,9 @@ class Node:
     # True from a missing response until the next response, to a call or to a probe.
     is_unreachable: bool = False
     suspected_until: float = 0.0
-    next_probe_at: float = 0.0
+    last_response_at: float = 0.0
+    last_probe_at: float = 0.0
+    round_trip_s: float = 0.0
 
 
 class NodePool:
@@ -63,7 +63,6 @@ class NodePool:
         # Short-lived processes would otherwise all use the first node.
         self._offset = random.randrange(len(urls))
         self._transport = transport
-        self._query_latencies_s: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._probes: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
@@ -86,27 +85,22 @@ class NodePool:
         At most one attempt per node is in flight. A response for which `is_final` is false is
         retried `provisional_retries` times, and is the result if no final one arrives.
         """
-        hedge_delay_s = policy.hedge_delay_s
-        if hedge_delay_s is None:
-            hedge_delay_s = self._estimate_hedge_delay() if is_query else policy.timeout_s
         body = None if request.body is None else json.dumps(request.body).encode()
 
         async def send_attempt(node: Node) -> Outcome:
-            started_at = time.monotonic()
-            try:
-                response = await self._transport.send_request(
-                    request.method, node.url, request.path, body, policy.attempt_timeout_s
-                )
-            except ConnectionError as error:
-                node.is_unreachable = True
-                return error
-            node.is_unreachable = False
-            if is_query and response.status == 200:
-                self._query_latencies_s.append(time.monotonic() - started_at)
-            return response
+            return await self._send_request(
+                node, request.method, request.path, body, policy.attempt_timeout_s
+            )
+
+        def find_hedge_time(node: Node, started_at: float) -> float:
+            if policy.hedge_delay_s is not None:
+                return started_at + policy.hedge_delay_s
+            if is_query:
+                return min(started_at + QUERY_HEDGE_DELAY_S, self._watch_node(node, started_at))
+            return math.inf
 
         schedule = AttemptSchedule(
-            self._order_nodes(), send_attempt, policy.timeout_s, hedge_delay_s
+            self._order_nodes(), send_attempt, find_hedge_time, policy.timeout_s
         )
         provisional: list[T] = []
         last_error: Exception | None = None
@@ -137,10 +131,26 @@ class NodePool:
         message = f"no attempt succeeded within {policy.timeout_s} s: {cause}"
         raise UnavailableError(message) from last_error
 
-    def _estimate_hedge_delay(self) -> float:
-        latencies_s = sorted(self._query_latencies_s) or [0.0]
-        delay_s = HEDGE_LATENCY_FACTOR * latencies_s[(len(latencies_s) - 1) * 9 // 10]
-        return min(max(delay_s, MIN_HEDGE_DELAY_S), MAX_HEDGE_DELAY_S)
+    async def _send_request(
+        self, node: Node, method: str, path: str, body: bytes | None, timeout_s: float
+    ) -> Outcome:
+        try:
+            response = await self._transport.send_request(method, node.url, path, body, timeout_s)
+        except ConnectionError as error:
+            node.is_unreachable = True
+            return error
+        node.is_unreachable = False
+        node.last_response_at = time.monotonic()
+        return response
+
+    def _watch_node(self, node: Node, started_at: float) -> float:
+        """Return the time until which `node` counts as running, and probe it if that is due."""
+        if node.last_probe_at <= node.last_response_at:
+            probe_at = max(node.last_response_at, started_at) + SILENCE_LIMIT_S
+            if time.monotonic() < probe_at:
+                return probe_at
+            self._start_probe(node)
+        return node.last_probe_at + SILENCE_LIMIT_S + 2 * node.round_trip_s
 
     def _order_nodes(self) -> list[Node]:
         """Return the healthy nodes in round-robin order, the suspected, then the unreachable.
@@ -150,11 +160,8 @@ class NodePool:
         now = time.monotonic()
         healthy, others = [], []
         for node in self._nodes:
-            if node.is_unreachable and node.next_probe_at <= now:
-                node.next_probe_at = now + PROBE_INTERVAL_S
-                probe = asyncio.create_task(self._probe_node(node))
-                self._probes.add(probe)
-                probe.add_done_callback(self._probes.discard)
+            if node.is_unreachable and node.last_probe_at + PROBE_INTERVAL_S <= now:
+                self._start_probe(node)
             if node.is_unreachable or node.suspected_until > now:
                 others.append(node)
             else:
@@ -164,30 +171,39 @@ class NodePool:
         offset = self._offset % max(len(healthy), 1)
         return healthy[offset:] + healthy[:offset] + others
 
+    def _start_probe(self, node: Node) -> None:
+        node.last_probe_at = time.monotonic()
+        probe = asyncio.create_task(self._probe_node(node))
+        self._probes.add(probe)
+        probe.add_done_callback(self._probes.discard)
+
     async def _probe_node(self, node: Node) -> None:
-        with suppress(ConnectionError):
-            response = await self._transport.send_request(
-                "GET", node.url, "/readyz", None, PROBE_INTERVAL_S
-            )
-            node.is_unreachable = False
-            is_ready = response.status == 200
-            node.suspected_until = 0.0 if is_ready else time.monotonic() + SUSPICION_PERIOD_S
+        started_at = time.monotonic()
+        outcome = await self._send_request(node, "GET", "/readyz", None, PROBE_INTERVAL_S)
+        if isinstance(outcome, Response):
+            now = time.monotonic()
+            # The first response after a pause says nothing about the network.
+            node.round_trip_s = min(now - started_at, node.round_trip_s + SILENCE_LIMIT_S / 4)
+            node.suspected_until = 0.0 if outcome.status == 200 else now + SUSPICION_PERIOD_S
 
 
 class AttemptSchedule:
-    """Starts the attempts of one call: at once after a failure, or after `hedge_delay_s`."""
+    """Starts the attempts of one call: at once after a failure, or as a hedge.
+
+    `find_hedge_time` gets the node and the start of the latest attempt, again at each wake-up.
+    """
 
     def __init__(
         self,
         nodes: Sequence[Node],
         send_attempt: Callable[[Node], Coroutine[None, None, Outcome]],
+        find_hedge_time: Callable[[Node, float], float],
         timeout_s: float,
-        hedge_delay_s: float,
     ) -> None:
         self._send_attempt = send_attempt
         self._deadline = time.monotonic() + timeout_s
-        self._hedge_delay_s = hedge_delay_s
-        self._hedge_at = 0.0
+        self._find_hedge_time = find_hedge_time
+        self._latest_attempt: tuple[Node, float] | None = None
         # The earliest next attempt at each node that has none in flight.
         self._not_before = dict.fromkeys(nodes, 0.0)
         self._backoff_s = dict.fromkeys(nodes, INITIAL_BACKOFF_S)
@@ -199,12 +215,14 @@ class AttemptSchedule:
             node = min(self._not_before, key=self._not_before.__getitem__, default=None)
             wake_at = self._deadline
             if node is not None:
-                wake_at = min(wake_at, max(self._not_before[node], self._hedge_at))
+                latest = self._latest_attempt
+                hedge_at = self._find_hedge_time(*latest) if latest else now
+                wake_at = min(wake_at, max(self._not_before[node], hedge_at))
             if node is not None and wake_at <= now:
                 for overdue in self._attempts.values():
                     overdue.is_unreachable = True
                 del self._not_before[node]
-                self._hedge_at = now + self._hedge_delay_s
+                self._latest_attempt = node, now
                 self._attempts[asyncio.create_task(self._send_attempt(node))] = node
             elif self._attempts:
                 done, _ = await asyncio.wait(
@@ -222,7 +240,7 @@ class AttemptSchedule:
         """Record a failed attempt at `node`, and allow another after a backoff."""
         now, backoff_s = time.monotonic(), self._backoff_s[node]
         node.suspected_until = now + SUSPICION_PERIOD_S
-        self._hedge_at = now
+        self._latest_attempt = None
         self._not_before[node] = now + retry_after_s + backoff_s * random.uniform(0.5, 1.0)
         self._backoff_s[node] = min(2 * backoff_s, MAX_BACKOFF_S)
 
