@@ -366,7 +366,7 @@ async fn node_outside_the_configured_group_cannot_connect() {
             certificate_chain: config.certificate_chain,
             private_key: config.private_key,
             listen: None,
-            protocol: "nilhaven-store/1",
+            protocol: "nilhaven-store/2",
             trust: config.trust,
             faults: None,
         },
