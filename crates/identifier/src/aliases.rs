@@ -107,6 +107,9 @@ fn resolve_imei(value: &str) -> Option<String> {
     let value = (["imeisv", "imei"].into_iter())
         .find_map(|label| strip_prefix_ignoring_case(value, label))
         .unwrap_or(value);
+    if value.starts_with(char::is_alphabetic) {
+        return None;
+    }
     let groups = (value.split([' ', '-', '/', '.', ':'])).filter(|group| !group.is_empty());
     if !groups.clone().all(is_digits) {
         return None;

@@ -29,13 +29,16 @@ pub(crate) fn is_misdecoded_utf8(value: &str) -> bool {
     }
     // Trimming a misdecoded no-break space leaves its first half.
     let has_half_space = (value.trim_end().strip_suffix('Â')).is_some_and(str::is_ascii);
+    // Each misdecoded character becomes at least two.
+    let has_sequence = (value.split(|c: char| c.is_ascii())).any(|run| run.len() > 3);
     has_half_space
-        || [WINDOWS_1252, WINDOWS_1250, MACINTOSH]
-            .iter()
-            .any(|encoding| {
-                let (bytes, _, has_unmappable) = encoding.encode(value);
-                !has_unmappable && str::from_utf8(&bytes).is_ok_and(is_plausible_text)
-            })
+        || has_sequence
+            && [WINDOWS_1252, WINDOWS_1250, MACINTOSH]
+                .iter()
+                .any(|encoding| {
+                    let (bytes, _, has_unmappable) = encoding.encode(value);
+                    !has_unmappable && str::from_utf8(&bytes).is_ok_and(is_plausible_text)
+                })
 }
 
 /// Correct text can be valid UTF-8 by chance: `É’` in Windows-1252 is U+0252, and `’é` in Mac Roman
@@ -54,7 +57,9 @@ pub(crate) fn fold_characters(value: &str) -> Cow<'_, str> {
     if is_printable_ascii(value) {
         return Cow::Borrowed(value);
     }
-    value.chars().filter_map(fold_character).collect()
+    let mut folded = String::with_capacity(value.len());
+    folded.extend(value.chars().filter_map(fold_character));
+    Cow::Owned(folded)
 }
 
 fn fold_character(character: char) -> Option<char> {
