@@ -44,7 +44,21 @@ and rebuilding shards on demand would show its rate exactly. It doubles instead,
 
 ## Idle cost
 
-IDLE_COST
+40 members of 3 nodes send about 2,900 frames a second, by count: 1,040 payloads, 640 receipts, 600 inventories, 400 for
+minimums, 150 statuses and 80 for reads. Each relay syncs 8 times a second, measured. The profile is flat: wake-ups with cold caches.
+
+CPU is the standby threads' scheduler time over 10 s, in a test build with a million identifiers and injected link delays.
+The machine was overloaded throughout (load average 24 in the first row, 95 to 180 in the others), which inflates every figure.
+
+| change | member nodes, cores | aggregators, cores |
+|---|---|---|
+| first version, with a synthetic store: every payload signed, a status for every inventory | 0.43 | 0.23 |
+| MACs under one signed key block (1,280 to 240 signature operations a second, by count); unchanged statuses every 4 s | 0.37, 0.38 | 0.28, 0.32 |
+| a relay sleeps 8 ms before it waits for events; alternated with the previous row | 0.36, 0.34 | 0.22, 0.20 |
+
+The first two rows differ in load and in the transport, so those two changes' own gains are unmeasured. P-256 arithmetic was over 11%
+of the first row's profile. Not tried: sending a payload to one node of each holder, which passes it to its siblings. That would remove
+two thirds of the relays' traffic, but no wake-up of a member node.
 
 ## What each rule is for
 

@@ -1,6 +1,7 @@
 //! The standby thread and its connections.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
@@ -12,6 +13,9 @@ use tokio::sync::mpsc;
 
 use super::authenticator::CertificateAuthenticator;
 use crate::network::{list_aggregator_addresses, may_connect};
+
+/// A relay handles hundreds of frames a second, and a wake-up costs more than a frame.
+const RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(8);
 
 /// A member node dials every aggregator node, and an aggregator node every relay. Of two relays,
 /// the later one dials.
@@ -41,10 +45,11 @@ impl Links {
         drive: impl FnOnce(Self) -> F + Send + 'static,
     ) -> anyhow::Result<Endpoint> {
         let authenticator = Arc::new(CertificateAuthenticator::new(NodeSigner::new(&identity)?));
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_name("standby-disk")
-            .build();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        if matches!(local, NodeId::Aggregator { .. }) {
+            builder.on_thread_park(|| std::thread::sleep(RELAY_WAKE_INTERVAL));
+        }
+        let runtime = builder.enable_all().thread_name("standby-disk").build();
         // It lives as long as the process. Dropping it in the caller's runtime would panic.
         let runtime = &*Box::leak(Box::new(
             runtime.context("cannot start the standby runtime")?,
