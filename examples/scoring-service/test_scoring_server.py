@@ -18,16 +18,18 @@ import scoring_server
 from scoring_server import Scorer, messages, read_cases, services, start_server
 
 TIMEOUT_S = 60
-FIXTURE = Path(__file__).parents[2] / "crates/scoring/tests/fixtures/request-v1.bin"
+FIXTURE = Path(__file__).parents[2] / "crates/scoring/tests/fixtures/request-v1-identifiers.bin"
 
 
 @pytest.mark.parametrize(
-    ("levels_by_token", "expected"),
-    [({}, [0, 3, 1]), ({b"\x01" * 16: 4, b"\x03" * 16: 4}, [0, 3, 4])],
+    ("cases", "expected"),
+    [("", [1, 3, 1]), ("case-20,1\ncase-21,2\ncase-30,4\n", [1, 2, 4])],
 )
-def test_scores_the_request_that_a_node_sends(levels_by_token, expected):
+def test_scores_the_request_that_a_node_sends(cases, expected, tmp_path):
+    cases_path = tmp_path / "cases.csv"
+    cases_path.write_text(f"report_id,level\n{cases}")
     request = messages.ScoreBatchRequest.FromString(FIXTURE.read_bytes())
-    server, port = start_server(Scorer(levels_by_token), 0)
+    server, port = start_server(Scorer(cases_path), 0)
     try:
         with grpc.insecure_channel(f"127.0.0.1:{port}") as channel:
             response = services.ScorerStub(channel).ScoreBatch(request, timeout=TIMEOUT_S)
@@ -98,18 +100,13 @@ def test_case_level_reaches_a_peer_verdict(tmp_path):
             sys.executable,
             scoring_server.__file__,
             "--port=0",
-            "--refresh-s=0.2",
             f"--cases={Path(__file__).with_name('cases.csv')}",
-            f"--node-url={reporter['nodes'][0]['url']}",
         ]
-        environment = {**os.environ, "NILHAVEN_TOKEN": reporter["api_token"]}
         server = processes.enter_context(
-            run_process(server_command, env=environment, stdout=subprocess.PIPE, text=True)
+            run_process(server_command, stdout=subprocess.PIPE, text=True)
         )
         address = server.stdout.readline().removeprefix("listening on ").strip()
-        scorer_table = (
-            f'[scorer]\nkind = "grpc"\nurl = "http://{address}"\nresponse_time_ms = 50\n\n'
-        )
+        scorer_table = f'[scorer]\nkind = "grpc"\nurl = "http://{address}"\n\n'
         for node in reporter["nodes"]:
             config_path = Path(node["command"][-1])
             config = re.sub(r"(?ms)^\[scorer[].].*?(?=^\[|\Z)", "", config_path.read_text())

@@ -157,6 +157,14 @@ impl ScorerConfig {
         }
     }
 
+    /// Returns the service's settings, unless the scorer is built in.
+    pub fn get_service(&self) -> Option<&ServiceConfig> {
+        match self {
+            Self::Grpc(service) => Some(service),
+            _ => None,
+        }
+    }
+
     /// Makes each relative file path relative to `directory`.
     pub fn resolve_paths(&mut self, directory: &Path) {
         if let Self::Grpc(service) = self {

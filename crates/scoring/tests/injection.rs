@@ -1,9 +1,6 @@
 //! The injected delay and stall model.
 
-use std::time::Duration;
-
-use nilhaven_scoring::{Scorer, ScorerConfig, ScoringInjection};
-use tokio::time::Instant;
+use nilhaven_scoring::{DelaySampler, ScoringInjection};
 
 fn create_injection(member: u16, node: u8) -> ScoringInjection {
     ScoringInjection {
@@ -76,21 +73,17 @@ fn only_nodes_of_one_member_and_seed_stall_together() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn delays_are_log_normal_plus_the_extra_delay() {
+#[test]
+fn delays_are_log_normal() {
     let injection = ScoringInjection {
         median_ms: 300.0,
         sigma: 0.7,
         ..create_injection(0, 0)
     };
-    let scorer = Scorer::new(&ScorerConfig::default(), Some(injection)).unwrap();
-    scorer.set_extra_delay(Duration::from_secs(1));
-    let mut delays_ms = Vec::new();
-    for _ in 0..10_000 {
-        let started_at = Instant::now();
-        scorer.score_batch(&[], &[], 0).await.unwrap();
-        delays_ms.push(started_at.elapsed().as_millis() - 1000);
-    }
+    let sampler = DelaySampler::new(injection).unwrap();
+    let mut delays_ms: Vec<_> = (0..10_000)
+        .map(|_| sampler.sample_delay().as_millis())
+        .collect();
     delays_ms.sort_unstable();
     // The 84.1st percentile is one sigma above the median: 300 * e^0.7 = 604.
     assert!((290..310).contains(&delays_ms[5000]) && (580..630).contains(&delays_ms[8413]));
@@ -129,12 +122,6 @@ fn invalid_parameters_name_the_key() {
             "scoring.stall_ms",
         ),
     ] {
-        assert_eq!(
-            Scorer::new(&ScorerConfig::default(), Some(injection))
-                .err()
-                .unwrap()
-                .key,
-            key
-        );
+        assert_eq!(DelaySampler::new(injection).err().unwrap().key, key);
     }
 }

@@ -3,73 +3,62 @@
 use std::fs;
 use std::future::{pending, ready};
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
 
 use nilhaven_crypto::Token;
+use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
-use nilhaven_scoring::messages::ScoreBatchRequest;
+use nilhaven_scoring::messages::{Item, ScoreBatchRequest};
 use nilhaven_scoring::testing::{
     Certificate, Code, Identity, ServerTlsConfig, Status, TestService,
 };
-use nilhaven_scoring::{Scorer, ScorerConfig, ScoringError, ServiceConfig};
+use nilhaven_scoring::{ScorerConfig, ScoringError, ServiceClient, ServiceConfig};
 use prost::Message;
 
-const RESPONSE_TIME_MS: u64 = 150;
 const UNIX_MS: u64 = 1_800_000_000_000;
-const TOKENS: [Token; 3] = [Token([1; 16]), Token([2; 16]), Token([3; 16])];
 
-fn create_features() -> [Option<Features>; 3] {
-    [
-        None,
-        Some(Features::from_parts(2, 0b100_0001, 6, 20_830)),
-        Some(Features::from_parts(1, 0b1_0000, 0, 19_000)),
-    ]
-}
-
-fn create_scorer(config: ServiceConfig) -> Scorer {
-    Scorer::new(
-        &ScorerConfig::Grpc(ServiceConfig {
-            response_time_ms: RESPONSE_TIME_MS,
-            ..config
-        }),
-        None,
-    )
-    .unwrap()
-}
-
-/// Scores the test batch, and asserts that no result is released early.
-async fn score_once(scorer: &Scorer) -> Result<Vec<u8>, ScoringError> {
-    let started_at = Instant::now();
-    let result = scorer
-        .score_batch(&TOKENS, &create_features(), UNIX_MS)
-        .await;
-    assert!(started_at.elapsed() >= Duration::from_millis(RESPONSE_TIME_MS));
-    Ok(result?.iter().map(|level| level.value()).collect())
-}
-
-/// Repeats a batch that times out, which a loaded machine can cause.
-async fn score_without_timeout(scorer: &Scorer) -> Result<Vec<u8>, ScoringError> {
-    for _ in 0..100 {
-        match score_once(scorer).await {
-            Err(ScoringError::Timeout { .. }) => {}
-            result => return result,
-        }
+fn create_request() -> ScoreBatchRequest {
+    let features = [
+        Features::from_parts(1, 0b10, 3, 20_000),
+        Features::from_parts(2, 0b100_0001, 6, 20_830),
+        Features::from_parts(1, 0b1_0000, 0, 19_000),
+    ];
+    let create_item = |(number, features): (u8, Features)| {
+        let identifier = normalize(IdentifierType::Device, &format!("d-{number}"), None).unwrap();
+        let report_ids = (0..features.report_count()).map(|index| format!("case-{number}{index}"));
+        Item::new(
+            Token([number; 16]),
+            features,
+            &identifier,
+            report_ids.collect(),
+        )
+    };
+    ScoreBatchRequest {
+        items: (1..).zip(features).map(create_item).collect(),
+        unix_ms: UNIX_MS,
     }
-    panic!("every attempt timed out");
+}
+
+fn create_client(config: ServiceConfig) -> ServiceClient {
+    ServiceClient::new(&config).unwrap()
+}
+
+async fn score_once(client: &ServiceClient) -> Result<Vec<u8>, ScoringError> {
+    let levels = client.score_batch(create_request()).await?;
+    Ok(levels.iter().map(|level| level.value()).collect())
 }
 
 #[tokio::test]
-async fn service_receives_misses_too_and_cannot_hide_a_live_report() {
+async fn service_receives_the_pinned_request_and_cannot_hide_a_live_report() {
     let (sender, requests) = mpsc::channel();
     let service = TestService::start(move |request| {
         sender.send(request).unwrap();
-        ready(Ok(vec![0, 4, 0]))
+        ready(Ok(vec![2, 4, 0]))
     });
-    let scorer = create_scorer(ServiceConfig::new(service.get_url()));
-    assert_eq!(score_without_timeout(&scorer).await, Ok(vec![0, 4, 1]));
+    let client = create_client(ServiceConfig::new(service.get_url()));
+    assert_eq!(score_once(&client).await, Ok(vec![2, 4, 1]));
     assert_eq!(
         requests.recv().unwrap().encode_to_vec(),
-        include_bytes!("fixtures/request-v1.bin")
+        include_bytes!("fixtures/request-v1-identifiers.bin")
     );
 }
 
@@ -77,7 +66,34 @@ async fn service_receives_misses_too_and_cannot_hide_a_live_report() {
 fn version_1_fixture_is_readable() {
     let request =
         ScoreBatchRequest::decode(include_bytes!("fixtures/request-v1.bin").as_slice()).unwrap();
-    assert!(request == ScoreBatchRequest::new(&TOKENS, &create_features(), UNIX_MS));
+    assert_eq!((request.items.len(), request.unix_ms), (3, UNIX_MS));
+    for (item, expected) in request.items.iter().zip(create_request().items).skip(1) {
+        assert!(item.token == expected.token && item.features == expected.features);
+    }
+}
+
+#[tokio::test]
+async fn error_of_the_client_library_keeps_its_cause() {
+    let service = TestService::start(|_| ready(Ok(vec![1; 5 << 20])));
+    let result = score_once(&create_client(ServiceConfig::new(service.get_url()))).await;
+    assert!(
+        matches!(&result, Err(ScoringError::InvalidReply { cause }) if cause.contains("too large")),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn response_time_is_accepted_and_is_not_the_timeout() {
+    let text = "kind = 'grpc'\nurl = 'http://127.0.0.1:50051'\nresponse_time_ms = 15";
+    let config: ScorerConfig = toml::from_str(text).unwrap();
+    config.validate().unwrap();
+    assert!(matches!(
+        config,
+        ScorerConfig::Grpc(ServiceConfig {
+            timeout_ms: 10_000,
+            ..
+        })
+    ));
 }
 
 #[tokio::test]
@@ -100,39 +116,40 @@ async fn invalid_reply_is_an_error() {
         ),
     ] {
         let service = TestService::start(move |_| ready(reply.clone()));
-        let scorer = create_scorer(ServiceConfig::new(service.get_url()));
-        assert_eq!(score_without_timeout(&scorer).await, Err(expected));
+        let client = create_client(ServiceConfig::new(service.get_url()));
+        assert_eq!(score_once(&client).await, Err(expected));
     }
 }
 
 #[tokio::test]
 async fn slow_service_is_an_error() {
     let service = TestService::start(|_| pending());
-    let scorer = create_scorer(ServiceConfig::new(service.get_url()));
+    let client = create_client(ServiceConfig {
+        timeout_ms: 50,
+        ..ServiceConfig::new(service.get_url())
+    });
     assert_eq!(
-        score_once(&scorer).await,
-        Err(ScoringError::Timeout {
-            response_time_ms: RESPONSE_TIME_MS
-        })
+        score_once(&client).await,
+        Err(ScoringError::Timeout { timeout_ms: 50 })
     );
 }
 
 #[tokio::test]
 async fn stopped_service_is_an_error_until_it_restarts() {
-    let service = TestService::start(|_| ready(Ok(vec![0, 2, 2])));
+    let service = TestService::start(|_| ready(Ok(vec![1, 2, 2])));
     let port = service.get_port();
-    let scorer = create_scorer(ServiceConfig::new(service.get_url()));
-    assert_eq!(score_without_timeout(&scorer).await, Ok(vec![0, 2, 2]));
+    let client = create_client(ServiceConfig::new(service.get_url()));
+    assert_eq!(score_once(&client).await, Ok(vec![1, 2, 2]));
     drop(service);
     for _ in 0..2 {
-        let result = score_without_timeout(&scorer).await;
+        let result = score_once(&client).await;
         assert!(
             matches!(result, Err(ScoringError::Unreachable { .. })),
             "{result:?}"
         );
     }
-    let _service = TestService::start_with(port, None, |_| ready(Ok(vec![0, 3, 3])));
-    assert_eq!(score_without_timeout(&scorer).await, Ok(vec![0, 3, 3]));
+    let _service = TestService::start_with(port, None, |_| ready(Ok(vec![1, 3, 3])));
+    assert_eq!(score_once(&client).await, Ok(vec![1, 3, 3]));
 }
 
 #[tokio::test]
@@ -148,36 +165,35 @@ async fn mutual_tls_authenticates_both_sides() {
     let tls = ServerTlsConfig::new()
         .identity(Identity::from_pem(server.0, server.1))
         .client_ca_root(Certificate::from_pem(client.0));
-    let service = TestService::start_with(0, Some(tls), |_| ready(Ok(vec![0, 2, 3])));
-    let create_tls_scorer = |ca_name: &str, client_name: &str| {
+    let service = TestService::start_with(0, Some(tls), |_| ready(Ok(vec![1, 2, 3])));
+    let create_tls_client = |ca_name: &str, client_name: &str| {
         let mut config = ScorerConfig::Grpc(ServiceConfig {
-            response_time_ms: RESPONSE_TIME_MS,
             ca_certificate: Some(format!("{ca_name}.pem").into()),
             client_certificate: Some(format!("{client_name}.pem").into()),
             client_private_key: Some(format!("{client_name}.key").into()),
-            url: format!("https://127.0.0.1:{}", service.get_port()),
+            ..ServiceConfig::new(format!("https://127.0.0.1:{}", service.get_port()))
         });
         config.resolve_paths(directory.path());
-        Scorer::new(&config, None)
+        ServiceClient::new(config.get_service().unwrap())
     };
     assert_eq!(
-        score_without_timeout(&create_tls_scorer("server", "client").unwrap()).await,
-        Ok(vec![0, 2, 3])
+        score_once(&create_tls_client("server", "client").unwrap()).await,
+        Ok(vec![1, 2, 3])
     );
     for (ca_name, client_name) in [("client", "client"), ("server", "server")] {
         assert!(
-            score_without_timeout(&create_tls_scorer(ca_name, client_name).unwrap())
+            score_once(&create_tls_client(ca_name, client_name).unwrap())
                 .await
                 .is_err()
         );
     }
     assert_eq!(
-        create_tls_scorer("absent", "client").err().unwrap().key,
+        create_tls_client("absent", "client").err().unwrap().key,
         "scorer.ca_certificate"
     );
     fs::write(directory.path().join("client.key"), "not PEM").unwrap();
     assert_eq!(
-        create_tls_scorer("server", "client").err().unwrap().key,
+        create_tls_client("server", "client").err().unwrap().key,
         "scorer.client_private_key"
     );
 }
@@ -201,8 +217,8 @@ fn invalid_settings_name_the_key() {
         assert_eq!(validate_config(ServiceConfig::new(url)), expected, "{url}");
     }
     let config = ServiceConfig {
-        response_time_ms: 0,
+        timeout_ms: 0,
         ..ServiceConfig::new("http://localhost:50051")
     };
-    assert_eq!(validate_config(config), Err("scorer.response_time_ms"));
+    assert_eq!(validate_config(config), Err("scorer.timeout_ms"));
 }

@@ -12,9 +12,8 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use crate::ScorerConfigError;
 use crate::config::check_value;
 
-const DEFAULT_RESPONSE_TIME_MS: u64 = 15;
-/// A later answer cannot be part of a verdict within 200 ms, except on a network with no delay.
-const MAX_RESPONSE_TIME_MS: u64 = 150;
+const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+const MAX_TIMEOUT_MS: u64 = 600_000;
 /// Limit on connecting, and on a connection's silence before it is probed and then replaced.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -24,9 +23,15 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ServiceConfig {
     /// `http://` with a loopback host, or `https://`.
     pub url: String,
-    /// Every result is released this long after the request, and a later reply is an error.
-    #[serde(default = "get_default_response_time_ms")]
-    pub response_time_ms: u64,
+    /// A call that takes longer is cancelled and repeated.
+    #[serde(default = "get_default_timeout_ms")]
+    pub timeout_ms: u64,
+    /// Time between the starts of two sweeps. By default it grows with the number of identifiers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sweep_interval_s: Option<u32>,
+    /// Has no effect, because no query waits for the service. Existing files may contain it.
+    #[serde(default, skip_serializing)]
+    pub response_time_ms: Option<u64>,
     /// PEM file of the authority that issued the service's certificate. Required for `https://`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_certificate: Option<PathBuf>,
@@ -38,8 +43,8 @@ pub struct ServiceConfig {
     pub client_private_key: Option<PathBuf>,
 }
 
-fn get_default_response_time_ms() -> u64 {
-    DEFAULT_RESPONSE_TIME_MS
+fn get_default_timeout_ms() -> u64 {
+    DEFAULT_TIMEOUT_MS
 }
 
 impl ServiceConfig {
@@ -47,7 +52,9 @@ impl ServiceConfig {
     pub fn new(url: impl Into<String>) -> Self {
         Self {
             url: url.into(),
-            response_time_ms: DEFAULT_RESPONSE_TIME_MS,
+            timeout_ms: DEFAULT_TIMEOUT_MS,
+            sweep_interval_s: None,
+            response_time_ms: None,
             ca_certificate: None,
             client_certificate: None,
             client_private_key: None,
@@ -92,9 +99,14 @@ impl ServiceConfig {
             "set both client_certificate and client_private_key, or neither",
         )?;
         check_value(
-            (1..=MAX_RESPONSE_TIME_MS).contains(&self.response_time_ms),
-            "scorer.response_time_ms",
-            &format!("expected 1 to {MAX_RESPONSE_TIME_MS}"),
+            (1..=MAX_TIMEOUT_MS).contains(&self.timeout_ms),
+            "scorer.timeout_ms",
+            &format!("expected 1 to {MAX_TIMEOUT_MS}"),
+        )?;
+        check_value(
+            self.sweep_interval_s != Some(0),
+            "scorer.sweep_interval_s",
+            "expected at least 1",
         )?;
         Ok(Endpoint::from(uri)
             .connect_timeout(CONNECTION_TIMEOUT)

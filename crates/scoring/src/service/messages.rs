@@ -1,20 +1,23 @@
 //! The messages of `proto/scoring.proto`, written out so that the build needs no `protoc`. The
-//! fixture `request-v1.bin` is decoded by both this module's tests and the Python example's.
+//! fixtures `request-v1*.bin` are decoded by both this module's tests and the Python example's.
 
 use nilhaven_crypto::Token;
+use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_index::CATEGORY_COUNT;
 
 /// The gRPC path of the service's only method.
 pub const SCORE_BATCH_PATH: &str = "/nilhaven.scoring.v1.Scorer/ScoreBatch";
+/// Most report IDs in one [`Item`].
+pub const MAX_REPORT_IDS: usize = 1000;
 
 /// One batch to score.
 #[derive(Clone, PartialEq, prost::Message)]
 #[prost(skip_debug)]
 pub struct ScoreBatchRequest {
-    /// Every token of the batch.
+    /// Identifiers with live reports.
     #[prost(message, repeated, tag = "1")]
     pub items: Vec<Item>,
-    /// The batch's timestamp.
+    /// The aggregators' median clock.
     #[prost(uint64, tag = "2")]
     pub unix_ms: u64,
 }
@@ -26,9 +29,18 @@ pub struct Item {
     /// The 16 bytes of the token.
     #[prost(bytes = "vec", tag = "1")]
     pub token: Vec<u8>,
-    /// `None` if the member has no live report on the token.
+    /// A node always sets it.
     #[prost(message, optional, tag = "2")]
     pub features: Option<Features>,
+    /// The identifier's type, as in the HTTP API.
+    #[prost(string, tag = "3")]
+    pub identifier_type: String,
+    /// The identifier's normalized value.
+    #[prost(string, tag = "4")]
+    pub identifier_value: String,
+    /// The IDs of the live reports on the identifier, in byte order; at most [`MAX_REPORT_IDS`].
+    #[prost(string, repeated, tag = "5")]
+    pub report_ids: Vec<String>,
 }
 
 /// The wire form of [`nilhaven_index::Features`].
@@ -58,20 +70,20 @@ pub struct ScoreBatchResponse {
     pub levels: Vec<u32>,
 }
 
-impl ScoreBatchRequest {
-    /// Pairs `tokens[i]` with `features[i]`.
+impl Item {
+    /// Describes one reported identifier.
     pub fn new(
-        tokens: &[Token],
-        features: &[Option<nilhaven_index::Features>],
-        unix_ms: u64,
+        token: Token,
+        features: nilhaven_index::Features,
+        identifier: &NormalizedIdentifier,
+        report_ids: Vec<String>,
     ) -> Self {
-        let items = tokens.iter().zip(features).map(|(token, features)| Item {
-            token: token.0.to_vec(),
-            features: features.map(Features::from),
-        });
         Self {
-            items: items.collect(),
-            unix_ms,
+            token: token.0.to_vec(),
+            features: Some(features.into()),
+            identifier_type: identifier.identifier_type().as_str().to_owned(),
+            identifier_value: identifier.value().to_owned(),
+            report_ids,
         }
     }
 }

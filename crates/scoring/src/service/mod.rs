@@ -4,34 +4,31 @@ mod config;
 pub mod messages;
 
 use std::error::Error;
-use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
+use http::HeaderMap;
 use http::uri::PathAndQuery;
-use nilhaven_crypto::Token;
-use nilhaven_index::Features;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use http_body_util::BodyExt;
+use tonic::body::Body;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 
 pub use self::config::ServiceConfig;
 use self::messages::{SCORE_BATCH_PATH, ScoreBatchRequest, ScoreBatchResponse};
 use crate::{Level, ScorerConfigError};
 
-/// Least time between two log lines about a failing service.
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Failure to score a batch. The caller must not answer that batch, so that the member is left
-/// out of the responder set instead of being counted as level 0.
+/// Failure to score a batch. Its identifiers keep their levels.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScoringError {
     /// The service did not reply in time.
-    #[error("the scoring service did not reply within response_time_ms = {response_time_ms}")]
+    #[error("the scoring service did not reply within timeout_ms = {timeout_ms}")]
     Timeout {
         /// The configured limit.
-        response_time_ms: u64,
+        timeout_ms: u64,
     },
     /// The connection failed.
     #[error("the scoring service is unreachable: {cause}")]
@@ -39,7 +36,13 @@ pub enum ScoringError {
         /// The transport's error.
         cause: String,
     },
-    /// The service returned an error. Its message is dropped, because it may quote a token.
+    /// The reply is not a gRPC response with a `ScoreBatchResponse`.
+    #[error("the scoring service sent an invalid reply: {cause}")]
+    InvalidReply {
+        /// The client library's error.
+        cause: String,
+    },
+    /// The service returned an error. Its message is dropped, because it may quote an identifier.
     #[error("the scoring service returned gRPC status {code:?}")]
     Rejected {
         /// The status code.
@@ -60,70 +63,58 @@ pub enum ScoringError {
 
 impl From<Status> for ScoringError {
     fn from(status: Status) -> Self {
-        // Only a status that the client library created has a source.
-        match status.source() {
-            Some(source) => Self::Unreachable {
+        // After `remove_status_text`, only the client library's own errors have a message.
+        match (status.source(), status.message()) {
+            (Some(source), _) => Self::Unreachable {
                 cause: describe_error_chain(source),
             },
-            None => Self::Rejected {
+            (None, "") => Self::Rejected {
                 code: status.code(),
+            },
+            (None, cause) => Self::InvalidReply {
+                cause: cause.to_owned(),
             },
         }
     }
 }
 
-pub(crate) struct ServiceScorer {
+/// A connection to a member's own scoring service.
+pub struct ServiceClient {
     endpoint: Endpoint,
     /// Created by the first batch, because it needs a runtime. It reconnects by itself.
     channel: OnceLock<Channel>,
-    last_warning_at: Mutex<Option<Instant>>,
-    response_time_ms: u64,
+    timeout_ms: u64,
 }
 
-impl ServiceScorer {
+impl ServiceClient {
+    /// Validates `config` and reads any TLS files. Does not connect.
     pub fn new(config: &ServiceConfig) -> Result<Self, ScorerConfigError> {
+        metrics::counter!("nilhaven_scoring_service_errors_total").increment(0);
         Ok(Self {
             endpoint: config.load_endpoint()?,
             channel: OnceLock::new(),
-            last_warning_at: Mutex::default(),
-            response_time_ms: config.response_time_ms,
+            timeout_ms: config.timeout_ms,
         })
     }
 
-    /// Returns `response_time_ms` after the call, whatever the result, so that the time that the
-    /// service spends on matches is not observable.
+    /// Returns a level from 1 to 4 for each item of `request`.
     pub async fn score_batch(
         &self,
-        tokens: &[Token],
-        features: &[Option<Features>],
-        unix_ms: u64,
+        request: ScoreBatchRequest,
     ) -> Result<Vec<Level>, ScoringError> {
-        let started_at = Instant::now();
-        let release_at = started_at + Duration::from_millis(self.response_time_ms);
-        let request = ScoreBatchRequest::new(tokens, features, unix_ms);
-        let result = match timeout_at(release_at, self.send_request(request)).await {
-            Ok(response) => {
-                response.and_then(|response| convert_levels(&response.levels, features))
-            }
-            Err(_) => Err(ScoringError::Timeout {
-                response_time_ms: self.response_time_ms,
-            }),
-        };
+        let (started_at, item_count) = (Instant::now(), request.items.len());
+        let timeout_ms = self.timeout_ms;
+        let result = tokio::time::timeout(
+            Duration::from_millis(timeout_ms),
+            self.send_request(request),
+        )
+        .await
+        .unwrap_or(Err(ScoringError::Timeout { timeout_ms }))
+        .and_then(|response| convert_levels(&response.levels, item_count));
         metrics::histogram!("nilhaven_scoring_service_seconds").record(started_at.elapsed());
-        if let Err(error) = &result {
-            self.report_error(error);
-        }
-        sleep_until(release_at).await;
+        metrics::counter!("nilhaven_scoring_service_errors_total")
+            .increment(result.is_err().into());
         result
-    }
-
-    fn report_error(&self, error: &ScoringError) {
-        metrics::counter!("nilhaven_scoring_service_errors_total").increment(1);
-        let mut last_warning_at = self.last_warning_at.lock().expect("logging does not panic");
-        if last_warning_at.is_none_or(|instant| instant.elapsed() >= WARNING_INTERVAL) {
-            *last_warning_at = Some(Instant::now());
-            tracing::warn!(%error, "cannot score a batch");
-        }
     }
 
     /// No `grpc-timeout` is sent: the client library would enforce it too, and report it as a
@@ -132,11 +123,8 @@ impl ServiceScorer {
         &self,
         request: ScoreBatchRequest,
     ) -> Result<ScoreBatchResponse, ScoringError> {
-        let mut client = Grpc::new(
-            self.channel
-                .get_or_init(|| self.endpoint.connect_lazy())
-                .clone(),
-        );
+        let channel = self.channel.get_or_init(|| self.endpoint.connect_lazy());
+        let mut client = Grpc::new(channel.clone().map_response(remove_status_text));
         client
             .ready()
             .await
@@ -151,26 +139,39 @@ impl ServiceScorer {
     }
 }
 
+/// Removes the service's error message and details from the headers and the trailers.
+fn remove_status_text(mut response: http::Response<Body>) -> http::Response<Body> {
+    fn remove_from(headers: &mut HeaderMap) {
+        headers.remove("grpc-message");
+        headers.remove("grpc-status-details-bin");
+    }
+    remove_from(response.headers_mut());
+    response.map(|body| {
+        Body::new(body.map_frame(|mut frame| {
+            if let Some(trailers) = frame.trailers_mut() {
+                remove_from(trailers);
+            }
+            frame
+        }))
+    })
+}
+
 /// Validates a reply. A live report gives at least level 1, so an acknowledged report shows in
 /// verdicts even while the service does not know of it.
-fn convert_levels(
-    levels: &[u32],
-    features: &[Option<Features>],
-) -> Result<Vec<Level>, ScoringError> {
-    if levels.len() != features.len() {
+fn convert_levels(levels: &[u32], item_count: usize) -> Result<Vec<Level>, ScoringError> {
+    if levels.len() != item_count {
         return Err(ScoringError::WrongLevelCount {
             level_count: levels.len(),
-            item_count: features.len(),
+            item_count,
         });
     }
-    let convert_level = |(level, features): (&u32, &Option<Features>)| {
-        let level = u8::try_from(*level)
+    let convert_level = |&level: &u32| {
+        u8::try_from(level.max(1))
             .ok()
             .and_then(Level::new)
-            .ok_or(ScoringError::LevelOutOfRange)?;
-        Ok(level.max(Level(features.is_some().into())))
+            .ok_or(ScoringError::LevelOutOfRange)
     };
-    levels.iter().zip(features).map(convert_level).collect()
+    levels.iter().map(convert_level).collect()
 }
 
 /// Joins the messages of `error` and its sources. The outermost is often only "transport error".

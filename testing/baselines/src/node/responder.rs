@@ -12,7 +12,7 @@ use nilhaven_config::MemberConfig;
 use nilhaven_crypto::Token;
 use nilhaven_index::Index;
 use nilhaven_manifest::MemberId;
-use nilhaven_scoring::Scorer;
+use nilhaven_scoring::{BuiltInScorer, DelaySampler, convert_to_unix_day};
 use nilhaven_transport::Organization;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -32,7 +32,8 @@ const TIMER_OVERSHOOT: Duration = Duration::from_millis(1);
 
 pub struct Responder {
     index: Index,
-    scorer: Scorer,
+    scorer: BuiltInScorer,
+    delay_sampler: Option<DelaySampler>,
     reference_unix_ms: u64,
     /// By the caller's member ID.
     round_trips: Vec<Duration>,
@@ -60,7 +61,12 @@ impl Responder {
             .context("the configuration has no [injection] table")?;
         Ok(Self {
             index: Index::open(&config.data_dir)?,
-            scorer: Scorer::new(&config.scorer, injection.scoring.clone())?,
+            scorer: BuiltInScorer::new(&config.scorer)?,
+            delay_sampler: injection
+                .scoring
+                .clone()
+                .map(DelaySampler::new)
+                .transpose()?,
             reference_unix_ms: topology.reference_unix_ms,
             round_trips: (0..topology.addresses.len() as u16)
                 .map(|member| get_round_trip(config, MemberId(member)))
@@ -153,11 +159,13 @@ impl Responder {
             .collect();
         let mut features = vec![None; tokens.len()];
         self.index.lookup_all(&tokens, &mut features);
+        let delay = self.delay_sampler.as_ref().map(DelaySampler::sample_delay);
+        if let Some(delay) = delay.filter(|delay| *delay > TIMER_OVERSHOOT / 2) {
+            tokio::time::sleep(delay.saturating_sub(TIMER_OVERSHOOT)).await;
+        }
         let levels = self
             .scorer
-            .score_batch(&tokens, &features, self.reference_unix_ms)
-            .await
-            .map_err(|error| Status::unavailable(error.to_string()))?;
+            .score_all(&features, convert_to_unix_day(self.reference_unix_ms));
         Ok(ScoreResponse {
             sequence: request.sequence,
             levels: levels.into_iter().map(|level| level.value()).collect(),
