@@ -106,7 +106,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The scoring service fails, which can leave this member and its cohort out of verdicts
+          summary: The scoring service fails, so levels are outdated and new identifiers have level 1
 
       - alert: NilhavenTooFewReplicas
         expr: max(nilhaven_replica_connected_nodes) < 3

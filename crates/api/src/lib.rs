@@ -11,6 +11,7 @@ pub mod limits;
 mod problem;
 mod query;
 mod report;
+mod rescoring;
 mod status;
 mod token;
 
@@ -32,6 +33,7 @@ pub use report::{
     ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest, ReportState, UnknownCategory,
     ValidReport, validate_report_id,
 };
+pub use rescoring::{RescoringReceipt, RescoringRequest};
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,

@@ -137,6 +137,18 @@ pub struct StoreState {
     pub compacted_index: u64,
     /// Number of distinct identifiers in the index.
     pub identifier_count: u64,
+    /// Whether the member's replicated scorer differs from this node's `[scorer]` table.
+    #[serde(default)]
+    pub scorer_overridden: bool,
+    /// Identifiers whose reports have changed since the scoring service last scored them.
+    #[serde(default)]
+    pub unscored_count: u64,
+    /// Every identifier has been scored at or after this log index.
+    #[serde(default)]
+    pub rescored_index: u64,
+    /// Why the node's latest attempt to update levels from its scoring service failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scoring_error: Option<String>,
 }
 
 /// One member, as an aggregator sees it.

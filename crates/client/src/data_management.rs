@@ -1,8 +1,9 @@
-//! The calls for searching, erasure and API tokens.
+//! The calls for searching, erasure, rescoring and API tokens.
 
 use nilhaven_api::{
     CompactionReceipt, CompactionRequest, CreatedToken, PurgeRequest, PurgeResponse, ReportPage,
-    ReportSearchRequest, Scope, TokenInfo, TokenList, TokenRequest, TokenSecret, parse_token_name,
+    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TokenInfo, TokenList,
+    TokenRequest, TokenSecret, parse_token_name,
 };
 use reqwest::Method;
 
@@ -28,6 +29,12 @@ impl Client {
     /// Asks every node of the member to remove erased content from its files now.
     pub async fn request_compaction(&self) -> Result<CompactionReceipt, ClientError> {
         self.execute(Request::new(Method::POST, "v1/compactions").with_json(&CompactionRequest {}))
+            .await
+    }
+
+    /// Has the member's scoring service score every reported identifier again.
+    pub async fn request_rescoring(&self) -> Result<RescoringReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/rescorings").with_json(&RescoringRequest {}))
             .await
     }
 

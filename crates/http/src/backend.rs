@@ -156,6 +156,11 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
+    /// Durably requests a sweep by the member's scoring service. Returns the log index.
+    fn request_rescoring(&self) -> impl Future<Output = Result<u64, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Durably creates the token with which `secret` identifies `holder`.
     fn create_token(
         &self,

@@ -13,6 +13,7 @@
 //! | `failover` | repetitions | election time, the oldest lease on the other nodes, and a group restart |
 //! | `one-way` | repetitions | the same, when the leader can still send |
 //! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
+//! | `levels` | tokens | level lookups with cold caches, for misses and matches, and a shard scan |
 //! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
 
 #[allow(dead_code)]
@@ -23,8 +24,10 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use harness::{Group, create_report, create_reports, look_up, save_with_retries, wait_until};
-use nilhaven_store::{SaveOutcome, Store, StoredReport, build_initial_state};
+use harness::{
+    Group, create_report, create_reports, create_token, look_up, save_with_retries, wait_until,
+};
+use nilhaven_store::{BUCKET_COUNT, Filler, SaveOutcome, Store, StoredReport, build_initial_state};
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
@@ -51,9 +54,10 @@ async fn main() {
         Some("failover") => measure_failover(get_size(10), true).await,
         Some("one-way") => measure_failover(get_size(10), false).await,
         Some("recovery") => measure_recovery(get_size(50_000_000)).await,
+        Some("levels") => measure_levels(get_size(3_300_000)).await,
         Some("build") => measure_build(get_size(20_000_000)),
         _ => eprintln!(
-            "usage: measure_store idle|steady|memory|writes|burst|import|failover|one-way|recovery|build [SIZE]"
+            "usage: measure_store idle|steady|memory|writes|burst|import|failover|one-way|recovery|levels|build [SIZE]"
         ),
     }
 }
@@ -405,6 +409,48 @@ async fn measure_recovery(identifier_count: u64) {
             "empty disk: {is_empty}; serving after {duration:.1?}; {stale_count} stale lookups on the others"
         );
     }
+}
+
+async fn measure_levels(token_count: u64) {
+    const REPORT_COUNT: u64 = 100_000;
+    let mut group = Group::new(1);
+    let filler = Filler {
+        seed: 1,
+        count: token_count,
+    };
+    build_initial_state(
+        &[group.get_data_directory(0)],
+        create_reports(0..REPORT_COUNT),
+        Some(filler),
+    )
+    .unwrap();
+    group.start_all().await;
+    let store = group.get_store(0);
+    let eviction_buffer = vec![1u8; 32 << 20];
+    for batch_size in [20, 250, 1000] {
+        let mut durations = [Vec::new(), Vec::new()];
+        for is_match in (0..600).map(|round| round % 2) {
+            let offset = (1 - is_match) * REPORT_COUNT;
+            std::hint::black_box(eviction_buffer.iter().step_by(64).max());
+            let tokens: Vec<_> = (0..batch_size)
+                .map(|_| create_token(offset + rand::random_range(0..REPORT_COUNT)))
+                .collect();
+            let mut levels = vec![u8::MAX; tokens.len()];
+            let started_at = Instant::now();
+            store.look_up_levels(&tokens, &mut levels).unwrap();
+            durations[is_match as usize].push(started_at.elapsed() / batch_size);
+            assert!(levels.iter().all(|&level| u64::from(level) == is_match));
+        }
+        let [misses, matches] = durations.map(describe_latencies);
+        println!("batches of {batch_size}, per miss: {misses}; per match: {matches}");
+    }
+    let scan = store.begin_shard(0..BUCKET_COUNT / 4).await.unwrap();
+    let started_at = Instant::now();
+    let level_count = scan.read_levels().unwrap().len();
+    println!(
+        "scanned {level_count} levels in {:.1?}",
+        started_at.elapsed()
+    );
 }
 
 fn measure_build(identifier_count: u64) {

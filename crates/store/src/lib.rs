@@ -24,6 +24,7 @@ mod raft_types;
 mod recovery;
 mod replica;
 mod report;
+mod rescoring;
 mod retokenization;
 mod scorer_agreement;
 mod status;

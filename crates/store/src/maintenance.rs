@@ -142,6 +142,7 @@ fn publish_metrics(node: &Node) {
     metrics::gauge!("nilhaven_store_leader").set(u8::from(status.leader == Some(node.number)));
     metrics::gauge!("nilhaven_store_connected_peers").set(status.connected_peers.len() as f64);
     metrics::gauge!("nilhaven_store_live_reports").set(status.live_report_count as f64);
+    metrics::gauge!("nilhaven_scoring_unscored_identifiers").set(status.unscored_count as f64);
     metrics::gauge!("nilhaven_store_tokens").set(status.token_count as f64);
     metrics::gauge!("nilhaven_store_index_bytes").set(status.index_memory_bytes as f64);
 }

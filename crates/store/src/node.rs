@@ -20,6 +20,7 @@ use crate::publishing::WriteGate;
 use crate::raft_types::{LogPosition, RaftId};
 use crate::recovery::rules;
 use crate::replica::Replica;
+use crate::rescoring::ScoringService;
 use crate::status::{Role, StoreStatus};
 use crate::storage::directory::DataDirectory;
 use crate::supervisor::Control;
@@ -44,6 +45,7 @@ pub(crate) struct Node {
     pub renewal_failures: Notify,
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,
+    pub scoring_service: Option<ScoringService>,
     pub write_gate: RwLock<Option<WriteGate>>,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
@@ -165,6 +167,21 @@ impl Node {
                 .map_or(0, |vote| rules::get_generation(vote.leader_id.term)),
             applied_index: current.progress.applied.map(|log_id| log_id.index),
             compacted_index: current.state.get_compacted_index(),
+            is_scorer_overridden: current
+                .progress
+                .scorer
+                .as_ref()
+                .is_some_and(|scorer| *scorer != self.scorer),
+            unscored_count: if current.progress.uses_service() {
+                current.progress.service.unscored_count
+            } else {
+                0
+            },
+            rescored_index: current.progress.service.rescored_index,
+            scoring_error: self
+                .scoring_service
+                .as_ref()
+                .and_then(|service| service.error.lock().clone()),
             live_report_count: current.progress.live_report_count,
             token_count: current.state.index.len() as u64,
             index_memory_bytes: current.state.index.memory_bytes() as u64,

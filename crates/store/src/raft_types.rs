@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::api_tokens::table::TokenChange;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport};
 use crate::storage::machine::StateMachine;
+use crate::storage::service_levels::ServiceReply;
 use crate::storage::shards::{BuildId, ShardLabel};
 
 openraft::declare_raft_types!(
@@ -135,6 +136,8 @@ pub(crate) enum Operation {
     BeginShard { id: BuildId, buckets: Range<u16> },
     CommitShard { id: BuildId, label: ShardLabel },
     DiscardShards,
+    RequestSweep,
+    ApplyServiceReply(ServiceReply),
     Retokenize(StoredReport),
     SetNormalizationVersion(u16),
     Compact,
@@ -156,6 +159,9 @@ impl Operation {
 pub(crate) enum Outcome {
     Save(SaveOutcome),
     Retract(RetractOutcome),
+    RequestSweep {
+        log_index: u64,
+    },
     /// Whether any other operation is in effect.
     Applied(bool),
     Compact {

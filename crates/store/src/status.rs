@@ -38,6 +38,14 @@ pub struct StoreStatus {
     pub compacted_index: u64,
     /// Time since the node last confirmed that it was up to date.
     pub lease_age_ms: Option<u64>,
+    /// Whether the replicated scorer differs from this node's `[scorer]` table.
+    pub is_scorer_overridden: bool,
+    /// Identifiers whose reports have changed since the scoring service last scored them.
+    pub unscored_count: u64,
+    /// Every identifier has been scored at or after this log index.
+    pub rescored_index: u64,
+    /// Why this node's latest attempt to update levels from its scoring service failed.
+    pub scoring_error: Option<String>,
     /// Reports that count.
     pub live_report_count: u64,
     /// Tokens in the index.

@@ -31,6 +31,7 @@ use crate::report::{
     MAX_REPORT_ID_BYTES, ReportRecord, RetractOutcome, SaveOutcome, StoredReport,
     validate_report_id,
 };
+use crate::rescoring::ScoringService;
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::state::State;
@@ -101,6 +102,11 @@ impl Store {
             .chain([number])
             .collect();
         let scorer = ScorerSettings::new(&config.scorer)?;
+        let scoring_service = config
+            .scorer
+            .get_service()
+            .map(ScoringService::new)
+            .transpose()?;
         let options = config.options.clone();
 
         let runtime = runtime::Builder::new_current_thread()
@@ -129,6 +135,7 @@ impl Store {
             api_tokens: TokenCache::default(),
             renewal_failures: Notify::new(),
             scorer,
+            scoring_service,
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
             unix_clock: RwLock::new(Arc::new(read_system_clock)),

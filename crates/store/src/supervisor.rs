@@ -19,6 +19,7 @@ use crate::recovery::admission::join_group;
 use crate::recovery::coordinator::STEP_TIMEOUT;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
+use crate::rescoring::run_rescoring;
 use crate::scorer_agreement::run_scorer_agreement;
 use crate::storage::{DiskExecutor, Failure, Storage};
 
@@ -111,6 +112,7 @@ async fn run_until_freeze(
             join_group(node, replica),
             run_lease_renewal(node, replica),
             run_maintenance(node, replica),
+            run_rescoring(node, replica),
             run_scorer_agreement(node, replica),
             run_compactions(node, replica),
             follow_stored_tokens(node, replica),

@@ -38,6 +38,18 @@ pub(super) fn build_paths() -> Value {
         "CompactionReceipt",
     )
     .with_problems(&[NotSaved]);
+    let rescore = Operation::new(
+        "requestRescoring",
+        "Have the scoring service score every reported identifier again",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("RescoringRequest")
+    .with_json(
+        202,
+        "Requested; levels change in the background.",
+        "RescoringReceipt",
+    )
+    .with_problems(&[NotSaved]);
     let create_token = Operation::new("createToken", "Create a named API token")
         .with_scope(Scope::Admin)
         .with_body("TokenRequest")
@@ -59,6 +71,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/report-searches": {"post": search.build()},
         "/v1/report-purges": {"post": purge.build()},
         "/v1/compactions": {"post": compact.build()},
+        "/v1/rescorings": {"post": rescore.build()},
         "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
         "/v1/tokens/{name}": {
             "parameters": [{
@@ -90,6 +103,9 @@ pub(super) fn build_schemas() -> Value {
     let compaction = json!({
         "log_index": describe_count("A node has finished once its `store.compacted_index` reaches this."),
     });
+    let rescoring = json!({
+        "log_index": describe_count("It is complete once `store.rescored_index` reaches this."),
+    });
     let name = reference_schema("TokenName");
     let scopes = json!({"type": "array", "minItems": 1, "items": describe_enum(&Scope::ALL)});
     let secret = json!({"type": "string", "pattern": TokenSecret::PATTERN});
@@ -102,6 +118,8 @@ pub(super) fn build_schemas() -> Value {
         "PurgeResponse": describe_object(purged, &[]),
         "CompactionRequest": describe_request(json!({}), &[]),
         "CompactionReceipt": describe_object(compaction, &[]),
+        "RescoringRequest": describe_request(json!({}), &[]),
+        "RescoringReceipt": describe_object(rescoring, &[]),
         "TokenName": {
             "type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]*$",
             "maxLength": MAX_TOKEN_NAME_BYTES,

@@ -303,6 +303,10 @@ fn build_status_schemas() -> Value {
         "node_count": describe_count("Nodes of the member."),
         "applied_index": describe_count("Index of the last applied log entry."),
         "compacted_index": describe_count("The files hold nothing erased before this log index."),
+        "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
+        "unscored_count": describe_count("Changed identifiers that await the scoring service."),
+        "rescored_index": describe_count("Every identifier has been scored since this log index."),
+        "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
         "identifier_count": describe_count("Distinct identifiers in the index."),
     });
     let reasons = [&UncoveredReason::ALL.map(Some)[..], &[None]].concat();
@@ -335,7 +339,7 @@ fn build_status_schemas() -> Value {
     json!({
         "Status": describe_object(status, &["store", "coverage", "import_per_s", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
-        "StoreState": describe_object(store, &[]),
+        "StoreState": describe_object(store, &["scoring_error", ]),
         "Coverage": describe_object(coverage, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),

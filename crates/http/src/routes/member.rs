@@ -10,7 +10,7 @@ use super::authorization::Access;
 use super::node::NodeRoutes;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
-use super::{Request, Router, erasure, reject_method, tokens};
+use super::{Request, Router, erasure, reject_method, rescoring, tokens};
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -82,6 +82,10 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 erasure::request_compaction(&*self.backend, caller, request.into_body()).await
             }
+            (&Method::POST, "/v1/rescorings", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                rescoring::request_rescoring(&*self.backend, caller, request.into_body()).await
+            }
             (&Method::POST, "/v1/tokens", _) => {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 tokens::create_token(&*self.backend, caller, request.into_body()).await
@@ -96,7 +100,9 @@ impl<B: MemberBackend> MemberRouter<B> {
                     &self.verdicts.traffic.get_window(Instant::now()),
                 ))
             }
-            (_, "/v1/verdicts" | "/v1/compactions", _) => Ok(reject_method("POST")),
+            (_, "/v1/verdicts" | "/v1/compactions" | "/v1/rescorings", _) => {
+                Ok(reject_method("POST"))
+            }
             (_, "/v1/report-searches" | "/v1/report-purges", _) => Ok(reject_method("POST")),
             (_, "/v1/traffic", _) => Ok(reject_method("GET, HEAD")),
             (_, "/v1/reports" | "/v1/tokens", _) => Ok(reject_method("GET, HEAD, POST")),

@@ -7,6 +7,7 @@ mod erasure;
 mod member;
 mod node;
 mod reports;
+mod rescoring;
 mod tokens;
 mod verdicts;
 

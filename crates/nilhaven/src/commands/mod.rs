@@ -19,6 +19,7 @@ mod query;
 mod refresh;
 mod repair;
 mod report;
+mod rescore;
 mod status;
 mod token;
 
@@ -46,6 +47,8 @@ pub enum Command {
     Report(report::ReportArgs),
     /// Remove retracted and purged reports from the files of a member's nodes now.
     Compact(compact::CompactArgs),
+    /// Have a member's scoring service score every reported identifier again.
+    Rescore(rescore::RescoreArgs),
     /// Create, list or revoke a member's API tokens.
     Token(token::TokenArgs),
     /// Load reports from a CSV or JSON Lines file.
@@ -90,6 +93,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Query(args) => query::run_query(args),
         Command::Report(args) => report::run_report(args),
         Command::Compact(args) => compact::run_compact(args),
+        Command::Rescore(args) => rescore::run_rescore(args),
         Command::Token(args) => token::run_token(args),
         Command::Import(args) => import::run_import(args),
         Command::Export(args) => export::run_export(args),

@@ -180,6 +180,15 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .map(|cause| format!("the latest batch was not scored: {cause}"));
     let coverage_fault = (status.node.coverage.and_then(|coverage| coverage.reason))
         .map(|reason| format!("the member is not covered: {reason}"));
+    let scorer_faults = status.node.store.iter().flat_map(|store| {
+        let mismatch =
+            "its [scorer] table is not in effect, because no majority of the member's nodes has it";
+        store
+            .scoring_error
+            .clone()
+            .into_iter()
+            .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
+    });
     let absent_members = status
         .node
         .members
@@ -196,6 +205,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .iter()
         .cloned()
         .chain(scoring_fault)
+        .chain(scorer_faults)
         .chain(coverage_fault)
         .chain(link_faults)
         .chain(member_faults)

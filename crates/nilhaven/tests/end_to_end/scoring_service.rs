@@ -1,44 +1,27 @@
 //! A member whose own gRPC service computes its levels.
 
-use std::future::pending;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use nilhaven_scoring::testing::TestService;
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, build_command, build_query, wait_until};
+use crate::harness::{TestCluster, build_command, wait_until};
 
-/// A model that gives level 4 to one token, and 0 to all others.
-#[derive(Default)]
-struct Model {
-    confirmed_token: OnceLock<u128>,
-    is_stalled: AtomicBool,
-}
-
-fn start_service(port: u16, model: &Arc<Model>) -> TestService {
-    let model = Arc::clone(model);
+/// Gives `case_level` to the identifiers of report `case-1`, and 2 to all others.
+fn start_service(port: u16, case_level: &Arc<AtomicU32>) -> TestService {
+    let case_level = Arc::clone(case_level);
     TestService::start_with(port, None, move |request| {
-        let model = Arc::clone(&model);
-        async move {
-            if model.is_stalled.load(Ordering::Relaxed) {
-                pending::<()>().await;
+        let levels = request.items.iter().map(|item| {
+            if item.report_ids == ["case-1"] {
+                case_level.load(Ordering::Relaxed)
+            } else {
+                2
             }
-            let tokens = request
-                .items
-                .into_iter()
-                .map(|item| u128::from_be_bytes(item.token.try_into().unwrap()));
-            Ok(tokens
-                .map(|token| {
-                    if model.confirmed_token.get() == Some(&token) {
-                        4
-                    } else {
-                        0
-                    }
-                })
-                .collect())
-        }
+        });
+        ready(Ok(levels.collect()))
     })
 }
 
@@ -50,79 +33,56 @@ fn list_score_sums(verdict: &Value) -> Vec<u64> {
         .collect()
 }
 
-/// Asserts that m02's cohort is absent from every verdict, instead of being counted with level 0.
-fn assert_member_is_left_out(cluster: &TestCluster) {
-    cluster.wait_for_responders("m04-0", &["mule"], 4);
-    for _ in 0..10 {
-        let response = cluster.query_once("m04-0", &build_query(&["mule"]));
-        assert!(
-            response.json["status"] == "not_enough_members" || response.json["responders"] == 4,
-            "{response:?}"
-        );
-    }
-}
-
-/// Returns the output of `nilhaven status` for m02's nodes.
-fn read_member_status(cluster: &TestCluster) -> String {
-    let mut command = build_command(&["status", "--member", "m02", "--dir"]);
+/// Runs a subcommand against m02's nodes, and returns its output.
+fn run_on_member(cluster: &TestCluster, subcommand: &str) -> String {
+    let mut command = build_command(&[subcommand, "--member", "m02", "--dir"]);
     command.arg(&cluster.processes.get_prepared().spec.directory);
     String::from_utf8(command.output().unwrap().stdout).unwrap()
 }
 
 #[test]
-fn service_levels_are_summed_and_a_slow_or_stopped_service_is_left_out() {
-    let model = Arc::new(Model::default());
-    let service = start_service(0, &model);
+fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
+    let case_level = Arc::new(AtomicU32::new(4));
+    let service = start_service(0, &case_level);
     let port = service.get_port();
     let cluster = TestCluster::start_with(|spec| {
-        spec.min_responders = 2;
         spec.scorers[2] = ScorerConfig::Grpc(ServiceConfig {
-            response_time_ms: 50,
+            sweep_interval_s: Some(86_400),
             ..ServiceConfig::new(service.get_url())
         });
     });
-    cluster.save_report("m02-0", "case-1", &["mule"]);
-    cluster.save_report("m02-0", "case-2", &["unknown-to-the-model"]);
-    let record = cluster.send_until_available("m02-1", "GET", "/v1/reports/case-1", "");
-    let token = u128::from_str_radix(record.json["tokens"][0].as_str().unwrap(), 16).unwrap();
-    model.confirmed_token.set(token).unwrap();
-
-    let assert_levels_are_counted = || {
+    let wait_for_sums = |expected: [u64; 2]| {
         wait_until("the service's levels", || {
-            let verdict = cluster.wait_for_responders(
-                "m04-0",
-                &["mule", "unknown-to-the-model", "innocent"],
-                6,
-            );
-            (list_score_sums(&verdict) == [4, 1, 0])
+            let verdict = cluster.wait_for_responders("m04-0", &["mule", "second-mule"], 6);
+            (list_score_sums(&verdict) == expected)
                 .then_some(())
                 .ok_or(verdict)
         });
     };
-    assert_levels_are_counted();
+    let wait_for_fault = |expected: bool| {
+        wait_until("the service's state in m02's status", || {
+            let text = run_on_member(&cluster, "status");
+            (text.contains("the scoring service is unreachable") == expected)
+                .then_some(())
+                .ok_or(text)
+        });
+    };
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    wait_for_sums([4, 0]);
 
-    model.is_stalled.store(true, Ordering::Relaxed);
-    assert_member_is_left_out(&cluster);
-    model.is_stalled.store(false, Ordering::Relaxed);
-    assert_levels_are_counted();
+    case_level.store(3, Ordering::Relaxed);
+    wait_for_sums([4, 0]);
+    assert_eq!(
+        run_on_member(&cluster, "rescore"),
+        "every level is up to date\n"
+    );
+    wait_for_sums([3, 0]);
 
     drop(service);
-    assert_member_is_left_out(&cluster);
-    let fault = "the latest batch was not scored: the scoring service is unreachable";
-    let fault_count = wait_until("the cause in m02's status", || {
-        cluster.query_once("m04-0", &build_query(&["mule"]));
-        let text = read_member_status(&cluster);
-        Some(text.matches(fault).count())
-            .filter(|count| *count > 0)
-            .ok_or(text)
-    });
-    let _service = start_service(port, &model);
-    assert_levels_are_counted();
-    wait_until("a node that no longer reports the cause", || {
-        cluster.query_once("m04-0", &build_query(&["mule"]));
-        let text = read_member_status(&cluster);
-        (text.matches(fault).count() < fault_count)
-            .then_some(())
-            .ok_or(text)
-    });
+    cluster.save_report("m02-0", "case-2", &["second-mule"]);
+    wait_for_sums([3, 1]);
+    wait_for_fault(true);
+    let _service = start_service(port, &case_level);
+    wait_for_sums([3, 2]);
+    wait_for_fault(false);
 }

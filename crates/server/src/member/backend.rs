@@ -55,6 +55,10 @@ impl Node {
             applied_index: status.applied_index.unwrap_or_default(),
             compacted_index: status.compacted_index,
             identifier_count: status.token_count,
+            scorer_overridden: status.is_scorer_overridden,
+            unscored_count: status.unscored_count,
+            rescored_index: status.rescored_index,
+            scoring_error: status.scoring_error,
         }
     }
 }
@@ -231,6 +235,13 @@ impl MemberBackend for Node {
     async fn request_compaction(&self) -> Result<u64, ReportError> {
         self.store
             .request_compaction()
+            .await
+            .map_err(convert_write_error)
+    }
+
+    async fn request_rescoring(&self) -> Result<u64, ReportError> {
+        self.store
+            .request_rescoring()
             .await
             .map_err(convert_write_error)
     }

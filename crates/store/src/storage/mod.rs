@@ -16,6 +16,7 @@ mod retokenization;
 mod rewritable;
 pub(crate) mod schema;
 mod search;
+pub(crate) mod service_levels;
 pub(crate) mod shards;
 pub(crate) mod snapshot;
 pub(crate) mod state;

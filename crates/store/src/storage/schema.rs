@@ -9,6 +9,7 @@
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
 //! | `p` | [`Progress`] |
+//! | `q`, hash of an identifier | the log index of a change that the scoring service has not scored |
 //! | `r`, report ID | [`Record`] |
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
@@ -22,6 +23,7 @@ use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use serde::{Deserialize, Serialize};
 
 use super::expiry::CLOCK_TOLERANCE_MS;
+use super::service_levels::ServiceProgress;
 use crate::codec::create_corruption_error;
 use crate::raft_types::{LogId, LogPosition, StoredMembership};
 use crate::report::{ReportRecord, ReportState, StoredReport};
@@ -32,6 +34,7 @@ pub(super) const API_TOKENS_KEY: &[u8] = b"a";
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
+pub(super) const UNSCORED_PREFIX: u8 = b'q';
 pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(super) const SEARCH_PREFIX: u8 = b's';
 pub(super) const ERASURE_KEY: &[u8] = b"x";
@@ -52,6 +55,7 @@ pub(crate) struct Progress {
     pub unix_day: u32,
     /// `None` until the first leader has replicated one. Lookups fail until then.
     pub scorer: Option<ScorerSettings>,
+    pub service: ServiceProgress,
 }
 
 impl Progress {

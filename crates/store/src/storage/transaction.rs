@@ -116,7 +116,7 @@ impl<'a> Transaction<'a> {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
             Operation::SetScorer(scorer) => {
-                self.set_scorer(scorer);
+                self.set_scorer(scorer, command.unix_time_ms);
                 Ok(Outcome::Applied(true))
             }
             Operation::RaiseEpoch(epoch) => {
@@ -134,6 +134,12 @@ impl<'a> Transaction<'a> {
                 self.pending_rows
                     .insert(NORMALIZATION_KEY.to_vec(), Some(encode(version)));
                 Ok(Outcome::Applied(true))
+            }
+            Operation::RequestSweep => Ok(Outcome::RequestSweep {
+                log_index: self.request_sweep(command.unix_time_ms),
+            }),
+            Operation::ApplyServiceReply(reply) => {
+                self.apply_service_reply(reply).map(Outcome::Applied)
             }
             Operation::DiscardShards => {
                 self.discard_shards();
@@ -158,9 +164,11 @@ impl<'a> Transaction<'a> {
     }
 
     /// Another scorer may change every level, so no shard remains valid.
-    fn set_scorer(&mut self, scorer: &ScorerSettings) {
+    fn set_scorer(&mut self, scorer: &ScorerSettings, unix_time_ms: Option<i64>) {
         if self.progress.scorer.as_ref() != Some(scorer) {
             self.progress.scorer = Some(scorer.clone());
+            // Changes under a built-in scorer leave no unscored row, so earlier reads are void.
+            self.progress.service.reply_index = self.request_sweep(unix_time_ms);
             self.discard_shards();
         }
     }
@@ -224,6 +232,7 @@ impl<'a> Transaction<'a> {
             for token in report.list_distinct_tokens() {
                 self.update_tally(token, &features, is_live)?;
             }
+            self.mark_unscored(report)?;
             self.progress.live_report_count = self
                 .progress
                 .live_report_count
@@ -256,6 +265,17 @@ impl<'a> Transaction<'a> {
             pending.service_level = 0;
         }
         self.track_change(token.to_hash(), [previous_entry, entry]);
+        Ok(())
+    }
+
+    /// Has no effect on a token without a live report.
+    pub(super) fn set_service_level(&mut self, token: Token, level: u8) -> io::Result<()> {
+        let pending = self.load_tally(token)?;
+        if let Some(previous_entry) = pending.to_index_entry() {
+            pending.service_level = level;
+            let entry = pending.to_index_entry();
+            self.track_change(token.to_hash(), [Some(previous_entry), entry]);
+        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use nilhaven_crypto::Token;
 use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
 use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport};
 use nilhaven_transport::certificates::{self, CertifiedKey};
 use nilhaven_transport::{Faults, LinkDelays, Trust};
@@ -57,6 +58,14 @@ pub fn look_up(store: &Store, token_number: u64) -> Option<Option<Features>> {
     store.look_up_features(&create_token(token_number)).ok()
 }
 
+pub fn look_up_level(store: &Store, token_number: u64) -> Option<u8> {
+    let mut levels = [u8::MAX];
+    store
+        .look_up_levels(&[create_token(token_number)], &mut levels)
+        .ok()?;
+    Some(levels[0])
+}
+
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
     while !condition() {
@@ -95,6 +104,8 @@ pub struct Group {
     /// The size in the configuration of nodes that start from now on.
     pub size: usize,
     pub options: StoreOptions,
+    /// The `[scorer]` table of each node.
+    pub scorers: [ScorerConfig; MAX_NODE_COUNT],
     nodes: Vec<Option<(Store, Faults)>>,
     addresses: Vec<SocketAddr>,
     ca: CertifiedKey,
@@ -123,6 +134,7 @@ impl Group {
         Self {
             size,
             options: StoreOptions::default(),
+            scorers: Default::default(),
             nodes: vec![None; MAX_NODE_COUNT],
             addresses: listeners
                 .iter()
@@ -167,7 +179,7 @@ impl Group {
             )
             .unwrap();
         StoreConfig {
-            scorer: Default::default(),
+            scorer: self.scorers[node].clone(),
             local,
             peers: (0..self.size)
                 .map(|peer| (peer as u8, self.addresses[peer].to_string()))
@@ -254,6 +266,18 @@ impl Group {
         wait_until(
             &format!("token {token_number} has {expected} reports"),
             || self.list_running().all(|(_, store)| has_count(store)),
+        )
+        .await;
+    }
+
+    /// Waits until every running node serves `expected` as the level of a token.
+    pub async fn wait_for_level(&self, token_number: u64, expected: u8) {
+        wait_until(
+            &format!("token {token_number} has level {expected}"),
+            || {
+                self.list_running()
+                    .all(|(_, store)| look_up_level(store, token_number) == Some(expected))
+            },
         )
         .await;
     }

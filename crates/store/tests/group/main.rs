@@ -3,6 +3,8 @@
 mod api_tokens;
 mod erasure;
 mod harness;
+mod publishing;
 mod random_faults;
 mod recovery;
 mod reports;
+mod scoring;

@@ -1,0 +1,236 @@
+//! Calls the member's scoring service for changed identifiers and in sweeps, and replicates its levels.
+//!
+//! The leader calls its own instance. A follower takes over while the leader makes no progress.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nilhaven_scoring::messages::ScoreBatchRequest;
+use nilhaven_scoring::{ScorerConfigError, ScoringError, ServiceClient, ServiceConfig};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::error::{StoreError, Unavailability};
+use crate::network::messages::Request;
+use crate::node::Node;
+use crate::raft_types::{LogPosition, Operation, Outcome};
+use crate::replica::Replica;
+use crate::storage::machine::AppliedState;
+use crate::storage::schema::Progress;
+use crate::storage::service_levels::ServiceReply;
+use crate::store::Store;
+
+const MAX_BATCH_SIZE: usize = 1000;
+/// Limits the service to 20,000 identifiers and the log to 20 entries per second.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The default time between sweeps is 1 ms per identifier, within these limits.
+const MIN_SWEEP_INTERVAL_MS: u64 = 60_000;
+const MAX_SWEEP_INTERVAL_MS: u64 = 86_400_000;
+
+/// This node's instance of the member's scoring service.
+pub(crate) struct ScoringService {
+    client: ServiceClient,
+    sweep_interval_s: Option<u32>,
+    /// Why the latest call failed, while identifiers wait for a level.
+    pub error: Mutex<Option<String>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum BatchError {
+    #[error(transparent)]
+    Service(#[from] ScoringError),
+    #[error(transparent)]
+    Store(#[from] Unavailability),
+}
+
+/// The position in the unscored identifiers, or in a sweep.
+struct Cursor {
+    is_sweep: bool,
+    next_hash: u64,
+    /// Halved after a refusal, so that an identifier that the service cannot score is isolated.
+    batch_size: usize,
+}
+
+impl Cursor {
+    fn new(is_sweep: bool) -> Self {
+        Self {
+            is_sweep,
+            next_hash: 0,
+            batch_size: MAX_BATCH_SIZE,
+        }
+    }
+}
+
+impl Store {
+    /// Has the scoring service score every identifier again, with the durability of a save. That
+    /// is complete once [`crate::StoreStatus::rescored_index`] reaches the result.
+    pub async fn request_rescoring(&self) -> Result<u64, StoreError> {
+        match self.write_operation(Operation::RequestSweep).await? {
+            Outcome::RequestSweep { log_index } => Ok(log_index),
+            _ => Err(Unavailability::InvalidMessage.into()),
+        }
+    }
+}
+
+fn has_work(progress: &Progress) -> bool {
+    progress.uses_service()
+        && (progress.service.unscored_count > 0 || progress.service.sweep.is_some())
+}
+
+pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
+    let Some(service) = &node.scoring_service else {
+        return;
+    };
+    let machine = &replica.storage.machine;
+    let mut cursors = [false, true].map(Cursor::new);
+    let mut next_warning_at = Instant::now();
+    let mut wrote_last_reply = false;
+    loop {
+        service.request_sweep_if_due(node, replica).await;
+        if !machine.inspect_progress(has_work) {
+            (*service.error.lock(), wrote_last_reply) = (None, false);
+            let _ = timeout(
+                POLL_INTERVAL,
+                machine.wait_for_state(|current| has_work(&current.progress)),
+            )
+            .await;
+            continue;
+        }
+        if !replica.raft.is_leader() && !wrote_last_reply && !detect_stall(replica).await {
+            continue;
+        }
+        if !node.is_ready() {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
+        // Changes and the sweep alternate, so that neither delays the other by more than a batch.
+        let current = machine.get_current();
+        cursors.reverse();
+        let cursor = &mut cursors[0];
+        match current.progress.service.sweep {
+            Some((_, next_hash)) if cursor.is_sweep => cursor.next_hash = next_hash,
+            _ if !cursor.is_sweep && current.progress.service.unscored_count > 0 => {}
+            _ => continue,
+        }
+        let started_at = Instant::now();
+        let result = service.score_batch(node, replica, current, cursor).await;
+        wrote_last_reply = matches!(result, Ok(true));
+        *service.error.lock() = result.as_ref().err().map(ToString::to_string);
+        if let Err(error) = &result
+            && next_warning_at <= started_at
+        {
+            next_warning_at = started_at + WARNING_INTERVAL;
+            tracing::warn!(%error, "cannot update levels from the scoring service");
+        }
+        sleep_until(started_at + result.map_or(POLL_INTERVAL, |_| BATCH_INTERVAL)).await;
+    }
+}
+
+/// Returns whether no reply is applied within [`TAKEOVER_DELAY`].
+async fn detect_stall(replica: &Replica) -> bool {
+    let machine = &replica.storage.machine;
+    let reply_index = machine.inspect_progress(|progress| progress.service.reply_index);
+    let reply =
+        machine.wait_for_state(|current| current.progress.service.reply_index != reply_index);
+    timeout(TAKEOVER_DELAY, reply).await.is_err()
+}
+
+impl ScoringService {
+    pub(crate) fn new(config: &ServiceConfig) -> Result<Self, ScorerConfigError> {
+        Ok(Self {
+            client: ServiceClient::new(config)?,
+            sweep_interval_s: config.sweep_interval_s,
+            error: Mutex::default(),
+        })
+    }
+
+    async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) {
+        let AppliedState { state, progress } = replica.storage.machine.get_current();
+        let interval_ms = match self.sweep_interval_s {
+            Some(interval_s) => u64::from(interval_s) * 1000,
+            None => (state.index.len() as u64).clamp(MIN_SWEEP_INTERVAL_MS, MAX_SWEEP_INTERVAL_MS),
+        };
+        // The absolute difference keeps a clock that was set back from suspending sweeps.
+        let is_due = node.get_unix_time_ms().is_some_and(|time_ms| {
+            time_ms.abs_diff(progress.service.requested_at_ms) >= interval_ms
+        });
+        if is_due
+            && progress.uses_service()
+            && progress.service.sweep.is_none()
+            && replica.raft.is_leader()
+            && node.is_ready()
+        {
+            // A failure is retried on the next pass.
+            let _ = replica
+                .commit_operation(node, Operation::RequestSweep)
+                .await;
+        }
+    }
+
+    /// Scores the identifiers at `cursor`, and returns whether the reply was applied.
+    async fn score_batch(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        current: AppliedState,
+        cursor: &mut Cursor,
+    ) -> Result<bool, BatchError> {
+        let Cursor {
+            is_sweep,
+            next_hash,
+            batch_size,
+        } = *cursor;
+        let read = move || {
+            current
+                .state
+                .read_scoring_batch(is_sweep, next_hash, batch_size)
+        };
+        let mut batch = replica
+            .storage
+            .disk
+            .run(read)
+            .await
+            .map_err(Unavailability::from)?;
+        cursor.next_hash = batch.last_hash.wrapping_add(1);
+        if !batch.items.is_empty() {
+            let request = ScoreBatchRequest {
+                items: batch.items,
+                unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
+            };
+            let result = self.client.score_batch(request).await;
+            cursor.batch_size = match result {
+                Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
+                Err(ScoringError::Unreachable { .. }) => batch_size,
+                Err(_) => batch.levels.len().div_ceil(2),
+            };
+            let mut new_levels = result?.into_iter().map(|level| level.value());
+            for (_, levels) in &mut batch.levels {
+                levels.retain_mut(|(_, level)| {
+                    new_levels
+                        .next()
+                        .is_some_and(|new_level| std::mem::replace(level, new_level) != new_level)
+                });
+            }
+        }
+        // Outside a sweep, a hash without a new level still has an unscored row to delete.
+        batch
+            .levels
+            .retain(|(_, levels)| !is_sweep || !levels.is_empty());
+        let operation = Operation::ApplyServiceReply(ServiceReply {
+            read_index: current.progress.get_position().index,
+            levels: batch.levels,
+            swept_hash: is_sweep.then_some(batch.last_hash),
+        });
+        if replica.raft.is_leader() {
+            return Ok(replica.commit_operation(node, operation).await?);
+        }
+        let request = Request::Write(Arc::new(vec![operation]));
+        let (_, outcomes): (LogPosition, Vec<Outcome>) = replica
+            .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
+            .await?;
+        Ok(outcomes == [Outcome::Applied(true)])
+    }
+}

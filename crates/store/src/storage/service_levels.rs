@@ -1,0 +1,235 @@
+//! The replicated levels of a member's scoring service, and which identifiers await a new one.
+//!
+//! Identifiers are visited in the order of their search hashes. A change to an identifier's live
+//! reports leaves a row with its log index, so that a reply to an earlier read is not applied.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use nilhaven_crypto::Token;
+use nilhaven_scoring::ScorerSettings;
+use nilhaven_scoring::messages::{Item, MAX_REPORT_IDS};
+use serde::{Deserialize, Serialize};
+
+use super::engine::convert_error;
+use super::schema::{Progress, SEARCH_PREFIX, UNSCORED_PREFIX, parse_report_id};
+use super::search::hash_identifier;
+use super::state::{RECORDS, State};
+use super::transaction::Transaction;
+use crate::codec::{create_corruption_error, decode, encode};
+use crate::report::{ReportState, StoredReport};
+
+/// A batch ends at this size, well below the 4 MiB that gRPC servers accept by default.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// How far the scoring service has come.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ServiceProgress {
+    /// Identifiers whose reports have changed since the service last scored them.
+    pub unscored_count: u64,
+    /// Log index of the last reply that was applied.
+    pub reply_index: u64,
+    /// Log index and time of the last request for a sweep.
+    pub request_index: u64,
+    pub requested_at_ms: i64,
+    /// The `request_index` that the running sweep serves, and its next search hash.
+    pub sweep: Option<(u64, u64)>,
+    /// The `request_index` that the last complete sweep served.
+    pub rescored_index: u64,
+}
+
+/// The service's levels for one batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ServiceReply {
+    /// The batch reflects every entry up to this log index.
+    pub read_index: u64,
+    /// Each search hash, with those of its tokens whose level is to change.
+    pub levels: Vec<(u64, Vec<(Token, u8)>)>,
+    /// In a sweep, the last search hash that the batch covers.
+    pub swept_hash: Option<u64>,
+}
+
+/// Identifiers to score, read from one range of search hashes.
+#[derive(Default)]
+pub(crate) struct ScoringBatch {
+    /// Each search hash with its tokens that have a live report, and their last service levels.
+    pub levels: Vec<(u64, Vec<(Token, u8)>)>,
+    /// One item for each of those tokens, in order.
+    pub items: Vec<Item>,
+    /// The end of the range, inclusive.
+    pub last_hash: u64,
+}
+
+impl Progress {
+    pub(crate) fn uses_service(&self) -> bool {
+        self.scorer == Some(ScorerSettings::Service)
+    }
+}
+
+/// Returns the key of an unscored row, or the start of the keys of search rows.
+fn create_hash_key(prefix: u8, hash: u64) -> Vec<u8> {
+    [&[prefix][..], &hash.to_be_bytes()].concat()
+}
+
+impl Transaction<'_> {
+    pub(super) fn mark_unscored(&mut self, report: &StoredReport) -> io::Result<()> {
+        if !self.progress.uses_service() {
+            return Ok(());
+        }
+        for hash in report.content.identifiers.iter().map(hash_identifier) {
+            let key = create_hash_key(UNSCORED_PREFIX, hash);
+            let is_new = self.read_change_index(&key)?.is_none();
+            self.progress.service.unscored_count += u64::from(is_new);
+            let log_index = self.progress.get_position().index;
+            self.pending_rows.insert(key, Some(encode(&log_index)));
+        }
+        Ok(())
+    }
+
+    fn read_change_index(&self, key: &[u8]) -> io::Result<Option<u64>> {
+        match self.pending_rows.get(key) {
+            Some(value) => value.as_deref().map(decode).transpose(),
+            None => self.state.read_value(key),
+        }
+    }
+
+    /// Starts a sweep, after any that is running. Returns the log index of the request.
+    pub(super) fn request_sweep(&mut self, unix_time_ms: Option<i64>) -> u64 {
+        let (log_index, uses_service) = (
+            self.progress.get_position().index,
+            self.progress.uses_service(),
+        );
+        let service = &mut self.progress.service;
+        service.request_index = log_index;
+        service.requested_at_ms = unix_time_ms.unwrap_or(service.requested_at_ms);
+        if uses_service {
+            service.sweep.get_or_insert((log_index, 0));
+        } else {
+            (service.sweep, service.rescored_index) = (None, log_index);
+        }
+        log_index
+    }
+
+    /// Returns `false`, and changes nothing, if another reply has been applied since the read:
+    /// that one may have deleted the row of a change that this one has not seen.
+    pub(super) fn apply_service_reply(&mut self, reply: &ServiceReply) -> io::Result<bool> {
+        if self.progress.service.reply_index > reply.read_index {
+            return Ok(false);
+        }
+        for (hash, levels) in &reply.levels {
+            let key = create_hash_key(UNSCORED_PREFIX, *hash);
+            if let Some(change_index) = self.read_change_index(&key)? {
+                if change_index > reply.read_index {
+                    continue;
+                }
+                self.progress.service.unscored_count -= 1;
+                self.pending_rows.insert(key, None);
+            }
+            for &(token, level) in levels {
+                self.set_service_level(token, level)?;
+            }
+        }
+        self.progress.service.reply_index = self.progress.get_position().index;
+        let service = &mut self.progress.service;
+        if let Some(((request_index, _), swept_hash)) = service.sweep.zip(reply.swept_hash) {
+            service.sweep = match swept_hash.checked_add(1) {
+                Some(next_hash) => Some((request_index, next_hash)),
+                None => {
+                    service.rescored_index = request_index;
+                    (service.request_index > request_index).then_some((service.request_index, 0))
+                }
+            };
+        }
+        Ok(true)
+    }
+}
+
+impl State {
+    /// Reads up to `limit` identifiers from `start_hash`: all in a sweep, otherwise the unscored.
+    pub(crate) fn read_scoring_batch(
+        &self,
+        is_sweep: bool,
+        start_hash: u64,
+        limit: usize,
+    ) -> io::Result<ScoringBatch> {
+        let prefix = if is_sweep {
+            SEARCH_PREFIX
+        } else {
+            UNSCORED_PREFIX
+        };
+        let (mut batch, mut byte_count) = (ScoringBatch::default(), 0);
+        let version = self.database.get_version();
+        for row in
+            version.keyspaces[RECORDS].range(create_hash_key(prefix, start_hash)..vec![prefix + 1])
+        {
+            let key = row.key().map_err(convert_error)?;
+            let hash = key[1..].first_chunk().copied().map(u64::from_be_bytes);
+            let hash = hash.ok_or_else(|| create_corruption_error("a key has no search hash"))?;
+            if batch
+                .levels
+                .last()
+                .is_some_and(|(previous, _)| *previous == hash)
+            {
+                continue;
+            }
+            let mut levels = Vec::new();
+            for (token, level, item) in self.read_items(hash)? {
+                byte_count += item.identifier_value.len();
+                byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
+                levels.push((token, level));
+                batch.items.push(item);
+            }
+            batch.levels.push((hash, levels));
+            if batch.levels.len() >= limit || byte_count >= MAX_BATCH_BYTES {
+                batch.last_hash = hash;
+                return Ok(batch);
+            }
+        }
+        batch.last_hash = u64::MAX;
+        Ok(batch)
+    }
+
+    /// Returns the token, the service level and the item of each live identifier with `hash`.
+    fn read_items(&self, hash: u64) -> io::Result<Vec<(Token, u8, Item)>> {
+        let (key_prefix, version) = (
+            create_hash_key(SEARCH_PREFIX, hash),
+            self.database.get_version(),
+        );
+        let mut identifiers = BTreeMap::new();
+        let mut report_count = 0;
+        let mut rows = version.keyspaces[RECORDS].prefix(&key_prefix);
+        while report_count < MAX_REPORT_IDS
+            && let Some(row) = rows.next()
+        {
+            let report_id =
+                parse_report_id(&row.key().map_err(convert_error)?[key_prefix.len()..])?;
+            let record = self
+                .read_report(report_id)?
+                .filter(|record| record.state == ReportState::Live);
+            let Some(StoredReport { content, tokens }) = record.and_then(|record| record.report)
+            else {
+                continue;
+            };
+            report_count += 1;
+            for (identifier, token) in content.identifiers.into_iter().zip(tokens) {
+                if hash_identifier(&identifier) == hash {
+                    let (_, report_ids) =
+                        identifiers.entry(token).or_insert((identifier, Vec::new()));
+                    report_ids.push(content.report_id.clone());
+                }
+            }
+        }
+        let items = identifiers
+            .into_iter()
+            .filter_map(|(token, (identifier, mut report_ids))| {
+                let features = self.index.get(&token)?;
+                report_ids.dedup();
+                Some((
+                    token,
+                    features.service_level(),
+                    Item::new(token, features, &identifier, report_ids),
+                ))
+            });
+        Ok(items.collect())
+    }
+}

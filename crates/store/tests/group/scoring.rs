@@ -1,0 +1,144 @@
+//! The replicated scorer, and levels from a scoring service.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use nilhaven_scoring::messages::Item;
+use nilhaven_scoring::testing::{Status, TestService};
+use nilhaven_scoring::{ScorerConfig, ServiceConfig};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::harness::{
+    Group, create_report, create_reports, look_up_level, save_with_retries, wait_until,
+};
+
+fn create_config(service: &TestService, sweep_interval_s: u32) -> ScorerConfig {
+    ScorerConfig::Grpc(ServiceConfig {
+        sweep_interval_s: Some(sweep_interval_s),
+        ..ServiceConfig::new(service.get_url())
+    })
+}
+
+#[tokio::test]
+async fn scorer_changes_on_every_node_once_a_majority_is_configured_with_it() {
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    for (node, expected) in [(0, 1), (1, 4)] {
+        group.scorers[node] = ScorerConfig::ReportCount {
+            thresholds: [1.0; 3],
+        };
+        group.kill_node(node);
+        group.start_all().await;
+        group.wait_for_level(0, expected).await;
+        assert_eq!(
+            group.get_store(0).get_status().is_scorer_overridden,
+            node == 0
+        );
+        assert_eq!(
+            group.get_store(2).get_status().is_scorer_overridden,
+            node == 1
+        );
+    }
+}
+
+#[tokio::test]
+async fn reply_applies_only_to_unchanged_reports() {
+    let (sender, mut calls) = mpsc::unbounded_channel::<(Item, oneshot::Sender<u32>)>();
+    let service = TestService::start(move |mut request| {
+        let (reply, level) = oneshot::channel();
+        let _ = sender.send((request.items.remove(0), reply));
+        async { Ok(vec![level.await.map_err(|_| Status::cancelled(""))?]) }
+    });
+    let mut group = Group::new(1);
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let store = group.get_store(0);
+    wait_until("the first sweep ends", || {
+        store.get_status().rescored_index > 0
+    })
+    .await;
+    let save_report =
+        async |report_id| save_with_retries(store, vec![create_report(report_id, &[1])]).await;
+
+    save_report("a").await;
+    let (item, reply) = calls.recv().await.unwrap();
+    assert_eq!(
+        item.identifier_value,
+        create_report("a", &[1]).content.identifiers[0].value()
+    );
+    save_report("b").await;
+    reply.send(4).unwrap();
+    let (item, reply) = calls.recv().await.unwrap();
+    assert_eq!(item.report_ids, ["a", "b"]);
+    assert_eq!(look_up_level(store, 1), Some(1));
+    reply.send(3).unwrap();
+    group.wait_for_level(1, 3).await;
+
+    store.retract_report("a").await.unwrap();
+    let (item, reply) = calls.recv().await.unwrap();
+    assert_eq!(item.report_ids, ["b"]);
+    assert_eq!(look_up_level(store, 1), Some(3));
+    store.retract_report("b").await.unwrap();
+    assert_eq!(look_up_level(store, 1), Some(0));
+    reply.send(4).unwrap();
+    wait_until("nothing is unscored", || {
+        store.get_status().unscored_count == 0
+    })
+    .await;
+    assert_eq!(look_up_level(store, 1), Some(0));
+    save_report("c").await;
+    assert_eq!(look_up_level(store, 1), Some(1));
+}
+
+#[tokio::test]
+async fn follower_sweeps_when_the_service_of_the_leader_fails_and_levels_survive_a_restart() {
+    let levels = [(); 3].map(|()| Arc::new(AtomicU32::new(2)));
+    let services = levels.clone().map(|level| {
+        TestService::start(move |request| {
+            ready(Ok(vec![level.load(Ordering::Relaxed); request.items.len()]))
+        })
+    });
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..2_500)).await;
+    group.kill_all();
+    for (node, service) in services.iter().enumerate() {
+        group.scorers[node] = create_config(service, 1);
+    }
+    group.start_all().await;
+    for number in 0..2_500 {
+        group.wait_for_level(number, 2).await;
+    }
+    let leader = group.find_leader().await;
+    for (node, level) in levels.iter().enumerate() {
+        // Level 9 is an invalid reply.
+        level.store(if node == leader { 9 } else { 4 }, Ordering::Relaxed);
+    }
+    for number in 0..2_500 {
+        group.wait_for_level(number, 4).await;
+    }
+    drop(services);
+    group.kill_all();
+    group.start_all().await;
+    group.wait_for_level(0, 4).await;
+}
+
+#[tokio::test]
+async fn identifier_that_the_service_refuses_does_not_block_other_changes() {
+    let service = TestService::start(|request| {
+        let score_item = |item: &Item| {
+            (item.report_ids != ["report-0"])
+                .then_some(3)
+                .ok_or(Status::internal(""))
+        };
+        ready(request.items.iter().map(score_item).collect())
+    });
+    let mut group = Group::new(1);
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    save_with_retries(group.get_store(0), create_reports(0..8)).await;
+    for number in 1..8 {
+        group.wait_for_level(number, 3).await;
+    }
+    assert_eq!(look_up_level(group.get_store(0), 0), Some(1));
+}
