@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: Some nodes have not installed manifest version {{ $value }}
 
+      - alert: NilhavenManifestNotApproved
+        expr: nilhaven_manifest_unapproved == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not score, because a manifest weakens this member's privacy"
+
       - alert: NilhavenAggregatorNotVoting
         expr: max by (aggregator, committee) (nilhaven_link_voting) == 0
         for: 2m

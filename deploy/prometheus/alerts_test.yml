@@ -10,6 +10,7 @@ tests:
       - {series: nilhaven_standby_enabled, values: 1x20}
       - {series: nilhaven_standby_covered, values: 0x3 1x16}
       - {series: nilhaven_manifest_version, values: 2x20}
+      - {series: nilhaven_manifest_unapproved, values: 0x20}
       - {series: nilhaven_manifest_members, values: 40x20}
       - {series: nilhaven_manifest_min_responders, values: 20x20}
       - {series: nilhaven_link_voting, values: 1x20}
@@ -45,6 +46,7 @@ tests:
       - {series: nilhaven_standby_covered, values: 0x20}
       - {series: 'nilhaven_manifest_version{instance="a"}', values: 1x20}
       - {series: 'nilhaven_manifest_version{instance="b"}', values: 2x20}
+      - {series: nilhaven_manifest_unapproved, values: 1x20}
       - {series: nilhaven_manifest_members, values: 40x20}
       - {series: nilhaven_manifest_min_responders, values: 20x20}
       - {series: nilhaven_link_voting, values: 0x20}
@@ -74,6 +76,7 @@ tests:
           - {labels: '{alertname="NilhavenNodeNotReady"}', value: 1}
           - {labels: '{alertname="NilhavenNoNodeReady"}', value: 1}
           - {labels: '{alertname="NilhavenManifestVersionsDiffer"}', value: 1}
+          - {labels: '{alertname="NilhavenManifestNotApproved"}', value: 1}
           - {labels: '{alertname="NilhavenAggregatorNotVoting"}', value: 1}
           - {labels: '{alertname="NilhavenConnectionsRefused"}', value: 1}
           - {labels: '{alertname="NilhavenAuthenticationFailures"}', value: 1}

@@ -12,6 +12,23 @@ pub struct ManifestReceipt {
     pub installed: bool,
 }
 
+/// Body of `POST /v1/manifest-approvals`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManifestApproval {
+    /// The manifest's hash, in JSON as 64 hexadecimal digits.
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+}
+
+/// The answer to `POST /v1/manifest-approvals`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovalReceipt {
+    /// The approved version, if the node has installed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u32>,
+}
+
 /// Body of `PUT /v1/injection`, which replaces all injected faults of a local cluster's node.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -15,7 +15,9 @@ mod rescoring;
 mod status;
 mod token;
 
-pub use admin::{Cover, DecisionRecord, Injection, ManifestReceipt};
+pub use admin::{
+    ApprovalReceipt, Cover, DecisionRecord, Injection, ManifestApproval, ManifestReceipt,
+};
 pub use coverage::{Coverage, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
 pub use identifier::{

@@ -72,6 +72,9 @@ pub struct NodeStatus {
     pub manifest_version: u32,
     /// Hash of that manifest, in hexadecimal.
     pub manifest_hash: String,
+    /// How that manifest weakens the member's privacy, while its operator has not approved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub required_approval: Option<String>,
     /// Number of members in that manifest.
     pub member_count: u16,
     /// The threshold k of that manifest.

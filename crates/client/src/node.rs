@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nilhaven_api::{
-    DecisionRecord, Injection, ManifestReceipt, QueryRequest, QueryResponse, ReportReceipt,
-    ReportRequest, Status, TrafficWindow,
+    ApprovalReceipt, DecisionRecord, Injection, ManifestApproval, ManifestReceipt, QueryRequest,
+    QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
 };
 use reqwest::{
     Method,
@@ -98,6 +98,13 @@ impl NodeClient {
     /// `GET /v1/manifest`: the bytes of the newest signed manifest.
     pub async fn get_manifest(&self) -> Result<Bytes, ClientError> {
         self.get_bytes("v1/manifest").await
+    }
+
+    /// `POST /v1/manifest-approvals`.
+    pub async fn approve_manifest(&self, hash: [u8; 32]) -> Result<ApprovalReceipt, ClientError> {
+        let request = Request::new(Method::POST, "v1/manifest-approvals");
+        self.fetch_json(request.with_json(&ManifestApproval { hash }))
+            .await
     }
 
     /// `PUT /v1/manifest`, with the bytes of a signed manifest.

@@ -11,16 +11,24 @@ pub fn get_staged_share_path(path: &Path) -> PathBuf {
     path.with_extension("staged.json")
 }
 
-/// Replaces the share at `path` with the staged one, if that matches `public_keys`.
-pub fn activate_staged_share(path: &Path, public_keys: &PublicKeys) -> Result<(), ConfigError> {
+/// Returns the share that is staged beside `path`, if it matches `public_keys`.
+pub fn find_staged_share(
+    path: &Path,
+    public_keys: &PublicKeys,
+) -> Result<Option<KeyShare>, ConfigError> {
     let staged_path = get_staged_share_path(path);
     if !staged_path.exists() {
+        return Ok(None);
+    }
+    Ok(Some(KeyShare::read_from(&staged_path)?).filter(|share| share.matches(public_keys)))
+}
+
+/// Replaces the share at `path` with the staged one, if that matches `public_keys`.
+pub fn activate_staged_share(path: &Path, public_keys: &PublicKeys) -> Result<(), ConfigError> {
+    let Some(share) = find_staged_share(path, public_keys)? else {
         return Ok(());
-    }
-    let share = KeyShare::read_from(&staged_path)?;
-    if share.matches(public_keys) {
-        share.write_to(path)?;
-        std::fs::remove_file(&staged_path).map_err(ConfigError::wrap_io("remove", &staged_path))?;
-    }
-    Ok(())
+    };
+    share.write_to(path)?;
+    let staged_path = get_staged_share_path(path);
+    std::fs::remove_file(&staged_path).map_err(ConfigError::wrap_io("remove", &staged_path))
 }

@@ -4,6 +4,7 @@
 //! configuration are resolved against that directory, so it can be copied to another machine.
 
 mod aggregator;
+mod approvals;
 mod error;
 pub mod files;
 mod key_share;
@@ -14,8 +15,9 @@ mod node;
 mod sections;
 
 pub use aggregator::AggregatorConfig;
+pub use approvals::Approvals;
 pub use error::ConfigError;
-pub use key_share::{activate_staged_share, get_staged_share_path};
+pub use key_share::{activate_staged_share, find_staged_share, get_staged_share_path};
 pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles};
 pub use manifest_directory::{ManifestDirectory, read_manifest};
 pub use member::{MemberConfig, StorePeer, StoreSection};

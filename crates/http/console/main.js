@@ -21,6 +21,7 @@ function listFaults(status) {
   const failedLinks = status.aggregators.filter((link) => link.dial_error);
   return [
     ...status.not_ready_reasons,
+    ...(status.required_approval ? [status.required_approval] : []),
     ...(status.decline_cause ? [`the latest batch was not scored: ${status.decline_cause}`] : []),
     ...failedLinks.map((link) => `cannot connect to ${link.name}: ${link.dial_error}`),
   ];

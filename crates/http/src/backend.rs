@@ -161,6 +161,14 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
+    /// Durably approves the manifest with `hash` on this node. Returns its version if it is installed.
+    fn approve_manifest(
+        &self,
+        _hash: [u8; 32],
+    ) -> impl Future<Output = Result<Option<u32>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Durably creates the token with which `secret` identifies `holder`.
     fn create_token(
         &self,

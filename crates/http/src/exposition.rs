@@ -99,6 +99,7 @@ fn record_status(status: &Status) {
     gauge!("nilhaven_node_rss_bytes").set(status.rss_bytes as f64);
     counter!("nilhaven_node_external_sent_bytes_total").absolute(node.external_bytes_sent);
     gauge!("nilhaven_manifest_version").set(node.manifest_version);
+    gauge!("nilhaven_manifest_unapproved").set(u8::from(node.required_approval.is_some()));
     gauge!("nilhaven_manifest_members").set(node.member_count);
     gauge!("nilhaven_manifest_min_responders").set(node.min_responders);
     if let Some(store) = &node.store {

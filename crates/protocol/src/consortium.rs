@@ -1,6 +1,6 @@
 //! The manifest versions that a node holds, indexed for the query path.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -11,7 +11,7 @@ use crate::time::{Micros, SECOND};
 /// How long a gateway waits before it uses a new version, so that the version reaches every node.
 const ACTIVATION_DELAY: Micros = 3 * SECOND;
 /// How long a superseded version still serves new queries. Retries use it without limit.
-const GRACE_PERIOD: Micros = 15 * SECOND;
+pub(crate) const GRACE_PERIOD: Micros = 15 * SECOND;
 
 /// One manifest version with its lookup tables.
 #[derive(Debug)]
@@ -85,45 +85,61 @@ impl<S> Version<S> {
 
 /// Every manifest version that names this node's organization. Never empty.
 #[derive(Debug)]
-pub struct Versions<S>(BTreeMap<u32, Arc<Version<S>>>);
+pub struct Versions<S> {
+    by_number: BTreeMap<u32, Arc<Version<S>>>,
+    /// The versions that weaken the local member's privacy, and that its operator has not approved.
+    pub unapproved: BTreeSet<u32>,
+}
 
 impl<S> Clone for Versions<S> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self {
+            by_number: self.by_number.clone(),
+            unapproved: self.unapproved.clone(),
+        }
     }
 }
 
 impl<S> Versions<S> {
     /// Starts with one version.
     pub fn new(first: Version<S>) -> Self {
-        let mut versions = Self(BTreeMap::new());
+        let mut versions = Self {
+            by_number: BTreeMap::new(),
+            unapproved: BTreeSet::new(),
+        };
         versions.insert(first);
         versions
     }
 
     /// Adds a version.
     pub fn insert(&mut self, version: Version<S>) {
-        self.0
+        self.by_number
             .insert(version.consortium.manifest.version, Arc::new(version));
     }
 
     /// Returns the version numbered `manifest_version`.
     pub fn get(&self, manifest_version: u32) -> Option<&Arc<Version<S>>> {
-        self.0.get(&manifest_version)
+        self.by_number.get(&manifest_version)
     }
 
     /// Returns the highest version.
     pub fn get_newest(&self) -> &Consortium {
-        let newest = self.0.values().next_back().expect("never empty");
+        let newest = self.by_number.values().next_back().expect("never empty");
         &newest.consortium
+    }
+
+    /// Returns whether the highest version is among [`Self::unapproved`].
+    pub fn awaits_approval(&self) -> bool {
+        self.unapproved
+            .contains(&self.get_newest().manifest.version)
     }
 
     /// Returns the version under which a gateway submits new queries.
     pub fn get_active(&self, now: Micros) -> &Arc<Version<S>> {
-        let mut descending = self.0.values().rev();
+        let mut descending = self.by_number.values().rev();
         descending
             .find(|version| version.is_older_than(ACTIVATION_DELAY, now))
-            .or_else(|| self.0.values().next())
+            .or_else(|| self.by_number.values().next())
             .expect("never empty")
     }
 

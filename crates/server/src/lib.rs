@@ -5,6 +5,7 @@ pub mod clock;
 mod data_owner;
 mod driver;
 mod huge_pages;
+mod manifest_approval;
 mod manifest_relay;
 mod manifests;
 pub mod member;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use nilhaven_api::{ManifestReceipt, NodeStatus};
 use nilhaven_config::{ConfigError, ManifestDirectory};
 use nilhaven_http::ManifestError;
-use nilhaven_manifest::{Manifest, NodeId, SignedManifest};
+use nilhaven_manifest::{Manifest, MemberId, NodeId, SignedManifest};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::message::ManifestMessage;
 use nilhaven_protocol::node::ManifestEvent;
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::clock::read_monotonic;
+use crate::manifest_approval::ApprovalState;
 use crate::manifest_relay::RelayLimits;
 use crate::network::Network;
 
@@ -39,16 +40,20 @@ pub struct Manifests<S> {
     /// Held during an installation.
     installation: Arc<Semaphore>,
     relay: Mutex<RelayLimits>,
+    /// `None` on an aggregator node.
+    approval: Option<Mutex<ApprovalState>>,
 }
 
 impl<S: Send + Sync + 'static> Manifests<S> {
-    /// Loads and verifies the chain in `directory`.
+    /// Loads and verifies the chain in `directory`. `member` is `None` on an aggregator node.
     pub fn load(
         directory: &Path,
+        member: Option<MemberId>,
         open_secrets: impl Fn(&Manifest) -> anyhow::Result<Option<S>> + Send + Sync + 'static,
     ) -> anyhow::Result<Arc<Self>> {
-        let directory = ManifestDirectory::open(directory)?;
+        let (path, directory) = (directory, ManifestDirectory::open(directory)?);
         let chain = directory.load_chain()?;
+        let approval = member.map(|member| ApprovalState::load(path, member, chain.clone()));
         let mut opened = Vec::new();
         for signed in &chain {
             opened.extend(open_version(signed.manifest(), &open_secrets, None)?);
@@ -59,7 +64,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             .context("no manifest version names this node's organization")?;
         let mut versions = Versions::new(first);
         opened.for_each(|version| versions.insert(version));
-        Ok(Arc::new(Self {
+        let manifests = Arc::new(Self {
             directory,
             open_secrets: Box::new(open_secrets),
             files: Mutex::new(
@@ -72,7 +77,41 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             versions: watch::Sender::new(versions),
             installation: Arc::new(Semaphore::new(1)),
             relay: Mutex::default(),
-        }))
+            approval: approval.transpose()?.map(Mutex::new),
+        });
+        manifests.update_versions(None);
+        Ok(manifests)
+    }
+
+    /// Adds `new_version` together with the unapproved versions, so that no reader sees it alone.
+    fn update_versions(&self, new_version: Option<Version<S>>) {
+        let unapproved = self
+            .approval
+            .as_ref()
+            .map(|approval| approval.lock().evaluate_chain());
+        self.versions.send_modify(|versions| {
+            versions.unapproved = unapproved.unwrap_or_default();
+            if let Some(version) = new_version {
+                versions.insert(version);
+            }
+        });
+    }
+
+    /// Durably approves the manifest with `hash`, and returns its version if it is installed.
+    pub async fn approve_manifest(self: &Arc<Self>, hash: [u8; 32]) -> anyhow::Result<Option<u32>> {
+        let permit = self.installation.clone().acquire_owned().await;
+        let manifests = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            let approval = manifests
+                .approval
+                .as_ref()
+                .context("only members approve manifests")?;
+            approval.lock().save_approvals(Some(hash))?;
+            manifests.update_versions(None);
+            Ok(approval.lock().find_version(hash))
+        });
+        task.await?
     }
 
     /// Returns the versions that name the local organization.
@@ -114,6 +153,8 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             ready: not_ready_reasons.is_empty(),
             not_ready_reasons,
             manifest_version: newest.manifest.version,
+            required_approval: (self.approval.as_ref())
+                .and_then(|approval| approval.lock().required_action.clone()),
             manifest_hash: hex::encode(newest.hash),
             member_count: newest.manifest.members.len() as u16,
             min_responders: newest.manifest.min_responders,
@@ -162,16 +203,23 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             Some(read_monotonic()),
         )
         .map_err(reject)?;
+        if let Some(approval) = &self.approval {
+            approval
+                .lock()
+                .save_approvals(None)
+                .map_err(convert_error)?;
+        }
         self.directory.install(&signed).map_err(convert_error)?;
         let installed = version > latest_version;
         if installed {
             self.files.lock().push(signed.to_bytes().into());
             self.latest_version.store(version, Ordering::Relaxed);
             self.relay.lock().handle_installation();
+            if let Some(approval) = &self.approval {
+                approval.lock().add_version(signed);
+            }
             match opened {
-                Some(opened) => self
-                    .versions
-                    .send_modify(|versions| versions.insert(opened)),
+                Some(opened) => self.update_versions(Some(opened)),
                 None => tracing::error!(version, "the manifest no longer names this organization"),
             }
             tracing::info!(version, "installed a manifest");

@@ -200,6 +200,7 @@ impl Organization {
                     return Err(SetupError::WrongKeyShare);
                 }
                 let path = node_directory.join(AggregatorKeyFiles::default().key_share);
+                activate_staged_share(&path, &manifest.oprf.public_keys)?;
                 share.write_to(&path)?;
                 if self.get_staged_share_path().exists() {
                     KeyShare::read_from(&self.get_staged_share_path())?

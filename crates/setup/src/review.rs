@@ -49,6 +49,17 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
     applicable.map(|(_, text)| text.to_owned()).collect()
 }
 
+/// Lists the members that do not score under `manifest` until they approve it.
+pub fn list_approvers<'a>(manifest: &'a Manifest, previous: &Manifest) -> Vec<&'a str> {
+    (manifest.members.iter())
+        .filter(|entry| {
+            previous.get_member(entry.id).is_some()
+                && !manifest.list_weakenings(previous, entry.id).is_empty()
+        })
+        .map(|entry| entry.name.as_str())
+        .collect()
+}
+
 /// Lists every difference between two consecutive versions, one per line.
 pub fn list_changes(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
     let mut changes = Vec::new();

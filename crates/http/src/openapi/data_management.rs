@@ -50,6 +50,14 @@ pub(super) fn build_paths() -> Value {
         "RescoringReceipt",
     )
     .with_problems(&[NotSaved]);
+    let approve = Operation::new(
+        "approveManifest",
+        "Approve, on this node, a manifest that weakens the member's privacy",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("ManifestApproval")
+    .with_json(200, "The approval is stored.", "ApprovalReceipt")
+    .with_problems(&[NotSaved]);
     let create_token = Operation::new("createToken", "Create a named API token")
         .with_scope(Scope::Admin)
         .with_body("TokenRequest")
@@ -72,6 +80,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/report-purges": {"post": purge.build()},
         "/v1/compactions": {"post": compact.build()},
         "/v1/rescorings": {"post": rescore.build()},
+        "/v1/manifest-approvals": {"post": approve.build()},
         "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
         "/v1/tokens/{name}": {
             "parameters": [{
@@ -120,6 +129,10 @@ pub(super) fn build_schemas() -> Value {
         "CompactionReceipt": describe_object(compaction, &[]),
         "RescoringRequest": describe_request(json!({}), &[]),
         "RescoringReceipt": describe_object(rescoring, &[]),
+        "ManifestApproval":
+            describe_request(json!({"hash": {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}}), &[]),
+        "ApprovalReceipt":
+            describe_object(json!({"version": describe_count("The version, if it is installed.")}), &["version"]),
         "TokenName": {
             "type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]*$",
             "maxLength": MAX_TOKEN_NAME_BYTES,

@@ -283,6 +283,7 @@ fn build_status_schemas() -> Value {
         "store": reference_schema("StoreState"),
         "coverage": reference_schema("Coverage"),
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
+        "required_approval": describe_type("string", "How the newest manifest weakens the member's privacy, until it is approved."),
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
         "members": describe_array("MemberHealth"),
     });
@@ -337,7 +338,7 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "coverage", "import_per_s", "decline_cause", "members"]),
+        "Status": describe_object(status, &["store", "coverage", "import_per_s", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &["scoring_error", ]),
         "Coverage": describe_object(coverage, &[]),

@@ -10,7 +10,7 @@ use super::authorization::Access;
 use super::node::NodeRoutes;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
-use super::{Request, Router, erasure, reject_method, rescoring, tokens};
+use super::{Request, Router, erasure, manifest_approval, reject_method, rescoring, tokens};
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -86,6 +86,12 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 rescoring::request_rescoring(&*self.backend, caller, request.into_body()).await
             }
+            (&Method::POST, "/v1/manifest-approvals", _) => {
+                let caller = authorize(Access::WithoutStore(Scope::Admin)).await?;
+                manifest_approval::approve_manifest(&*self.backend, caller, request.into_body())
+                    .await
+            }
+            (_, "/v1/manifest-approvals", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/tokens", _) => {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 tokens::create_token(&*self.backend, caller, request.into_body()).await

@@ -204,6 +204,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .not_ready_reasons
         .iter()
         .cloned()
+        .chain(status.node.required_approval.clone())
         .chain(scoring_fault)
         .chain(scorer_faults)
         .chain(coverage_fault)

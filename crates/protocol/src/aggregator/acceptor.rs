@@ -113,6 +113,9 @@ impl<S: DecisionStore> Acceptor<S> {
         let (position, sender_node) = (self.position, sender.into());
         let manifest = &self.versions.get_newest().manifest;
         match message {
+            _ if message.is_from_older_roster(manifest.roster) => {}
+            // A newcomer's recovery shows that a quorum refuses the older roster.
+            AcceptorMessage::RecoveryRequest { roster, .. } if roster > manifest.roster => {}
             AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
                 if !self.get_state().is_voting => {}
             AcceptorMessage::Prepare(prepare) => {
@@ -126,6 +129,7 @@ impl<S: DecisionStore> Acceptor<S> {
             AcceptorMessage::RecoveryRequest {
                 request_id,
                 request,
+                ..
             } => {
                 let is_voting = self.recovery.is_complete(self.synced_sequence);
                 let registers = &mut self.registers;
@@ -173,7 +177,7 @@ impl<S: DecisionStore> Acceptor<S> {
                         manifest,
                         now,
                     )?;
-                    self.recovery.poll(now, outbox);
+                    self.recovery.poll(manifest.roster, now, outbox);
                 }
             }
         }
@@ -251,7 +255,8 @@ impl<S: DecisionStore> Acceptor<S> {
         committee_unix_ms: Option<u64>,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        self.recovery.poll(now, outbox);
+        self.recovery
+            .poll(self.versions.get_newest().manifest.roster, now, outbox);
         self.sync_timer
             .observe_progress(self.registers.last_sequence, self.synced_sequence, now);
         let elapsed = now.saturating_sub(self.maintained_at);
@@ -271,5 +276,124 @@ impl<S: DecisionStore> Acceptor<S> {
             current_ms => target_ms.min(current_ms.saturating_add(2 * elapsed / MILLISECOND)),
         };
         self.registers.raise_watermark(watermark_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+    use crate::consortium::{Consortium, Version};
+    use crate::decision_store::MemoryStore;
+    use crate::message::{Message, Prepare};
+    use crate::value::Ballot;
+
+    fn create_acceptor(aggregator: u8, roster: u32) -> Acceptor<MemoryStore> {
+        let position = Position {
+            aggregator,
+            committee: 0,
+            aggregator_count: 5,
+        };
+        Acceptor::new(
+            position,
+            create_versions(roster),
+            MemoryStore::default(),
+            rand::random(),
+            0,
+        )
+    }
+
+    fn create_versions(roster: u32) -> Versions<AggregatorSecrets> {
+        let mut consortium = generate_consortium(2, 5, 2, 2, &mut StdRng::seed_from_u64(1));
+        consortium.manifest.roster = roster;
+        Versions::new(Version {
+            consortium: Consortium::new(consortium.manifest),
+            secrets: consortium.aggregator_secrets.remove(0),
+            installed_at: None,
+        })
+    }
+
+    /// Delivers the messages among `acceptors` for a second of virtual time from `start`.
+    fn exchange_messages(acceptors: &mut [Acceptor<MemoryStore>], start: Micros) {
+        let mut outboxes = Vec::from_iter(acceptors.iter().map(|_| Outbox::default()));
+        for now in (start..start + SECOND).step_by(10_000) {
+            for index in 0..acceptors.len() {
+                let acceptor = &mut acceptors[index];
+                acceptor
+                    .handle_tick(now, None, &mut outboxes[index])
+                    .unwrap();
+                acceptor.handle_synced(
+                    acceptor.get_store().get_last_sequence(),
+                    &mut outboxes[index],
+                );
+                let sender = AggregatorAddress {
+                    committee: 0,
+                    aggregator: index as u8,
+                };
+                for frame in std::mem::take(&mut outboxes[index]).into_frames() {
+                    let receiver = usize::from(
+                        AggregatorAddress::from_node_id(frame.destination)
+                            .unwrap()
+                            .aggregator,
+                    );
+                    for message in
+                        Message::decode_frame(sender.into(), frame.destination, &frame.bytes)
+                    {
+                        let Ok(Message::Acceptor(message)) = message else {
+                            panic!("a recovery sends only acceptor messages");
+                        };
+                        acceptors[receiver]
+                            .handle_message(sender, message, now, &mut outboxes[receiver])
+                            .unwrap();
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn replaced_aggregator_is_in_no_quorum_once_its_replacement_votes() {
+        let mut acceptors = Vec::from_iter((0..5).map(|aggregator| create_acceptor(aggregator, 0)));
+        exchange_messages(&mut acceptors, 0);
+        exchange_messages(&mut acceptors, SECOND);
+        let replaced = std::mem::replace(&mut acceptors[4], create_acceptor(4, 1));
+        for index in 0..3 {
+            assert!(!acceptors[4].get_state().is_voting);
+            acceptors[index].set_versions(create_versions(1));
+            exchange_messages(&mut acceptors, (2 + index as u64) * SECOND);
+        }
+        assert!(acceptors[4].get_state().is_voting);
+
+        // Aggregator 3 lacks the manifest, and has learned the new epoch from a heartbeat.
+        let ballot = Ballot {
+            epoch: acceptors[4].get_state().usable_epoch,
+            ..Ballot::default()
+        };
+        acceptors[4] = replaced;
+        let mut count_promises = |roster| {
+            let sends_promise = |acceptor: &mut Acceptor<MemoryStore>| {
+                let prepare = AcceptorMessage::Prepare(Prepare {
+                    roster,
+                    ballot,
+                    preempts: false,
+                    keys: Vec::new(),
+                });
+                let (sender, mut outbox) = (
+                    AggregatorAddress {
+                        committee: 0,
+                        aggregator: 3,
+                    },
+                    Outbox::default(),
+                );
+                acceptor
+                    .handle_message(sender, prepare, 5 * SECOND, &mut outbox)
+                    .unwrap();
+                acceptor.handle_synced(acceptor.get_store().get_last_sequence(), &mut outbox);
+                usize::from(!outbox.into_frames().is_empty())
+            };
+            acceptors.iter_mut().map(sends_promise).sum::<usize>()
+        };
+        assert_eq!([count_promises(0), count_promises(1)], [2, 5]);
     }
 }

@@ -73,7 +73,7 @@ impl<S: DecisionStore + Send + 'static> AggregatorNode<S> {
         let mut rng = StdRng::from_seed(seed);
         Self {
             position,
-            oprf_server: OprfServer::new(key_share),
+            oprf_server: OprfServer::new(versions.get_newest().manifest.roster, key_share),
             coordinator: Coordinator::new(position, tuning, versions, rng.random(), now),
             acceptor: AcceptorQueue::default(),
             outbox: Outbox::default(),
@@ -108,6 +108,11 @@ impl<S: DecisionStore + Send + 'static> AggregatorNode<S> {
     pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
         self.acceptor.set_versions(versions.clone());
         self.coordinator.set_versions(versions);
+    }
+
+    /// Adds the refreshed share of `roster`. The previous one serves gateways for a grace period.
+    pub fn add_key_share(&mut self, roster: u32, key_share: KeyShare, now: Micros) {
+        self.oprf_server.add_key_share(roster, key_share, now);
     }
 
     /// Replaces the versions and holders by which absent members are covered.

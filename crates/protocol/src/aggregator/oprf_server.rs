@@ -1,13 +1,14 @@
 //! Evaluates blinded identifiers with the key share. One step's requests from all links share jobs,
 //! which fills the curve kernel's lanes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use nilhaven_crypto::oprf::{Element, KeyShare};
 use nilhaven_manifest::NodeId;
 
 use super::node::AggregatorJobOutput;
+use crate::consortium::GRACE_PERIOD;
 use crate::message::{AggregatorMessage, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
@@ -53,7 +54,10 @@ struct Queue {
 }
 
 pub(super) struct OprfServer {
-    key_share: Arc<KeyShare>,
+    /// By roster.
+    key_shares: BTreeMap<u32, Arc<KeyShare>>,
+    /// When all shares but the newest are erased.
+    erase_at: Micros,
     /// The requests for queries, and the bulk ones.
     queues: [Queue; 2],
     /// The node's load, which every reply reports.
@@ -61,12 +65,18 @@ pub(super) struct OprfServer {
 }
 
 impl OprfServer {
-    pub fn new(key_share: KeyShare) -> Self {
+    pub fn new(roster: u32, key_share: KeyShare) -> Self {
         Self {
-            key_share: Arc::new(key_share),
+            key_shares: BTreeMap::from([(roster, Arc::new(key_share))]),
+            erase_at: 0,
             queues: Default::default(),
             queue_time: 0,
         }
+    }
+
+    pub fn add_key_share(&mut self, roster: u32, key_share: KeyShare, now: Micros) {
+        self.key_shares.insert(roster, Arc::new(key_share));
+        self.erase_at = now + GRACE_PERIOD;
     }
 
     /// Queues or refuses `message`. `is_granted` says whether its member's quota has paid for it.
@@ -78,6 +88,9 @@ impl OprfServer {
         now: Micros,
         outbox: &mut Outbox,
     ) {
+        while self.key_shares.len() > 1 && now >= self.erase_at {
+            self.key_shares.pop_first();
+        }
         let queue = &mut self.queues[usize::from(message.is_bulk())];
         let request = QueuedRequest {
             gateway,
@@ -97,22 +110,23 @@ impl OprfServer {
     /// Moves the queued requests into jobs that are small enough to run side by side.
     pub fn start_jobs<S>(&mut self, jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>) {
         for (queue, is_bulk) in self.queues.iter_mut().zip([false, true]) {
-            while !queue.requests.is_empty() {
+            while let Some(roster) = queue.requests.front().map(|request| request.message.roster) {
                 let (mut requests, mut element_count) = (Vec::new(), 0);
-                while let Some(request) = queue
-                    .requests
-                    .pop_front_if(|_| element_count < MAX_MERGED_ELEMENTS)
-                {
+                while let Some(request) = queue.requests.pop_front_if(|request| {
+                    request.message.roster == roster && element_count < MAX_MERGED_ELEMENTS
+                }) {
                     element_count += request.message.elements.len();
                     requests.push(request);
                 }
-                let (key_share, queue_time) = (Arc::clone(&self.key_share), self.queue_time);
+                let (key_share, queue_time) =
+                    (self.key_shares.get(&roster).cloned(), self.queue_time);
                 jobs.push_back(Job {
                     kind: JobKind::Evaluate,
                     item_count: element_count,
                     is_bulk,
                     run: Box::new(move |now| {
-                        let replies = evaluate_requests(&key_share, requests, queue_time, now);
+                        let replies =
+                            evaluate_requests(key_share.as_deref(), requests, queue_time, now);
                         AggregatorJobOutput::Evaluations(Evaluations {
                             replies,
                             element_count,
@@ -131,7 +145,7 @@ impl OprfServer {
 }
 
 fn evaluate_requests(
-    key_share: &KeyShare,
+    key_share: Option<&KeyShare>,
     mut requests: Vec<QueuedRequest>,
     queue_time: u32,
     now: Micros,
@@ -140,6 +154,12 @@ fn evaluate_requests(
     for request in requests.extract_if(.., |request| now >= request.message.expires_at) {
         request.send_reply(Err(Rejection::Overloaded), queue_time, &mut replies);
     }
+    let Some(key_share) = key_share else {
+        for request in requests {
+            request.send_reply(Err(Rejection::Unavailable), queue_time, &mut replies);
+        }
+        return replies;
+    };
     let elements = Vec::from_iter(requests.iter().map(|request| &request.message.elements[..]));
     for (request, result) in requests.iter().zip(key_share.evaluate_requests(&elements)) {
         request.send_reply(

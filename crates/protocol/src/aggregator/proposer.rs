@@ -66,6 +66,8 @@ pub struct Proposer {
     /// The queries whose next prepare does not wait for a batch, each with the time that it is due.
     scheduled: Vec<(Micros, QueryKey)>,
     attempts: BTreeMap<Ballot, Attempt>,
+    /// The roster of the newest manifest.
+    pub(super) roster: u32,
     pub(super) recent_accepts: RecentAccepts,
     /// The peers that look failed. A hedge against any other was a false alarm, and overriding that
     /// coordinator would only delay the query.
@@ -74,9 +76,10 @@ pub struct Proposer {
 
 impl Proposer {
     /// Creates the proposer of a starting node. `rng` must be freshly seeded.
-    pub fn new(position: Position, mut rng: StdRng) -> Self {
+    pub fn new(position: Position, roster: u32, mut rng: StdRng) -> Self {
         Self {
             position,
+            roster,
             ballot: Ballot {
                 incarnation: rng.next_u64(),
                 ..Ballot::default()
@@ -221,6 +224,7 @@ impl Proposer {
             };
             self.attempts.insert(ballot, attempt);
             let prepare = Prepare {
+                roster: self.roster,
                 ballot,
                 preempts,
                 keys,
@@ -374,6 +378,7 @@ impl Proposer {
             });
             let index = index.unwrap_or_else(|| {
                 accepts.push(Accept {
+                    roster: self.roster,
                     proposal: Proposal {
                         ballot,
                         basis,

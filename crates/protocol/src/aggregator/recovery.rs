@@ -113,7 +113,7 @@ impl Recovery {
     }
 
     /// Sends the current round's request when it is due, and starts over if the round has expired.
-    pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
+    pub fn poll(&mut self, roster: u32, now: Micros, outbox: &mut Outbox) {
         if self.final_sequence.is_some() {
             return;
         }
@@ -138,6 +138,7 @@ impl Recovery {
                 }),
                 AcceptorMessage::RecoveryRequest {
                     request_id: round.request_id,
+                    roster,
                     request: round.request.clone(),
                 },
             );

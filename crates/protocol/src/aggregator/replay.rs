@@ -100,6 +100,7 @@ impl FailedGateways {
             .map(|(entry, _)| entry.clone())
             .collect();
         (!entries.is_empty()).then(|| Accept {
+            roster: accept.roster,
             gateways: vec![self.siblings; entries.len()],
             share_slacks: vec![Default::default(); entries.len()],
             proposal: Proposal {
@@ -132,6 +133,7 @@ mod tests {
             masked_sums: Default::default(),
         };
         Accept {
+            roster: 0,
             proposal: Proposal {
                 ballot: Ballot::default(),
                 basis: Arc::new(Basis {

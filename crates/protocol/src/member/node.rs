@@ -81,7 +81,7 @@ impl MemberNode {
         Self {
             local: NodeId::Member { member, node },
             gateway: Gateway::new(fingerprint_key),
-            tokenizer: Tokenizer::new(&newest.manifest.oprf.public_keys, tuning),
+            tokenizer: Tokenizer::new(&newest.manifest, tuning),
             responder: Responder::new(levels),
             // Random, so that a sibling's answer to an earlier process matches no query of this one.
             last_ticket: rng.random::<u64>() >> 1,
@@ -277,7 +277,9 @@ impl MemberNode {
     /// Pings every link when that is due, or when what the pings say has changed.
     fn send_due_pings(&mut self, now: Now) {
         let context = &mut self.context;
-        let is_responder_ready = self.responder.levels.is_ready() && context.links.clock.is_known();
+        let is_responder_ready = self.responder.levels.is_ready()
+            && context.links.clock.is_known()
+            && !context.versions.awaits_approval();
         if now.monotonic < self.next_ping_at && self.announced == (true, true) && is_responder_ready
         {
             return;

@@ -41,6 +41,9 @@ pub enum DeclineCause {
     /// The node lacks the manifest version, or has long had a newer one.
     #[error("manifest version {0} is unknown or superseded")]
     ManifestVersion(u32),
+    /// The manifest version weakens the member's privacy.
+    #[error("manifest version {0} is not approved by this member's operator")]
+    Unapproved(u32),
     /// The batch may be a replay.
     #[error("the batch's timestamp is more than {MAX_BATCH_SKEW_MS} ms from the committee's clock")]
     Timestamp,
@@ -105,6 +108,13 @@ impl Responder {
             .versions
             .get_current(batch.manifest_version, now.monotonic);
         let version = version.ok_or(DeclineCause::ManifestVersion(batch.manifest_version))?;
+        if context
+            .versions
+            .unapproved
+            .contains(&batch.manifest_version)
+        {
+            return Err(DeclineCause::Unapproved(batch.manifest_version));
+        }
         let clock = &context.links.clock;
         if !clock.is_known() {
             return Err(DeclineCause::NoMajority);

@@ -162,6 +162,8 @@ pub enum Allowance {
 pub struct Evaluate {
     /// Chosen by the gateway.
     pub request_id: u64,
+    /// The roster whose key share is to be used. Evaluations of different rosters do not combine.
+    pub roster: u32,
     /// The quota to charge.
     pub allowance: Allowance,
     /// When the gateway stops waiting, on the receiver's monotonic clock.

@@ -33,6 +33,8 @@ pub enum AcceptorMessage {
     RecoveryRequest {
         /// Random for each request, so that no earlier reply can answer it.
         request_id: u64,
+        /// See [`AcceptorMessage::is_from_older_roster`].
+        roster: u32,
         /// What the sender asks.
         request: RecoveryRequest,
     },
@@ -112,6 +114,8 @@ impl MemberQuery {
 /// Asks for promises on several registers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare {
+    /// See [`AcceptorMessage::is_from_older_roster`].
+    pub roster: u32,
     /// Used by this one message.
     pub ballot: Ballot,
     /// Whether to override another coordinator's recent promise.
@@ -144,6 +148,8 @@ pub enum PromiseException {
 /// Asks for votes on a proposal, and says where the shares go.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accept {
+    /// See [`AcceptorMessage::is_from_older_roster`].
+    pub roster: u32,
     /// The values.
     pub proposal: Proposal,
     /// For each entry, the nodes of its member that wait for shares.
@@ -284,6 +290,19 @@ impl CoordinatorMessage {
 }
 
 impl AcceptorMessage {
+    /// Returns whether this is a request from a node whose newest manifest has a roster below
+    /// `local_roster`. That node may still count a replaced aggregator, so its quorums need not
+    /// intersect those that include the replacement.
+    pub fn is_from_older_roster(&self, local_roster: u32) -> bool {
+        match self {
+            Self::Prepare(Prepare { roster, .. }) | Self::RecoveryRequest { roster, .. } => {
+                *roster < local_roster
+            }
+            Self::Accept(accept) => accept.roster < local_roster,
+            Self::RecoveryReply { .. } => false,
+        }
+    }
+
     /// Returns whether a node of committee `sender` may send the message to one of committee
     /// `receiver`. A newer committee may read from an older one, and change nothing there.
     pub(super) fn is_permitted(&self, sender: u8, receiver: u8) -> bool {

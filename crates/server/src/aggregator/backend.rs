@@ -51,7 +51,10 @@ impl Node {
         {
             reasons.push("no quorum of voting aggregators is reachable".to_owned());
         }
-        if !self.is_key_share_correct {
+        if !self
+            .is_key_share_correct
+            .load(std::sync::atomic::Ordering::Relaxed)
+        {
             reasons.push("the OPRF key share does not match the manifest".to_owned());
         }
         reasons

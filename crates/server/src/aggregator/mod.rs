@@ -3,6 +3,7 @@
 mod audit;
 mod backend;
 mod decision_disk;
+mod key_share;
 mod node;
 
 use std::sync::Arc;

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use nilhaven_config::AggregatorConfig;
+use nilhaven_config::{AggregatorConfig, ManifestDirectory};
 use nilhaven_decisions::DiskStore;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
 use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, Position};
@@ -13,6 +14,7 @@ use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
 
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
+use super::key_share::load_key_share;
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
 use crate::standby::{AggregatorStandby, follow_values};
@@ -32,7 +34,7 @@ pub struct Node {
     pub disk: Mutex<DecisionDisk>,
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
     /// for themselves, and do not use a server whose share is wrong.
-    pub is_key_share_correct: bool,
+    pub is_key_share_correct: AtomicBool,
     next_mismatch_log_at: Mutex<Micros>,
 }
 
@@ -41,7 +43,16 @@ impl Node {
     pub fn start(config: &AggregatorConfig, tuning: &Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
         let (aggregator, encryption_key) = (config.aggregator, identity.encryption_key);
-        let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
+        let latest_version =
+            ManifestDirectory::open(&config.manifest_dir)?.find_latest_version()?;
+        let manifests = Manifests::load(&config.manifest_dir, None, move |manifest: &Manifest| {
+            // A replacement lacks the seeds of earlier versions, and does not vote on their sums.
+            let entry = manifest.aggregators.get(usize::from(aggregator));
+            if manifest.version < latest_version
+                && entry.is_some_and(|entry| entry.keys.encryption != encryption_key.public_key())
+            {
+                return Ok(Some(AggregatorSecrets { seeds: Vec::new() }));
+            }
             Ok(Some(
                 manifest.open_aggregator_secrets(aggregator, &encryption_key)?,
             ))
@@ -61,12 +72,9 @@ impl Node {
             committee: config.committee,
             aggregator_count: manifest.aggregator_count(),
         };
-        let key_share = identity.key_share;
-        let is_key_share_correct =
-            key_share.aggregator() == aggregator && key_share.matches(&manifest.oprf.public_keys);
-        if !is_key_share_correct {
-            tracing::error!("the OPRF key share does not match the manifest; restore or repair it");
-        }
+        let key_share_path = config.keys.key_share.clone();
+        let (key_share, is_key_share_correct) =
+            load_key_share(&key_share_path, aggregator, manifest)?;
         let state = AggregatorNode::new(
             position,
             tuning,
@@ -89,7 +97,7 @@ impl Node {
             standby,
             decision_directory: config.data_dir.join("decisions"),
             disk: Mutex::default(),
-            is_key_share_correct,
+            is_key_share_correct: is_key_share_correct.into(),
             next_mismatch_log_at: Mutex::default(),
         });
         // Alerts on a rate need the series to exist before its first increment.
@@ -103,9 +111,12 @@ impl Node {
                 driver.handle_network_event(event)
             })?;
         (node.driver.network.get_endpoint()).share_listener(&node.standby.endpoint);
-        let follower = Arc::clone(&node);
+        let (follower, mut roster) = (Arc::clone(&node), manifest.roster);
         node.manifests.follow_versions(move |versions| {
             let manifest = &versions.get_newest().manifest;
+            if std::mem::replace(&mut roster, manifest.roster) != manifest.roster {
+                follower.switch_key_share(&key_share_path, manifest);
+            }
             follower.driver.network.apply_manifest(manifest);
             follower.standby.apply_manifest(manifest);
             follower

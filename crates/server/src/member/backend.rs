@@ -38,7 +38,8 @@ impl Node {
         } else if !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
-        if reasons.is_empty() && !is_announced {
+        // A node that only awaits an approval must keep receiving reports from its load balancer.
+        if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
             reasons.push("the node is not offering to score batches".to_owned());
         }
         reasons
@@ -164,6 +165,11 @@ impl MemberBackend for Node {
 
     fn get_member_secret(&self) -> [u8; 32] {
         *self.fingerprint_key.as_bytes()
+    }
+
+    async fn approve_manifest(&self, hash: [u8; 32]) -> Result<Option<u32>, ReportError> {
+        let result = self.manifests.approve_manifest(hash).await;
+        result.map_err(|error| ReportError::NotSaved(format!("{error:#}")))
     }
 
     fn check_admission(&self) -> Option<QueryOutcome> {

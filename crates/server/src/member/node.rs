@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::{FingerprintKey, Token};
-use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NodeId};
+use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{MemberEvent, MemberNode, Outcome};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::timing::QUERY_DEADLINE;
@@ -21,6 +21,7 @@ use super::levels::{ResponderControls, StoredLevels};
 use super::waiters::Waiters;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::driver::Driver;
+use crate::manifest_approval::get_publishing_manifest;
 use crate::standby::{MemberStandby, follow_values};
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -51,7 +52,7 @@ impl Node {
     pub fn start(config: &MemberConfig, tuning: &Tuning) -> anyhow::Result<Arc<Self>> {
         let identity = config.load_identity()?;
         let (member, encryption_key) = (config.member, identity.encryption_key.clone());
-        let manifests = Manifests::load(&config.manifest_dir, move |manifest: &Manifest| {
+        let manifests = Manifests::load(&config.manifest_dir, Some(member), move |manifest| {
             anyhow::ensure!(
                 nilhaven_identifier::SUPPORTED_VERSIONS.contains(&manifest.normalization_version),
                 "the manifest needs normalization version {}, but this binary implements version {}",
@@ -90,7 +91,7 @@ impl Node {
             identity.tls.clone(),
             identity.encryption_key,
             network.faults.clone(),
-            manifest,
+            &get_publishing_manifest(&versions, member),
             store.clone(),
         )?;
         let siblings = config.store.list_peers().into_iter();
@@ -155,7 +156,9 @@ impl Node {
             let manifest = &versions.get_newest().manifest;
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.driver.network.apply_manifest(manifest);
-            follower.standby.apply_manifest(manifest);
+            follower
+                .standby
+                .apply_manifest(&get_publishing_manifest(&versions, member));
             follower
                 .driver
                 .update_node(|state| state.set_versions(versions));

@@ -1,5 +1,6 @@
 //! `nilhaven manifest`: drafting, signing and distributing manifest versions.
 
+mod approve;
 mod draft;
 mod publish;
 
@@ -49,6 +50,8 @@ pub enum ManifestCommand {
     },
     /// Send the versions that a running node lacks to that node
     Publish(publish::PublishOptions),
+    /// As a member, let its running nodes score under a version that weakens its privacy
+    Approve(approve::ApproveOptions),
     /// Verify the exchange's chain, and print each version's changes and hash
     Verify(ExchangeOption),
     /// Print a manifest or draft file, without verifying its signatures
@@ -83,6 +86,7 @@ pub fn run_manifest(command: ManifestCommand) -> anyhow::Result<()> {
         ManifestCommand::Finalize(exchange) => finalize_manifest(&exchange),
         ManifestCommand::Accept { step, hash } => accept_manifests(&step, hash),
         ManifestCommand::Publish(options) => publish::publish_manifests(options),
+        ManifestCommand::Approve(options) => approve::approve_manifest(options),
         ManifestCommand::Verify(exchange) => verify_chain(&exchange),
         ManifestCommand::Show { file } => show_manifest(&file),
         ManifestCommand::Tolerance {
@@ -112,6 +116,13 @@ fn print_review(manifest: &Manifest, previous: Option<&Manifest>) {
             }
             let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders);
             println!("tolerated absences: any {} members", absences.unwrap_or(0));
+            let approvers = review::list_approvers(manifest, previous);
+            if !approvers.is_empty() {
+                println!(
+                    "needs `nilhaven manifest approve` before publication, at: {}",
+                    approvers.join(", ")
+                );
+            }
         }
     }
     for warning in review::list_warnings(manifest) {

@@ -8,7 +8,7 @@ use crate::harness::{Api, TestCluster, build_query, wait_until};
 
 /// Queries at the loaded nodes until a verdict satisfies `is_expected`.
 #[track_caller]
-fn wait_for_verdict(api: &Api, is_expected: impl Fn(&Value) -> bool) {
+pub fn wait_for_verdict(api: &Api, is_expected: impl Fn(&Value) -> bool) {
     for node in ["m00-0", "m03-0"] {
         wait_until("a verdict under the new manifest", || {
             let body = api.query_once(node, &build_query(&[DEVICE])).json;
@@ -29,7 +29,9 @@ fn rules_and_secrets_change_under_load_and_retries_keep_their_first_body() {
 
     let bodies = run_under_load(&cluster, || {
         let policy = "--min-responders 2 --known-fraud-score-sum 20 --known-fraud-flagged-by 20";
-        operators.change_manifest(&cluster, policy, &[], &nodes);
+        let hash = operators.sign_version(policy, &[]);
+        operators.approve_manifest(&cluster.file.members, &hash);
+        operators.publish_manifests(&cluster, &hash, &nodes);
         wait_for_verdict(&cluster, |body| {
             body["min_responders"] == 2 && body["verdict"] == "suspicious"
         });

@@ -1,9 +1,11 @@
 //! Set-up by separate organizations, and changes to a running consortium, through the command line.
 
+mod approval;
 mod changes;
 mod committees;
 pub mod load;
 mod mistakes;
+mod roster;
 mod rotation;
 mod setup;
 
@@ -73,10 +75,15 @@ impl Operators {
     /// hash of the final manifest.
     #[track_caller]
     fn sign_version(&self, changes: &str, contributors: &[&str]) -> String {
+        self.sign_version_as(&["a0", "a2"], changes, contributors)
+    }
+
+    #[track_caller]
+    fn sign_version_as(&self, signers: &[&str], changes: &str, contributors: &[&str]) -> String {
         self.run_command("nobody", &format!("manifest draft {changes}"));
         self.run_at_each(contributors, "manifest contribute");
         let hash = find_field(&self.run_command("nobody", "manifest assemble"), "hash");
-        self.run_at_each(&["a0", "a2"], &format!("manifest sign --hash {hash}"));
+        self.run_at_each(signers, &format!("manifest sign --hash {hash}"));
         assert_eq!(
             find_field(&self.run_command("nobody", "manifest finalize"), "hash"),
             hash
@@ -113,6 +120,25 @@ impl Operators {
                 let status = api.send(node, "GET", "/v1/status", "");
                 status.text.contains(hash).then_some(()).ok_or(status)
             });
+        }
+    }
+
+    /// Approves the manifest with `hash` at every node of each of `members`.
+    #[track_caller]
+    fn approve_manifest(&self, members: &[nilhaven_cluster::MemberInfo], hash: &str) {
+        for member in members {
+            let urls: String = member
+                .nodes
+                .iter()
+                .map(|node| format!(" --url {}", node.url))
+                .collect();
+            self.run_command(
+                &member.id,
+                &format!(
+                    "manifest approve --hash {hash} --token {}{urls}",
+                    member.api_token
+                ),
+            );
         }
     }
 

@@ -6,9 +6,9 @@ use super::load::{DEVICE, report_at_every_member, run_under_load};
 use super::{Operators, list_nodes};
 use crate::harness::{TestCluster, run_failing, wait_until};
 
-/// Renews the keys of `node` from the directory of `organization`, and starts the stopped node.
+/// Renews the keys of `node` from the directory of `organization`.
 #[track_caller]
-fn renew_and_start(cluster: &TestCluster, operators: &Operators, organization: &str, node: &str) {
+pub fn renew_node(cluster: &TestCluster, operators: &Operators, organization: &str, node: &str) {
     let directory = cluster
         .file
         .find_node(node)
@@ -19,6 +19,11 @@ fn renew_and_start(cluster: &TestCluster, operators: &Operators, organization: &
     let mut command = operators.build_command(organization, "config renew --node-dir");
     let output = command.arg(directory).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+#[track_caller]
+fn renew_and_start(cluster: &TestCluster, operators: &Operators, organization: &str, node: &str) {
+    renew_node(cluster, operators, organization, node);
     cluster.restart_nodes(&[node]);
 }
 

@@ -98,6 +98,7 @@ impl Coordinator {
         now: Micros,
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let roster = versions.get_newest().manifest.roster;
         let query_limit = tuning.coordinator_query_limit as usize;
         Self {
             position,
@@ -115,7 +116,7 @@ impl Coordinator {
             ),
             // Random, so that a response to an earlier process's batch matches none of this one's.
             next_batch_id: rand::Rng::next_u64(&mut rng) >> 1,
-            proposer: Proposer::new(position, rng),
+            proposer: Proposer::new(position, roster, rng),
             quotas: Quotas::default(),
             takeover_count: 0,
             handoffs: vec![Vec::new(); position.aggregator_count.into()],
@@ -143,6 +144,7 @@ impl Coordinator {
 
     /// Replaces the manifest versions after a new one was installed.
     pub(super) fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
+        self.proposer.roster = versions.get_newest().manifest.roster;
         self.versions = versions;
     }
 

@@ -10,10 +10,10 @@ use nilhaven_crypto::oprf::{Canary, Client, Element};
 use rand::CryptoRng;
 
 use crate::member::links::{AggregatorAddress, KeyState};
-use crate::message::{Allowance, Evaluate, MemberMessage, Outbox};
+use crate::message::{Allowance, Evaluate, MemberMessage, Outbox, Rejection};
 use crate::time::{Micros, SECOND};
 
-/// How often a server is checked. A process loads its share once, so the check that matters most is
+/// How often a server is checked. The check that matters most is
 /// the first on each connection, before which the server is not used.
 const CHECK_INTERVAL: Micros = 5 * SECOND;
 /// When an unanswered canary is replaced.
@@ -58,10 +58,20 @@ impl KeyChecks {
         }
     }
 
+    /// Replaces the unanswered canaries, after the key shares were refreshed.
+    pub fn restart_pending_checks(&mut self) {
+        for check in self.0.values_mut() {
+            if check.pending.take().is_some() {
+                check.due_at = 0;
+            }
+        }
+    }
+
     /// Sends the canaries that are due.
     pub fn send_canaries(
         &mut self,
         client: &Client,
+        roster: u32,
         rng: &mut impl CryptoRng,
         now: Micros,
         outbox: &mut Outbox,
@@ -75,6 +85,7 @@ impl KeyChecks {
             };
             let request = Evaluate {
                 request_id,
+                roster,
                 allowance: Allowance::Live,
                 expires_at: Micros::MAX,
                 reply_slack: 0,
@@ -90,13 +101,23 @@ impl KeyChecks {
         client: &Client,
         server: AggregatorAddress,
         request_id: u64,
-        elements: &[Element],
+        result: Result<Vec<Element>, Rejection>,
         now: Micros,
     ) -> Option<KeyState> {
         let check = self.0.get_mut(&server)?;
-        let (_, canary) = check.pending.take_if(|pending| pending.0 == request_id)?;
+        check
+            .pending
+            .as_ref()
+            .filter(|pending| pending.0 == request_id)?;
+        let elements = match result {
+            Ok(elements) => elements,
+            // The server has no share of this roster.
+            Err(Rejection::Unavailable) => return Some(KeyState::Unverified),
+            Err(_) => return None,
+        };
+        let (_, canary) = check.pending.take()?;
         check.due_at = now + CHECK_INTERVAL;
-        Some(match elements {
+        Some(match &elements[..] {
             [element] if client.verify_canary(&canary, server.aggregator, element) => {
                 KeyState::Verified
             }
@@ -125,7 +146,7 @@ mod tests {
         checks.add_server(server);
         let mut run_check = |checks: &mut KeyChecks, is_suspended_in_flight, now| {
             let mut outbox = Outbox::default();
-            checks.send_canaries(&client, rng, now, &mut outbox);
+            checks.send_canaries(&client, 0, rng, now, &mut outbox);
             let frame = outbox.into_frames().pop()?.bytes;
             let Ok(Message::Member(MemberMessage::Evaluate(request))) =
                 postcard::from_bytes_exact(&frame)
@@ -136,7 +157,7 @@ mod tests {
                 checks.suspend_server(server, now);
             }
             let elements = key_shares[1].evaluate(&request.elements).unwrap();
-            checks.handle_reply(&client, server, request.request_id, &elements, now)
+            checks.handle_reply(&client, server, request.request_id, Ok(elements), now)
         };
         assert_eq!(run_check(&mut checks, true, 0), None);
         assert_eq!(run_check(&mut checks, false, SUSPENSION_TIME - 1), None);

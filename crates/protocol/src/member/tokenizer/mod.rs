@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nilhaven_crypto::Token;
-use nilhaven_crypto::oprf::{BlindPool, Client, Element, PublicKeys};
+use nilhaven_crypto::oprf::{BlindPool, Client, Element};
+use nilhaven_manifest::Manifest;
 use quick_cache::unsync::Cache;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,8 @@ enum JobOutput {
 }
 
 pub(super) struct Tokenizer {
+    /// The roster of new requests, whose public keys are in `pool`.
+    roster: u32,
     pool: Arc<BlindPool>,
     verifier: Verifier,
     pub key_checks: KeyChecks,
@@ -117,15 +120,20 @@ pub(super) struct Tokenizer {
     pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
 }
 
+fn create_pool(manifest: &Manifest) -> Arc<BlindPool> {
+    Arc::new(BlindPool::new(Client::new(&manifest.oprf.public_keys)))
+}
+
 impl Tokenizer {
-    pub fn new(public_keys: &PublicKeys, tuning: &Tuning) -> Self {
+    pub fn new(manifest: &Manifest, tuning: &Tuning) -> Self {
         let capacities = [
             tuning.token_cache_capacity as usize,
             REPORT_CACHE_CAPACITY,
             0,
         ];
         Self {
-            pool: Arc::new(BlindPool::new(Client::new(public_keys))),
+            roster: manifest.roster,
+            pool: create_pool(manifest),
             verifier: Verifier::default(),
             key_checks: KeyChecks::default(),
             sources: capacities.map(|capacity| TokenSource {
@@ -166,7 +174,7 @@ impl Tokenizer {
                     .get_or_insert_with(|| context.rng.next_u64());
                 let request = self.requests.entry(request_id).or_insert_with(|| {
                     self.due_requests.push(request_id);
-                    Box::new(Request::new(request_id, purpose))
+                    Box::new(Request::new(request_id, purpose, self.roster, &self.pool))
                 });
                 let index = request.add_identifier(key, identifier.clone());
                 source
@@ -205,10 +213,9 @@ impl Tokenizer {
             if request.handle_reply(server, result, &mut context.links, now) {
                 self.due_requests.push(request_id);
             }
-        } else if let Ok(elements) = result
-            && let Some(state) =
-                self.key_checks
-                    .handle_reply(self.pool.client(), server, request_id, &elements, now)
+        } else if let Some(state) =
+            self.key_checks
+                .handle_reply(self.pool.client(), server, request_id, result, now)
         {
             self.set_key_state(server, state, context);
         }
@@ -259,7 +266,9 @@ impl Tokenizer {
             Ok(input) => input,
             Err(server) => return self.suspend_server(server, context, now),
         };
-        self.verifier.add_evaluations(input.evaluations, now);
+        if request.roster == self.roster {
+            self.verifier.add_evaluations(input.evaluations, now);
+        }
         if let Some(outcome) = input.outcome {
             let challenge = request
                 .challenge
@@ -282,17 +291,35 @@ impl Tokenizer {
         }
         while let Some(challenge) = self.verifier.take_challenge(now) {
             let request_id = context.rng.next_u64();
-            let mut request = Box::new(Request::new(request_id, Purpose::Query));
+            let mut request = Box::new(Request::new(
+                request_id,
+                Purpose::Query,
+                self.roster,
+                &self.pool,
+            ));
             request.challenge = Some(challenge);
             self.requests.insert(request_id, request);
             self.due_requests.push(request_id);
         }
     }
 
+    /// Switches new requests to refreshed key shares. Requests in flight finish under their own roster.
+    fn update_roster(&mut self, manifest: &Manifest) {
+        if manifest.roster <= self.roster {
+            return;
+        }
+        (self.roster, self.pool) = (manifest.roster, create_pool(manifest));
+        self.key_checks.restart_pending_checks();
+        self.verifier.abandon_logs();
+        self.sources[Purpose::Query as usize].cache.clear();
+    }
+
     /// Sends the due canaries, and advances the due requests.
     pub fn handle_timeout(&mut self, context: &mut Context, now: Micros) {
+        self.update_roster(&context.versions.get_active(now).consortium.manifest);
         self.key_checks.send_canaries(
             self.pool.client(),
+            self.roster,
             &mut context.rng,
             now,
             &mut context.outbox,
@@ -310,15 +337,10 @@ impl Tokenizer {
             let Some(request) = self.requests.get_mut(&request_id) else {
                 continue;
             };
-            if request.can_carry_challenge() {
+            if request.can_carry_challenge() && request.roster == self.roster {
                 request.challenge = self.verifier.take_challenge(Micros::MAX);
             }
-            match request.advance(
-                &self.pool,
-                self.verifier.get_verification(now),
-                context,
-                now,
-            ) {
+            match request.advance(self.verifier.get_verification(now), context, now) {
                 Progress::WaitUntil(time) => self.next_timeout = self.next_timeout.min(time),
                 Progress::Finished(result) => {
                     if let Some(challenge) = request.challenge.take() {
@@ -340,7 +362,9 @@ impl Tokenizer {
         let source = &mut self.sources[request.purpose as usize];
         for (index, key) in request.keys.iter().enumerate() {
             source.pending.remove(key);
-            if let Ok(tokens) = result {
+            if let Ok(tokens) = result
+                && request.roster == self.roster
+            {
                 source.cache.insert(*key, tokens[index]);
             }
         }

@@ -70,6 +70,9 @@ pub(super) enum Progress {
 pub(super) struct Request {
     request_id: u64,
     pub purpose: Purpose,
+    /// The roster whose key shares evaluate the request, and whose public keys are in `pool`.
+    pub roster: u32,
+    pool: Arc<BlindPool>,
     identifiers: Vec<Identifier>,
     pub keys: Vec<CacheKey>,
     pub waiters: Vec<Waiter>,
@@ -81,10 +84,12 @@ pub(super) struct Request {
 }
 
 impl Request {
-    pub fn new(request_id: u64, purpose: Purpose) -> Self {
+    pub fn new(request_id: u64, purpose: Purpose, roster: u32, pool: &Arc<BlindPool>) -> Self {
         Self {
             request_id,
             purpose,
+            roster,
+            pool: Arc::clone(pool),
             identifiers: Vec::new(),
             keys: Vec::new(),
             waiters: Vec::new(),
@@ -143,6 +148,7 @@ impl Request {
                 };
                 let message = Evaluate {
                     request_id: self.request_id,
+                    roster: self.roster,
                     allowance,
                     expires_at: now + timeout,
                     reply_slack: 0,
@@ -166,19 +172,16 @@ impl Request {
     /// Starts the next stage, if the current one has ended.
     pub fn advance(
         &mut self,
-        pool: &Arc<BlindPool>,
         query_verification: Verification,
         context: &mut Context,
         now: Micros,
     ) -> Progress {
         match std::mem::replace(&mut self.stage, Stage::InJob) {
-            Stage::Unsent => self.start_blinding(Arc::clone(pool), query_verification, context),
+            Stage::Unsent => self.start_blinding(query_verification, context),
             Stage::InJob => {}
             Stage::Evaluating(blinds, mut evaluation) => {
                 match evaluation.poll(&mut context.links, now, &mut context.outbox) {
-                    Some(Ok(partials)) => {
-                        self.start_finalizing(Arc::clone(pool), blinds, partials, context)
-                    }
+                    Some(Ok(partials)) => self.start_finalizing(blinds, partials, context),
                     Some(Err(rejection)) => return Progress::Finished(Err(rejection)),
                     None => {
                         let timeout = evaluation.get_timeout();
@@ -188,39 +191,30 @@ impl Request {
                 }
             }
             Stage::Finished(_) if self.may_be_wrong => {
-                self.start_blinding(Arc::clone(pool), query_verification, context)
+                self.start_blinding(query_verification, context)
             }
             Stage::Finished(result) => return Progress::Finished(result),
         }
         Progress::WaitUntil(Micros::MAX)
     }
 
-    fn start_blinding(
-        &mut self,
-        pool: Arc<BlindPool>,
-        query_verification: Verification,
-        context: &mut Context,
-    ) {
+    fn start_blinding(&mut self, query_verification: Verification, context: &mut Context) {
         self.may_be_wrong = false;
         let verification = match self.purpose {
             Purpose::Query => query_verification,
             Purpose::Report | Purpose::Import => Verification::Checked,
         };
         let mut rng = StdRng::from_rng(&mut context.rng);
+        let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Blind, context, move |inputs| {
             let (blinds, elements) = pool.blind(inputs, verification, &mut rng);
             JobResult::Blinded(blinds, elements)
         });
     }
 
-    fn start_finalizing(
-        &mut self,
-        pool: Arc<BlindPool>,
-        blinds: Blinds,
-        partials: Partials,
-        context: &mut Context,
-    ) {
+    fn start_finalizing(&mut self, blinds: Blinds, partials: Partials, context: &mut Context) {
         let (challenge, mut rng) = (self.challenge.clone(), StdRng::from_rng(&mut context.rng));
+        let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Finalize, context, move |inputs| {
             let result = finalize_request(
                 &pool,

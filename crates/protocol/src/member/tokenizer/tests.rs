@@ -76,7 +76,7 @@ impl Fixture {
         let mut consortium = generate_consortium(4, 5, 2, 2, &mut rng);
         let (public_keys, tuning) = (&consortium.manifest.oprf.public_keys, Tuning::default());
         let mut fixture = Self {
-            tokenizer: Tokenizer::new(public_keys, &tuning),
+            tokenizer: Tokenizer::new(&consortium.manifest, &tuning),
             key: CombinedKey::from_shares(public_keys, &consortium.key_shares).unwrap(),
             key_shares: consortium.key_shares,
             context: Context {

@@ -42,6 +42,8 @@ pub(super) struct Verifier {
     /// The open log, and when it is closed.
     log: Option<(EvaluationLog, Micros)>,
     log_count: u64,
+    /// The logs up to this number are of an earlier roster.
+    abandoned_count: u64,
     /// When each closed and unverified log is overdue, by its number.
     deadlines: BTreeMap<u64, Micros>,
     /// The challenges that are in no request, and when each gets its own.
@@ -73,6 +75,16 @@ impl Verifier {
         if log.len() >= MAX_LOG_LENGTH {
             *closes_at = now;
         }
+    }
+
+    /// Stops verifying the evaluations so far, because the servers are about to erase their shares.
+    pub fn abandon_logs(&mut self) {
+        *self = Self {
+            log_count: self.log_count,
+            abandoned_count: self.log_count,
+            checked_until: self.checked_until,
+            ..Self::default()
+        };
     }
 
     /// Closes the log if that is due. Returns whether the unverified tokens must be discarded.
@@ -111,6 +123,9 @@ impl Verifier {
 
     /// Queues a new or an unanswered challenge.
     pub fn queue_challenge(&mut self, challenge: Arc<PendingChallenge>, send_by: Micros) {
+        if challenge.log_number <= self.abandoned_count {
+            return;
+        }
         let index = self.unsent.partition_point(|entry| entry.1 <= send_by);
         self.unsent.insert(index, (challenge, send_by));
     }

@@ -1,0 +1,104 @@
+//! Tracks which manifest versions a member node may not score under until its operator approves.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use nilhaven_config::files::Document as _;
+use nilhaven_config::{Approvals, ConfigError};
+use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NamedHolders, SignedManifest};
+use nilhaven_protocol::consortium::Versions;
+
+const FILE_NAME: &str = "approvals.json";
+
+/// Returns the newest manifest. While that is not approved, `member` has no holders in the result,
+/// so it publishes nothing and withdraws its coverage.
+pub(crate) fn get_publishing_manifest(
+    versions: &Versions<MemberSecrets>,
+    member: MemberId,
+) -> Manifest {
+    let mut manifest = versions.get_newest().manifest.clone();
+    if let Some(index) = manifest
+        .member_index(member)
+        .filter(|_| versions.awaits_approval())
+    {
+        manifest.members[index].declaration.holders = Some(NamedHolders::default());
+    }
+    manifest
+}
+
+pub(crate) struct ApprovalState {
+    member: MemberId,
+    path: PathBuf,
+    approvals: Approvals,
+    chain: Vec<SignedManifest>,
+    /// The weakenings of the newest version and the remedy, if that version is not approved.
+    pub required_action: Option<String>,
+}
+
+impl ApprovalState {
+    /// Without a file, the newest version of `chain` is approved: either the operator accepted it
+    /// before generating the node, or the node scored under it in a release without approvals.
+    pub fn load(
+        directory: &Path,
+        member: MemberId,
+        chain: Vec<SignedManifest>,
+    ) -> Result<Self, ConfigError> {
+        let path = directory.join(FILE_NAME);
+        let mut approvals = Approvals::default();
+        if path.exists() {
+            approvals = Approvals::read_from(&path)?;
+        } else {
+            approvals.insert_hash(chain.last().expect("a chain is never empty").hash());
+        }
+        Ok(Self {
+            member,
+            path,
+            approvals,
+            chain,
+            required_action: None,
+        })
+    }
+
+    /// Stores the approvals durably, with `new_hash` if given. It must precede each installation,
+    /// or a restart would approve the installed version.
+    pub fn save_approvals(&mut self, new_hash: Option<[u8; 32]>) -> Result<(), ConfigError> {
+        let mut approvals = self.approvals.clone();
+        if let Some(hash) = new_hash {
+            approvals.insert_hash(hash);
+        }
+        approvals.write_to(&self.path)?;
+        self.approvals = approvals;
+        Ok(())
+    }
+
+    pub fn add_version(&mut self, signed: SignedManifest) {
+        self.chain.push(signed);
+    }
+
+    /// Returns the installed version with `hash`.
+    pub fn find_version(&self, hash: [u8; 32]) -> Option<u32> {
+        let signed = self.chain.iter().find(|signed| signed.hash() == hash)?;
+        Some(signed.manifest().version)
+    }
+
+    /// Returns the unapproved versions, and updates the status, the metric and the log.
+    pub fn evaluate_chain(&mut self) -> BTreeSet<u32> {
+        let unapproved = self.approvals.list_unapproved(&self.chain, self.member);
+        let newest = self.chain.last().expect("a chain is never empty");
+        let pending = unapproved
+            .last()
+            .filter(|(version, _)| *version == newest.manifest().version);
+        self.required_action = pending.map(|(version, weakenings)| {
+            format!(
+                "this node does not score until manifest version {version} is approved: {}; \
+                 to approve it, run `nilhaven manifest approve --hash {}`",
+                Vec::from_iter(weakenings.iter().map(ToString::to_string)).join(", "),
+                hex::encode(newest.hash())
+            )
+        });
+        if let Some(action) = &self.required_action {
+            tracing::error!("{action}");
+        }
+        unapproved.into_iter().map(|(version, _)| version).collect()
+    }
+}
