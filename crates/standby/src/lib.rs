@@ -25,4 +25,4 @@ pub use fuse::{MAX_TABLE_CAPACITY, compute_table_bytes};
 pub use holdings::{CoverPlan, Holdings, OwnerCover};
 pub use part::{HolderKind, Part};
 pub use version::{HeldVersion, VersionId, VersionSeed, select_shard};
-pub use words::{EncodedWords, WORD_BYTES_PER_TOKEN, decode_words};
+pub use words::{EncodedWords, decode_words};

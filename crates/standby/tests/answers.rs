@@ -5,8 +5,8 @@ use std::sync::Arc;
 use nilhaven_crypto::{Token, sharing::FieldElement};
 use nilhaven_standby::{
     BuildError, HeldVersion, HolderKind, InvalidPart, LevelChange, MAX_TABLE_CAPACITY, Part,
-    VersionId, VersionSeed, WORD_BYTES_PER_TOKEN, build_delta, build_shard, build_version,
-    decode_words, encode_level, select_shard,
+    VersionId, VersionSeed, build_delta, build_shard, build_version, decode_words, encode_level,
+    select_shard,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -107,8 +107,8 @@ fn words_of_different_versions_or_batches_do_not_decode() {
     assert_eq!(table, first.table.encode_words(&[1; 32], &tokens));
     let key = first.key.encode_words(&[2; 32], &tokens);
     assert_eq!(decode_words(&table.words, &key.words), [None; 2]);
-    let zeros = [0; WORD_BYTES_PER_TOKEN];
-    assert_eq!(decode_words(&zeros, &zeros), [None]);
+    let zeros = [HolderKind::Table, HolderKind::Key].map(|kind| vec![0; kind.get_word_bytes()]);
+    assert_eq!(decode_words(&zeros[0], &zeros[1]), [None]);
 }
 
 #[test]
@@ -160,4 +160,27 @@ fn invalid_parts_are_refused() {
         assemble(Arc::from([shard.table.clone()])),
         InvalidPart::MixedKinds
     );
+}
+
+/// Holders and owners of different releases must agree on lookups and words.
+#[test]
+fn words_of_fixed_parts_keep_their_bytes() {
+    let mut table = vec![0; 96 * 5 + 16];
+    blake3::Hasher::new().finalize_xof().fill(&mut table);
+    table.extend([32u32, 1].into_iter().flat_map(u32::to_le_bytes));
+    let tokens = Vec::from_iter((0..20).map(|index| Token([index; 16])));
+    let seed: VersionSeed = postcard::from_bytes_exact(&[3; 32]).unwrap();
+    let hashes =
+        [(HolderKind::Table, table), (HolderKind::Key, vec![2; 16])].map(|(kind, bytes)| {
+            let part = Part::from_bytes(kind, bytes.into()).unwrap();
+            let version = HeldVersion::new(
+                VersionId([0; 16]),
+                seed.clone(),
+                Arc::new([part.clone()]),
+                part,
+            );
+            blake3::hash(&version.unwrap().encode_words(&[4; 32], &tokens).words).to_hex()[..16]
+                .to_owned()
+        });
+    assert_eq!(hashes, ["0e0d1f2ad0c98d53", "05f26568d9006621"]);
 }

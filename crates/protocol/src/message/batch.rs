@@ -96,7 +96,7 @@ pub struct MaskedValues {
 /// A holder's encoding of its lookups for a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Words {
-    /// [`nilhaven_standby::WORD_BYTES_PER_TOKEN`] bytes for each token.
+    /// [`nilhaven_standby::HolderKind::get_word_bytes`] bytes for each token.
     #[serde(with = "packed")]
     pub bytes: Vec<u8>,
     /// From a key holder: the values that cancel the blinds in the decoded words.

@@ -26,7 +26,8 @@ const MAX_MEMBER_MESSAGE_BYTES: usize = 1 << 20;
 const MANIFEST_TAG: u8 = 4;
 
 const _: () = assert!(
-    (nilhaven_standby::WORD_BYTES_PER_TOKEN + 5) * MAX_BATCH_TOKENS < MAX_MEMBER_MESSAGE_BYTES
+    (nilhaven_standby::HolderKind::Key.get_word_bytes() + 5) * MAX_BATCH_TOKENS
+        < MAX_MEMBER_MESSAGE_BYTES
 );
 const _: () = assert!(MAX_MEMBER_NODES as u32 <= NodeBits::BITS);
 

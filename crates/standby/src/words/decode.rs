@@ -3,12 +3,13 @@
 use nilhaven_crypto::sharing::FieldElement;
 
 use super::erasure_code::decode_word;
-use super::{SELECTION_SHIFT, SLOT_BYTES, SLOT_COUNT, WORD_BYTES_PER_TOKEN, count_bytes};
+use super::{SELECTION_SHIFT, SLOT_COUNT, locate_corrections, locate_slots};
+use crate::HolderKind;
 use crate::codes::{Layer, MAX_CODE_BITS, sum_selected};
 
 /// Returns each token's blind plus the owner's encoded level, or `None` where no or several slots
 /// are decodable. For honest holders of one version that is 3.1 tokens per million, whatever their
-/// levels. Both slices must have the same length.
+/// levels. Both slices must be for the same tokens.
 pub fn decode_words(table_words: &[u8], key_words: &[u8]) -> Vec<Option<FieldElement>> {
     list_views(table_words, key_words)
         .map(|[shard, delta]| Some(shard.decode_value()? + delta.decode_value()?))
@@ -17,16 +18,10 @@ pub fn decode_words(table_words: &[u8], key_words: &[u8]) -> Vec<Option<FieldEle
 
 /// Returns the shard's and the delta's view for each token.
 pub(super) fn list_views(table_words: &[u8], key_words: &[u8]) -> impl Iterator<Item = [View; 2]> {
-    let (table_words, _) = table_words.as_chunks::<WORD_BYTES_PER_TOKEN>();
-    let (key_words, _) = key_words.as_chunks::<WORD_BYTES_PER_TOKEN>();
-    table_words.iter().zip(key_words).map(|(table, key)| {
-        let (table_shard, table_delta) = table.split_at(count_bytes(Layer::Shard));
-        let (key_shard, key_delta) = key.split_at(count_bytes(Layer::Shard));
-        [
-            View::new(table_shard, key_shard),
-            View::new(table_delta, key_delta),
-        ]
-    })
+    let (table_words, _) = table_words.as_chunks::<{ HolderKind::Table.get_word_bytes() }>();
+    let (key_words, _) = key_words.as_chunks::<{ HolderKind::Key.get_word_bytes() }>();
+    (table_words.iter().zip(key_words))
+        .map(|(table, key)| Layer::ALL.map(|layer| View::new(layer, table, key)))
 }
 
 /// What the coordinator computes from both holders' words for one token and layer.
@@ -38,9 +33,11 @@ pub(super) struct View {
 
 impl View {
     #[inline]
-    fn new(table_words: &[u8], key_words: &[u8]) -> Self {
-        let read_slot = |words: &[u8], slot: usize| u128::from_le_bytes(words.as_chunks().0[slot]);
-        let (fields, _) = key_words[SLOT_COUNT * SLOT_BYTES..].as_chunks();
+    fn new(layer: Layer, table_words: &[u8], key_words: &[u8]) -> Self {
+        let read_slot = |words: &[u8], slot: usize| {
+            u128::from_le_bytes(words[locate_slots(layer)].as_chunks().0[slot])
+        };
+        let (fields, _) = key_words[locate_corrections(layer)].as_chunks();
         Self {
             slots: std::array::from_fn(|slot| {
                 read_slot(table_words, slot) ^ read_slot(key_words, slot)

@@ -8,8 +8,8 @@ use nilhaven_crypto::sharing::FieldElement;
 
 use super::erasure_code::{MASK_COUNT, WORD_MASK, encode_message, get_mask};
 use super::{
-    CORRECTION_BYTES, DIGIT_BITS, DIGIT_COUNT, EncodedWords, SELECTION_SHIFT, SLOT_BYTES,
-    SLOT_COUNT, WORD_BYTES_PER_TOKEN, count_bytes,
+    CORRECTION_BYTES, DIGIT_BITS, DIGIT_COUNT, EncodedWords, SELECTION_SHIFT, SLOT_COUNT,
+    locate_corrections, locate_slots,
 };
 use crate::HolderKind;
 use crate::codes::{BIT_WEIGHTS, Layer, MAX_CODE_BITS, reduce_to_field, sum_selected};
@@ -34,7 +34,7 @@ pub(crate) fn encode_outputs(
     let cipher = Aes128Enc::new(&batch_key.into());
     let encrypt_blocks =
         |blocks: &mut [[u8; 16]]| cipher.encrypt_blocks(Block::cast_slice_from_core_mut(blocks));
-    let mut words = vec![[0; WORD_BYTES_PER_TOKEN]; outputs.len()];
+    let mut words = vec![0; kind.get_word_bytes() * outputs.len()];
     let mut negated_blinds = match kind {
         HolderKind::Table => Vec::new(),
         HolderKind::Key => vec![FieldElement::ZERO; outputs.len()],
@@ -58,8 +58,7 @@ pub(crate) fn encode_outputs(
         }
         encrypt_blocks(slots.as_flattened_mut().as_flattened_mut());
         for ((lookup, header), slots) in lookups.zip(&*headers).zip(&*slots) {
-            let offset = lookup.layer as usize * count_bytes(Layer::Shard);
-            let bytes = &mut words[lookup.position][offset..];
+            let bytes = &mut words[lookup.position * kind.get_word_bytes()..];
             match kind {
                 HolderKind::Table => lookup.write_table_words(header, slots, bytes),
                 HolderKind::Key => {
@@ -69,7 +68,7 @@ pub(crate) fn encode_outputs(
         }
     }
     EncodedWords {
-        words: words.into_flattened(),
+        words,
         negated_blinds,
     }
 }
@@ -128,7 +127,7 @@ impl Lookup {
             _ => get_digit_mask(header, slot),
         });
         words[HIT_SLOT] ^= encode_slot(element, selection);
-        write_slots(words, shared.rotation, bytes);
+        write_slots(words, shared.rotation, &mut bytes[locate_slots(self.layer)]);
     }
 
     /// Returns the blind.
@@ -156,9 +155,8 @@ impl Lookup {
         words[..HIT_SLOT]
             .iter_mut()
             .for_each(|word| *word ^= codeword);
-        write_slots(words, shared.rotation, bytes);
-        let (fields, _) = bytes[SLOT_COUNT * SLOT_BYTES..count_bytes(self.layer)]
-            .as_chunks_mut::<CORRECTION_BYTES>();
+        write_slots(words, shared.rotation, &mut bytes[locate_slots(self.layer)]);
+        let (fields, _) = bytes[locate_corrections(self.layer)].as_chunks_mut::<CORRECTION_BYTES>();
         for (field, correction) in fields.iter_mut().zip(corrections) {
             *field = correction.to_bytes();
         }
@@ -216,7 +214,7 @@ fn encode_slot(element: FieldElement, selection: u64) -> u128 {
 }
 
 fn write_slots(words: [u128; SLOT_COUNT], rotation: usize, bytes: &mut [u8]) {
-    let (fields, _) = bytes[..SLOT_COUNT * SLOT_BYTES].as_chunks_mut();
+    let (fields, _) = bytes.as_chunks_mut();
     for (slot, word) in words.into_iter().enumerate() {
         fields[(slot + rotation) % SLOT_COUNT] = (word & WORD_MASK).to_le_bytes();
     }

@@ -12,10 +12,13 @@ mod erasure_code;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 pub use decode::decode_words;
 pub(crate) use encode::encode_outputs;
 use nilhaven_crypto::sharing::FieldElement;
 
+use crate::HolderKind;
 use crate::codes::Layer;
 
 const DIGIT_BITS: usize = 7;
@@ -27,18 +30,32 @@ const CORRECTION_BYTES: usize = 4;
 /// A slot's message is a field element, and above it one bit for each correction to add to it.
 const SELECTION_SHIFT: u32 = 31;
 
-/// The size of one holder's words for one token.
-pub const WORD_BYTES_PER_TOKEN: usize = count_bytes(Layer::Shard) + count_bytes(Layer::Delta);
+const LAYER_BYTES: usize = SLOT_COUNT * SLOT_BYTES;
 
-/// Returns the size of a layer's slots and corrections. A table holder's corrections are zero.
-const fn count_bytes(layer: Layer) -> usize {
-    SLOT_COUNT * SLOT_BYTES + layer.get_code_bits() * CORRECTION_BYTES
+impl HolderKind {
+    /// Returns the size of this kind's words for one token: the slots of both layers and, from a
+    /// key holder, their corrections.
+    pub const fn get_word_bytes(self) -> usize {
+        match self {
+            Self::Table => locate_slots(Layer::Delta).end,
+            Self::Key => locate_corrections(Layer::Delta).end,
+        }
+    }
+}
+
+const fn locate_slots(layer: Layer) -> Range<usize> {
+    layer as usize * LAYER_BYTES..(layer as usize + 1) * LAYER_BYTES
+}
+
+const fn locate_corrections(layer: Layer) -> Range<usize> {
+    let start = 2 * LAYER_BYTES + layer as usize * Layer::Shard.get_code_bits() * CORRECTION_BYTES;
+    start..start + layer.get_code_bits() * CORRECTION_BYTES
 }
 
 /// One holder's answer for a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedWords {
-    /// [`WORD_BYTES_PER_TOKEN`] bytes for each token.
+    /// [`HolderKind::get_word_bytes`] bytes for each token.
     pub words: Vec<u8>,
     /// From a key holder, the negated blind of each token, which the coordinator may receive only
     /// under masks. Empty from a table holder.

@@ -5,7 +5,7 @@
 
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::MemberId;
-use nilhaven_standby::{OwnerCover, VersionId, WORD_BYTES_PER_TOKEN, decode_words};
+use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_words};
 
 use super::requests::Requests;
 use crate::aggregator::responders::{Responders, Timeliness};
@@ -203,11 +203,13 @@ impl CoverProgress {
 
     /// Keeps the reply of `member`, if a request to it is pending. A malformed reply counts as none.
     pub fn add_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
-        let groups = self.groups.iter_mut().zip([None, Some(token_count)]);
-        let mut holders = groups.flat_map(|(group, blind_count)| {
-            group.0.iter_mut().map(move |holder| (holder, blind_count))
-        });
-        let Some((holder, blind_count)) =
+        let groups = self
+            .groups
+            .iter_mut()
+            .zip([HolderKind::Table, HolderKind::Key]);
+        let mut holders =
+            groups.flat_map(|(group, kind)| group.0.iter_mut().map(move |holder| (holder, kind)));
+        let Some((holder, kind)) =
             holders.find(|(holder, _)| holder.member == member && holder.pending.is_some())
         else {
             return;
@@ -221,12 +223,12 @@ impl CoverProgress {
                 }
             }
             StandbyReply::Words(words)
-                if words.bytes.len() == token_count * WORD_BYTES_PER_TOKEN
+                if words.bytes.len() == token_count * kind.get_word_bytes()
                     && words
                         .negated_blinds
                         .as_ref()
                         .map(|blinds| blinds.values.len())
-                        == blind_count =>
+                        == (kind == HolderKind::Key).then_some(token_count) =>
             {
                 holder.hash = Some(blake3::hash(&words.bytes).into());
                 holder.words = Some(words);
