@@ -102,3 +102,45 @@ impl ApprovalState {
         unapproved.into_iter().map(|(version, _)| version).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+
+    /// Returns versions 1 to 3, with k = 3, 2 and 1.
+    fn create_chain() -> Vec<SignedManifest> {
+        let genesis = generate_consortium(4, 3, 2, 3, &mut rand::rng()).manifest;
+        let versions = std::iter::successors(Some(genesis), |previous| {
+            Some(Manifest {
+                min_responders: previous.min_responders - 1,
+                ..previous.draft_successor()
+            })
+        });
+        versions.take(3).map(SignedManifest::new).collect()
+    }
+
+    #[test]
+    fn upgraded_node_keeps_scoring_and_needs_approval_only_for_later_versions() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
+        let mut state =
+            ApprovalState::load(directory.path(), MemberId(0), chain[..2].to_vec()).unwrap();
+        assert!(state.evaluate_chain().is_empty());
+        state.save_approvals(None).unwrap();
+        let mut restarted = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
+        assert_eq!(restarted.evaluate_chain(), [3].into());
+    }
+
+    #[test]
+    fn stored_approval_applies_after_a_restart() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
+        let hash = hex::encode(chain[2].hash());
+        let contents =
+            format!(r#"{{"format": 1, "kind": "manifest_approvals", "content": ["{hash}"]}}"#);
+        std::fs::write(directory.path().join(FILE_NAME), contents).unwrap();
+        let mut state = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
+        assert_eq!(state.evaluate_chain(), [2].into());
+        assert_eq!(state.required_action, None);
+    }
+}

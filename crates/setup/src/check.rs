@@ -4,6 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nilhaven_config::{
     AggregatorConfig, ConfigError, ManifestDirectory, MemberConfig, NodeConfig, TlsIdentity,
+    find_staged_share,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
@@ -81,7 +82,8 @@ fn check_aggregator(config: &AggregatorConfig) -> Result<CheckReport, SetupError
     let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
     let manifest = latest.manifest();
     manifest.open_aggregator_secrets(config.aggregator, &identity.encryption_key)?;
-    let share = &identity.key_share;
+    let staged = find_staged_share(&config.keys.key_share, &manifest.oprf.public_keys)?;
+    let share = staged.as_ref().unwrap_or(&identity.key_share);
     if share.aggregator() != config.aggregator || !share.matches(&manifest.oprf.public_keys) {
         return Err(SetupError::WrongKeyShare);
     }
