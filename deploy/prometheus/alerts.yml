@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "Verdicts count only {{ $value | humanize }} members on average"
 
+      - alert: NilhavenOprfBudgetLow
+        expr: max by (member, budget) (nilhaven_oprf_budget_used_ratio) >= 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the {{ $labels.budget }} OPRF budget is used"
+
       - alert: NilhavenQuotaExceeded
         expr: sum(rate(nilhaven_http_problems_total{code="quota_exceeded"}[2m])) > 0
         for: 5m

@@ -11,6 +11,7 @@ tests:
       - {series: nilhaven_standby_covered, values: 0x3 1x16}
       - {series: nilhaven_manifest_version, values: 2x20}
       - {series: nilhaven_manifest_unapproved, values: 0x20}
+      - {series: nilhaven_oprf_budget_used_ratio, values: 0.5x20}
       - {series: nilhaven_manifest_members, values: 40x20}
       - {series: nilhaven_manifest_min_responders, values: 20x20}
       - {series: nilhaven_link_voting, values: 1x20}
@@ -47,6 +48,7 @@ tests:
       - {series: 'nilhaven_manifest_version{instance="a"}', values: 1x20}
       - {series: 'nilhaven_manifest_version{instance="b"}', values: 2x20}
       - {series: nilhaven_manifest_unapproved, values: 1x20}
+      - {series: nilhaven_oprf_budget_used_ratio, values: 0.8x20}
       - {series: nilhaven_manifest_members, values: 40x20}
       - {series: nilhaven_manifest_min_responders, values: 20x20}
       - {series: nilhaven_link_voting, values: 0x20}
@@ -77,6 +79,7 @@ tests:
           - {labels: '{alertname="NilhavenNoNodeReady"}', value: 1}
           - {labels: '{alertname="NilhavenManifestVersionsDiffer"}', value: 1}
           - {labels: '{alertname="NilhavenManifestNotApproved"}', value: 1}
+          - {labels: '{alertname="NilhavenOprfBudgetLow"}', value: 1}
           - {labels: '{alertname="NilhavenAggregatorNotVoting"}', value: 1}
           - {labels: '{alertname="NilhavenConnectionsRefused"}', value: 1}
           - {labels: '{alertname="NilhavenAuthenticationFailures"}', value: 1}

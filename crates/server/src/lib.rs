@@ -1,7 +1,8 @@
 //! Connects the member and aggregator state machines to sockets, threads and disks.
 
 pub mod aggregator;
-pub mod clock;
+pub mod budget_metrics;
+mod clock;
 mod data_owner;
 mod driver;
 mod huge_pages;

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use nilhaven_setup::{ManifestChanges, QuotaChange};
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, build_query, build_report, list_files, wait_until};
+use crate::harness::{
+    TestCluster, build_command, build_query, build_report, list_files, wait_until,
+};
 
 /// Starts a cluster, and installs manifest version 2, which applies `quotas` to m00 alone.
 fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
@@ -17,8 +19,14 @@ fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
         },
         ..ManifestChanges::default()
     };
+    install_changes(&cluster, &changes);
+    cluster
+}
+
+fn install_changes(cluster: &TestCluster, changes: &ManifestChanges) {
     let mut consortium = cluster.processes.get_prepared().consortium.clone();
-    let file = consortium.sign_successor(&changes).unwrap().to_bytes();
+    let signed = consortium.sign_successor(changes).unwrap();
+    let file = signed.to_bytes();
     for node in cluster.file.iter_nodes() {
         let response = cluster.send(
             &node.name,
@@ -26,9 +34,12 @@ fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
             "/v1/manifest",
             str::from_utf8(&file).unwrap(),
         );
-        assert_eq!(response.json["version"], 2, "{response:?}");
+        assert_eq!(
+            response.json["version"],
+            signed.manifest().version,
+            "{response:?}"
+        );
     }
-    cluster
 }
 
 /// Stops the aggregators, which flushes their audit logs, and returns the records of each.
@@ -170,4 +181,66 @@ fn exhausted_oprf_quota_leaves_imports_and_other_members_alone() {
     });
     assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
     cluster.wait_for_responders("m01-0", &["uncached"], 6);
+}
+
+/// Declares the import volume of m00 with the command line, and installs the next manifest version.
+fn declare_import_volume(cluster: &TestCluster, identifier_count: &str) {
+    let directory = cluster
+        .processes
+        .get_prepared()
+        .consortium
+        .get_organization_path("m00");
+    let output = build_command(&["org", "declare", "--import-identifiers", identifier_count])
+        .env("NILHAVEN_ORG", &directory)
+        .env("NILHAVEN_EXCHANGE", directory.join("../../exchange"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let changes = ManifestChanges {
+        update_enrolments: vec!["m00".to_owned()],
+        ..ManifestChanges::default()
+    };
+    install_changes(cluster, &changes);
+}
+
+fn wait_for_import_alert(cluster: &TestCluster, node: &str) {
+    wait_until("the import budget's metric to reach 0.75", || {
+        let text = cluster.send(node, "GET", "/metrics", "").text;
+        let series = text
+            .lines()
+            .filter(|line| line.contains(r#"budget="import""#));
+        let ratios = Vec::from_iter(
+            series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()),
+        );
+        ratios
+            .iter()
+            .any(|&ratio| ratio >= 0.75)
+            .then_some(())
+            .ok_or(ratios)
+    });
+}
+
+#[test]
+fn import_budget_alerts_before_it_refuses_and_survives_restarts() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    // Each of three servers evaluates 900 elements. A batch has 101, and needs two servers.
+    declare_import_volume(&cluster, "450");
+    cluster.processes.kill_node("a2").unwrap();
+    for _ in 0..7 {
+        assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
+    }
+    wait_for_import_alert(&cluster, "m00-0");
+    wait_for_import_alert(&cluster, "a0");
+    exhaust_allowance(&cluster, "import");
+
+    cluster.restart_nodes(&["a2"]);
+    for node in ["a0", "a1"] {
+        cluster.processes.stop_node(node).unwrap();
+        cluster.restart_nodes(&[node]);
+    }
+    assert_eq!(send_batch(&cluster, "m00-0", "live"), 200);
+    assert_eq!(send_batch(&cluster, "m01-0", "import"), 200);
+    assert_eq!(send_batch(&cluster, "m00-0", "import"), 429);
+    declare_import_volume(&cluster, "1000");
+    assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
 }

@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod acceptor_queue;
+mod budgets;
 mod collection;
 mod coordinator;
 mod handoffs;
@@ -23,6 +24,7 @@ mod shares;
 mod sync_timer;
 
 pub use acceptor::{Acceptor, AcceptorState};
+pub use budgets::{BudgetUse, Budgets};
 pub use coordinator::{Coordinator, MemberHealth};
 pub use node::{AggregatorEvent, AggregatorJobOutput, AggregatorNode};
 pub use position::Position;

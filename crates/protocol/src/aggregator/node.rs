@@ -11,6 +11,7 @@ use rand::{RngExt as _, SeedableRng as _};
 
 use super::acceptor::{Acceptor, AcceptorState};
 use super::acceptor_queue::{AcceptorOutput, AcceptorQueue};
+use super::budgets::Budgets;
 use super::coordinator::Coordinator;
 use super::oprf_server::{Evaluations, OprfServer};
 use super::position::Position;
@@ -123,6 +124,16 @@ impl<S: DecisionStore + Send + 'static> AggregatorNode<S> {
     /// Returns the coordinator, for its status.
     pub fn get_coordinator(&self) -> &Coordinator {
         &self.coordinator
+    }
+
+    /// Returns the members' OPRF budgets, for the driver to save.
+    pub fn get_budgets(&self) -> &Budgets {
+        &self.coordinator.quotas.budgets
+    }
+
+    /// Restores the budgets that an earlier process saved.
+    pub fn set_budgets(&mut self, budgets: Budgets) {
+        self.coordinator.quotas.budgets = budgets;
     }
 
     /// Returns the members' usage since the last call.

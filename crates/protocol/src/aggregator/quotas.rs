@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use nilhaven_manifest::MemberId;
 use serde::Serialize;
 
+use super::budgets::Budgets;
 use crate::consortium::Consortium;
 use crate::message::Allowance;
 use crate::time::{Micros, SECOND};
@@ -51,13 +52,16 @@ struct Account {
 
 /// The accounts of all members at one aggregator node.
 #[derive(Default)]
-pub struct Quotas(BTreeMap<(MemberId, Resource), Account>);
+pub struct Quotas {
+    accounts: BTreeMap<(MemberId, Resource), Account>,
+    pub(super) budgets: Budgets,
+}
 
 impl Quotas {
     /// A member may run this far ahead of its rate.
     const BURST: Micros = SECOND;
 
-    /// Charges `unit_count` units and returns true, or returns false if the quota is used up.
+    /// Charges `unit_count` units and returns true, or returns false if the rate or the budget is used up.
     pub fn try_charge(
         &mut self,
         consortium: &Consortium,
@@ -66,13 +70,43 @@ impl Quotas {
         unit_count: usize,
         now: Micros,
     ) -> bool {
-        let is_granted = self.debit(consortium, member, resource, unit_count, now);
-        let usage = &mut self.0.entry((member, resource)).or_default().usage;
+        let is_granted = match resource {
+            Resource::Queries => self.debit(consortium, member, resource, unit_count, now),
+            Resource::Oprf => {
+                self.debit_elements(consortium, member, Allowance::Live, unit_count, now)
+            }
+            Resource::Import => {
+                self.debit_elements(consortium, member, Allowance::Import, unit_count, now)
+            }
+        };
+        let usage = &mut self.accounts.entry((member, resource)).or_default().usage;
         *(if is_granted {
             &mut usage.granted
         } else {
             &mut usage.refused
         }) += unit_count as u64;
+        is_granted
+    }
+
+    /// Charges both the rate and the budget, or neither.
+    fn debit_elements(
+        &mut self,
+        consortium: &Consortium,
+        member: MemberId,
+        allowance: Allowance,
+        element_count: usize,
+        now: Micros,
+    ) -> bool {
+        let Some(used) =
+            self.budgets
+                .check_request(consortium, member, allowance, element_count, now)
+        else {
+            return false;
+        };
+        let is_granted = self.debit(consortium, member, allowance.into(), element_count, now);
+        if is_granted {
+            self.budgets.set_use(member, used, now);
+        }
         is_granted
     }
 
@@ -94,7 +128,7 @@ impl Quotas {
             Resource::Oprf => quotas.oprf_per_s,
             Resource::Import => quotas.import_per_s,
         });
-        let account = self.0.entry((member, resource)).or_default();
+        let account = self.accounts.entry((member, resource)).or_default();
         if rate == 0 || account.paid_until_ns >= (now + Self::BURST) * 1000 {
             return false;
         }
@@ -112,13 +146,13 @@ impl Quotas {
 
     /// Returns the units granted since this node started.
     pub fn get_granted_count(&self, member: MemberId, resource: Resource) -> u64 {
-        let account = self.0.get(&(member, resource));
+        let account = self.accounts.get(&(member, resource));
         account.map_or(0, |account| account.taken_count + account.usage.granted)
     }
 
     /// Returns the usage since the last call.
     pub fn take_usage(&mut self) -> Vec<(MemberId, Resource, Usage)> {
-        let accounts = self.0.iter_mut();
+        let accounts = self.accounts.iter_mut();
         accounts
             .map(|(&(member, resource), account)| {
                 account.taken_count += account.usage.granted;

@@ -408,6 +408,7 @@ mod tests {
         let mut links = Links::new(3);
         for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
+                budget_use: None,
                 echo: Some(0),
                 now: Now {
                     monotonic: 0,

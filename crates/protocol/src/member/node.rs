@@ -1,6 +1,6 @@
 //! A member node: routes frames, timers and jobs to its gateway, tokenizer and responder.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
@@ -16,8 +16,8 @@ use super::submission::Outcome;
 use super::tokenizer::{Identifier, Purpose, Tokenizer, TokenizerOutput};
 use crate::consortium::Versions;
 use crate::message::{
-    AggregatorMessage, Allowance, Frame, MemberMessage, Message, MessageError, Outbox, Ping,
-    Rejection, SiblingMessage, Status,
+    AggregatorMessage, Allowance, BudgetPercents, Frame, MemberMessage, Message, MessageError,
+    Outbox, Ping, Rejection, SiblingMessage, Status,
 };
 use crate::node::{Job, ManifestEvent, Node};
 use crate::time::{Micros, Now};
@@ -35,6 +35,8 @@ pub enum MemberEvent {
     BatchDeclined(NodeId, DeclineCause),
     /// This OPRF server has evaluated an element wrongly, and is no longer used.
     ServerExcluded(AggregatorAddress),
+    /// This OPRF server reports a different use of the member's budgets.
+    BudgetUseChanged(AggregatorAddress, BudgetPercents),
     /// A peer offers or sends a manifest.
     Manifest(ManifestEvent),
 }
@@ -60,6 +62,7 @@ pub struct MemberNode {
     tokenizer: Tokenizer,
     responder: Responder,
     last_ticket: Ticket,
+    budget_uses: BTreeMap<AggregatorAddress, BudgetPercents>,
     /// What the last pings said: whether the responder is ready, and whether the gateway has quorums.
     announced: (bool, bool),
     next_ping_at: Micros,
@@ -85,6 +88,7 @@ impl MemberNode {
             responder: Responder::new(levels),
             // Random, so that a sibling's answer to an earlier process matches no query of this one.
             last_ticket: rng.random::<u64>() >> 1,
+            budget_uses: BTreeMap::new(),
             announced: (false, false),
             next_ping_at: 0,
             context: Context {
@@ -242,6 +246,13 @@ impl MemberNode {
         if status.manifest_version > context.versions.get_newest().manifest.version {
             let offer = ManifestEvent::Offered(sender.into(), status.manifest_version);
             context.events.push_back(MemberEvent::Manifest(offer));
+        }
+        if let Some(percents) = status.budget_use
+            && self.budget_uses.insert(sender, percents) != Some(percents)
+        {
+            context
+                .events
+                .push_back(MemberEvent::BudgetUseChanged(sender, percents));
         }
         let link = context.links.get(sender);
         let is_first = link.is_some_and(|link| link.get_measured_round_trip().is_none());

@@ -146,6 +146,17 @@ pub struct Status {
     pub queue_time: u32,
     /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
     pub sync_time: u32,
+    /// The receiver's use of its OPRF budgets, if this answers a ping.
+    pub budget_use: Option<BudgetPercents>,
+}
+
+/// How many percent of its OPRF budgets a member has used at one aggregator node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BudgetPercents {
+    /// The budget for queries and live reports.
+    pub daily: u8,
+    /// The total budget for imports.
+    pub import: u8,
 }
 
 /// The quota that pays for an OPRF request.

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backend;
+mod budget_file;
 mod decision_disk;
 mod key_share;
 mod node;
@@ -9,6 +10,7 @@ mod node;
 use std::sync::Arc;
 
 use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
+use futures::FutureExt as _;
 use nilhaven_config::AggregatorConfig;
 
 use crate::aggregator::audit::AuditLog;
@@ -23,9 +25,11 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         let node = Node::start(&config, &tuning)?;
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         tracing::info!(node = %config.node_id(), "aggregator node started");
-        AuditLog::new(config.data_dir.join("audit"))
-            .run(&node, shutdown)
-            .await;
+        let shutdown = shutdown.shared();
+        tokio::join!(
+            AuditLog::new(config.data_dir.join("audit")).run(&node, shutdown.clone()),
+            node.save_budgets_until(&config.data_dir, shutdown),
+        );
         server.shutdown().await;
         Ok(())
     })

@@ -13,6 +13,7 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
 
+use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
 use crate::clock::read_monotonic;
@@ -75,7 +76,7 @@ impl Node {
         let key_share_path = config.keys.key_share.clone();
         let (key_share, is_key_share_correct) =
             load_key_share(&key_share_path, aggregator, manifest)?;
-        let state = AggregatorNode::new(
+        let mut state = AggregatorNode::new(
             position,
             tuning,
             versions.clone(),
@@ -83,6 +84,7 @@ impl Node {
             rand::random(),
             read_monotonic(),
         );
+        state.set_budgets(load_budgets(&config.data_dir));
         let network = Network::new(config.node_id(), config.injection.as_ref())?;
         let standby = AggregatorStandby::start(
             config,

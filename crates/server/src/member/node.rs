@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use super::declines::Declines;
 use super::levels::{ResponderControls, StoredLevels};
 use super::waiters::Waiters;
+use crate::budget_metrics::record_budget_use;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
@@ -189,6 +190,9 @@ impl Node {
             }
             MemberEvent::ServerExcluded(server) => {
                 tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
+            }
+            MemberEvent::BudgetUseChanged(server, percents) => {
+                record_budget_use(("server", NodeId::from(server).to_string()), percents)
             }
             MemberEvent::Manifest(event) => {
                 self.manifests.handle_event(&self.driver.network, event)

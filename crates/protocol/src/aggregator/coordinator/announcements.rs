@@ -1,5 +1,7 @@
 //! Tells peers and member nodes the state of this node and its committee.
 
+use nilhaven_manifest::MemberId;
+
 use super::Coordinator;
 use crate::message::{AggregatorMessage, CoordinatorMessage, Heartbeat, NodeBits, Outbox, Status};
 use crate::time::{Micros, Now};
@@ -82,12 +84,22 @@ impl Coordinator {
         );
     }
 
-    pub(super) fn create_status(&self, echo: Option<Micros>, now: Now) -> AggregatorMessage {
+    /// `ping` is the sender and the time of the ping that the status answers.
+    pub(super) fn create_status(
+        &self,
+        ping: Option<(MemberId, Micros)>,
+        now: Now,
+    ) -> AggregatorMessage {
         let newest = self.versions.get_newest();
         let narrow = |duration: Micros| u32::try_from(duration).unwrap_or(u32::MAX);
         let round_trips = self.peers.list_round_trips(now.monotonic);
         AggregatorMessage::Status(Status {
-            echo,
+            echo: ping.map(|(_, sent_at)| sent_at),
+            budget_use: ping.map(|(member, _)| {
+                self.quotas
+                    .budgets
+                    .compute_percents(newest, member, now.monotonic)
+            }),
             now,
             manifest_version: newest.manifest.version,
             is_voting: self.peers.acceptor.is_voting,

@@ -243,7 +243,10 @@ impl Coordinator {
             MemberMessage::Ping(ping) => {
                 self.responders
                     .handle_ping(member, node, &ping, now.monotonic);
-                outbox.send(sender, self.create_status(Some(ping.sent_at), now));
+                outbox.send(
+                    sender,
+                    self.create_status(Some((member, ping.sent_at)), now),
+                );
             }
             MemberMessage::Submit(submit) => {
                 let query_id = submit.query_id;

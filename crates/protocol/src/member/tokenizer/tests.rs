@@ -32,6 +32,7 @@ const fn get_address(aggregator: u8) -> AggregatorAddress {
 
 fn create_status(ping_time: Micros) -> Status {
     Status {
+        budget_use: None,
         member_round_trip: 0,
         echo: Some(ping_time),
         now: Now {

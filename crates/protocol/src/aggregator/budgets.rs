@@ -1,0 +1,176 @@
+//! Enforces each member's daily OPRF budget and its total import budget.
+//!
+//! The daily use decreases continuously, by one budget per day of the monotonic clock. No wall clock
+//! can renew it, and a member that has exhausted it is still served at that rate.
+
+use std::collections::BTreeMap;
+
+use nilhaven_manifest::{MemberId, OprfBudget};
+use serde::{Deserialize, Serialize};
+
+use crate::consortium::Consortium;
+use crate::message::{Allowance, BudgetPercents};
+use crate::time::{Micros, SECOND};
+
+const DAY: Micros = 86_400 * SECOND;
+
+/// The elements that count against one member's budgets. It must be kept across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BudgetUse {
+    /// The live elements that time has not yet refunded.
+    pub daily: f64,
+    /// All import elements.
+    pub import: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    used: BudgetUse,
+    updated_at: Micros,
+}
+
+/// The budgets of all members at one aggregator node.
+#[derive(Clone, Default)]
+pub struct Budgets(BTreeMap<MemberId, Account>);
+
+impl Budgets {
+    /// Continues from the result of [`Self::list_uses`] in an earlier process.
+    pub fn restore(uses: BTreeMap<MemberId, BudgetUse>, now: Micros) -> Self {
+        Self(
+            uses.into_iter()
+                .map(|(member, used)| {
+                    (
+                        member,
+                        Account {
+                            used,
+                            updated_at: now,
+                        },
+                    )
+                })
+                .collect(),
+        )
+    }
+
+    /// Returns the use of every member of `consortium`.
+    pub fn list_uses(&self, consortium: &Consortium, now: Micros) -> BTreeMap<MemberId, BudgetUse> {
+        (consortium.manifest.members.iter())
+            .filter_map(|entry| Some((entry.id, self.compute_use(consortium, entry.id, now)?.0)))
+            .collect()
+    }
+
+    /// Returns how much of its budgets `member` has used.
+    pub fn compute_percents(
+        &self,
+        consortium: &Consortium,
+        member: MemberId,
+        now: Micros,
+    ) -> BudgetPercents {
+        let convert = |used: f64, limit: u64| (100.0 * used / limit as f64).min(100.0) as u8;
+        (self.compute_use(consortium, member, now))
+            .map(|(used, budget)| BudgetPercents {
+                daily: convert(used.daily, budget.per_day),
+                import: convert(used.import, budget.import_total.max(1)),
+            })
+            .unwrap_or_default()
+    }
+
+    /// Returns the use after `element_count` more elements, or `None` if that exceeds the budget.
+    pub(super) fn check_request(
+        &self,
+        consortium: &Consortium,
+        member: MemberId,
+        allowance: Allowance,
+        element_count: usize,
+        now: Micros,
+    ) -> Option<BudgetUse> {
+        let (mut used, budget) = self.compute_use(consortium, member, now)?;
+        let (counter, limit) = match allowance {
+            Allowance::Live => (&mut used.daily, budget.per_day),
+            Allowance::Import => (&mut used.import, budget.import_total),
+        };
+        // Each of the organization's nodes sees its committee's share of the member's requests.
+        *counter += element_count as f64 * f64::from(consortium.manifest.committee_count());
+        (*counter <= limit as f64).then_some(used)
+    }
+
+    /// Records a result of [`Self::check_request`].
+    pub(super) fn set_use(&mut self, member: MemberId, used: BudgetUse, now: Micros) {
+        self.0.insert(
+            member,
+            Account {
+                used,
+                updated_at: now,
+            },
+        );
+    }
+
+    fn compute_use(
+        &self,
+        consortium: &Consortium,
+        member: MemberId,
+        now: Micros,
+    ) -> Option<(BudgetUse, OprfBudget)> {
+        let entry = &consortium.manifest.members[consortium.get_member_index(member)?];
+        let budget = entry.declaration.compute_oprf_budget();
+        let Account {
+            mut used,
+            updated_at,
+        } = self.0.get(&member).copied().unwrap_or_default();
+        let elapsed_days = now.saturating_sub(updated_at) as f64 / DAY as f64;
+        used.daily = (used.daily - elapsed_days * budget.per_day as f64).max(0.0);
+        Some((used, budget))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+
+    const MEMBER: MemberId = MemberId(0);
+
+    /// Requests a million elements at a time, and returns how many requests are granted.
+    fn exhaust_budget(
+        budgets: &mut Budgets,
+        consortium: &Consortium,
+        allowance: Allowance,
+        now: Micros,
+    ) -> usize {
+        let mut granted_count = 0;
+        while let Some(used) = budgets.check_request(consortium, MEMBER, allowance, 1_000_000, now)
+        {
+            budgets.set_use(MEMBER, used, now);
+            granted_count += 1;
+        }
+        granted_count
+    }
+
+    #[test]
+    fn only_time_renews_the_daily_budget_and_nothing_the_import_budget() {
+        let consortium =
+            &Consortium::new(generate_consortium(2, 3, 2, 2, &mut rand::rng()).manifest);
+        let exhaust_both = |budgets: &mut Budgets, now| {
+            [Allowance::Live, Allowance::Import]
+                .map(|allowance| exhaust_budget(budgets, consortium, allowance, now))
+        };
+        let mut budgets = Budgets::default();
+        assert_eq!(exhaust_both(&mut budgets, DAY), [120, 500]);
+        assert_eq!(
+            budgets.compute_percents(consortium, MemberId(1), DAY),
+            BudgetPercents::default()
+        );
+
+        let mut restarted = Budgets::restore(budgets.list_uses(consortium, DAY), 0);
+        assert_eq!(exhaust_both(&mut restarted, 0), [0, 0]);
+        assert_eq!(
+            restarted.compute_percents(consortium, MEMBER, DAY / 4),
+            BudgetPercents {
+                daily: 74,
+                import: 100
+            }
+        );
+        assert_eq!(exhaust_both(&mut restarted, DAY / 4), [30, 0]);
+        assert_eq!(exhaust_both(&mut restarted, 10 * DAY), [120, 0]);
+    }
+}
