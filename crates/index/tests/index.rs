@@ -405,3 +405,13 @@ fn version_1_fixtures_are_readable() {
     assert_contains_exactly(&index, 2..12);
     assert_eq!(index.get_durable_marker().unwrap(), b"fixture");
 }
+
+#[test]
+fn version_2_fixture_is_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    install_stream(&directory, include_bytes!("fixtures/v2.snapshot"), 100).unwrap();
+    assert_eq!(
+        Index::open(&directory).unwrap().get(&create_token(1)),
+        Some(create_features(1).with_service_level(4))
+    );
+}

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nilhaven_crypto::Token;
+use nilhaven_scoring::{ScorerConfig, ScorerSettings};
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use proptest::prelude::*;
 
@@ -11,12 +13,13 @@ use super::messages::{AppendResponse, Frame, RaftMessage, Request};
 use crate::codec::{decode, encode};
 use crate::error::Unavailability;
 use crate::raft_types::{
-    Membership, Operation, Outcome, RaftId, SnapshotMeta, StoredMembership, Types, Vote,
-    create_log_id,
+    LogPosition, Membership, Operation, Outcome, RaftId, SnapshotMeta, StoredMembership, Types,
+    Vote, create_log_id,
 };
 use crate::recovery::admission::JoinOutcome;
 use crate::recovery::rules::{FrozenReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
+use crate::storage::service_levels::ServiceReply;
 use crate::test_data::{create_entry, create_report, mutate_bytes};
 
 fn encode_sample_frames() -> Vec<Vec<u8>> {
@@ -30,6 +33,26 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
         Operation::Retract {
             report_id: "case-2".to_owned(),
         },
+        Operation::SetScorer(ScorerSettings::Service),
+        Operation::RaiseEpoch(5),
+        Operation::BeginShard {
+            id: [7; 8],
+            buckets: 1..300,
+        },
+        Operation::CommitShard {
+            id: [7; 8],
+            label: vec![9],
+        },
+        Operation::DiscardShards,
+        Operation::RequestSweep,
+        Operation::ApplyServiceReply(ServiceReply {
+            read_index: 2,
+            levels: vec![(3, vec![(Token([2; 16]), 4)])],
+            swept_hash: Some(6),
+        }),
+        Operation::Retokenize(create_report("case-1", &[2])),
+        Operation::SetNormalizationVersion(2),
+        Operation::Compact,
     ];
     let membership = Membership::new_with_defaults(vec![[raft_id].into()], []);
     let meta = SnapshotMeta {
@@ -70,6 +93,12 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 raft_id,
                 applied: Some(log_id),
             },
+            Request::GetScorer,
+            Request::AwaitGate {
+                position: LogPosition::new(5, log_id),
+                is_import: true,
+            },
+            Request::ApiTokens,
             Request::Probe,
             Request::Freeze,
             Request::Prepare {
@@ -96,14 +125,22 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
             hint: Some(vec![log_id]),
         }),
         encode(&VoteResponse::<Types>::new(vote, Some(log_id), true)),
-        encode(
-            &[
+        encode(&(
+            LogPosition::new(5, log_id),
+            vec![
                 Outcome::Save(SaveOutcome::Conflict),
                 Outcome::Retract(RetractOutcome::Unknown),
-            ][..],
-        ),
+                Outcome::RequestSweep { log_index: 9 },
+                Outcome::Applied(true),
+                Outcome::Compact { log_index: 9 },
+            ],
+        )),
         encode(&log_id),
         encode(&JoinOutcome::Diverged),
+        encode(
+            &[0, 1, 2, 3]
+                .map(|index| ScorerSettings::new(&ScorerConfig::create_for_member(index)).unwrap()),
+        ),
         encode(&node_report),
         encode(&FrozenReport {
             raft_id,
@@ -128,11 +165,11 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn frames_match_the_version_1_fixture() {
+fn frames_match_the_version_2_fixture() {
     let lines: Vec<_> = encode_sample_frames().iter().map(hex::encode).collect();
     assert_eq!(
         lines.join("\n"),
-        include_str!("../../tests/fixtures/wire-v1.hex").trim_end()
+        include_str!("../../tests/fixtures/wire-v2.hex").trim_end()
     );
     for frame in encode_sample_frames() {
         assert_eq!(encode(&decode::<Frame>(&frame).unwrap()), frame);

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use nilhaven_crypto::Token;
+use nilhaven_scoring::ScorerSettings;
 use openraft::RaftLogReader;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use proptest::prelude::*;
@@ -17,7 +18,11 @@ use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Operation, SnapshotMeta};
 use crate::report::ReportState;
 use crate::storage::directory::DataDirectory;
+use crate::storage::migration::migrate_directory;
 use crate::storage::schema::{ExpiryEntry, Record};
+use crate::storage::search::hash_identifier;
+use crate::storage::service_levels::ServiceReply;
+use crate::storage::shards::BUCKET_COUNT;
 use crate::storage::snapshot::{SnapshotData, receive_state};
 use crate::storage::state::RECORDS;
 use crate::storage::{Failure, Storage};
@@ -27,8 +32,11 @@ use crate::test_data::{create_entry, create_report, mutate_bytes};
 /// relative path to the file's contents, or to `None` for a directory.
 const DIRECTORY_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
+/// The same in version 2, for [`create_version_2_entries`].
+const VERSION_2_FIXTURE: &[u8] =
+    include_bytes!("../../../tests/fixtures/data-directory-v2.postcard");
 /// The chunks of a snapshot of that directory.
-const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v1.postcard");
+const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v2.postcard");
 /// A data directory, packed in the same way, whose only entry has opened the fresh window.
 const FRESH_WINDOW_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/fresh-window-v1.postcard");
@@ -53,6 +61,66 @@ fn create_fixture_entries() -> Vec<Entry> {
             }],
         ),
     ]
+}
+
+/// Adds a scoring service, a shard, and one of the service's levels.
+fn create_version_2_entries() -> Vec<Entry> {
+    let identifier = &create_report("probe", &[2]).content.identifiers[0];
+    let operations = vec![
+        Operation::SetNormalizationVersion(2),
+        Operation::SetScorer(ScorerSettings::Service),
+        Operation::RaiseEpoch(5),
+        Operation::BeginShard {
+            id: [7; 8],
+            buckets: 0..BUCKET_COUNT,
+        },
+        Operation::CommitShard {
+            id: [7; 8],
+            label: vec![9],
+        },
+        Operation::ApplyServiceReply(ServiceReply {
+            read_index: 2,
+            levels: vec![(hash_identifier(identifier), vec![(Token([2; 16]), 4)])],
+            swept_hash: Some(6),
+        }),
+        Operation::Save(create_report("case-4", &[4])),
+        Operation::Retract {
+            report_id: "case-4".to_owned(),
+        },
+    ];
+    [
+        create_fixture_entries(),
+        vec![create_entry(2, Some(3), operations)],
+    ]
+    .concat()
+}
+
+async fn assert_version_2_state(storage: &mut Storage) {
+    let current = storage.machine.get_current();
+    let view = current.state.read_changes(usize::MAX).unwrap();
+    assert_eq!(view.position.epoch, 5);
+    assert_eq!(view.shards, [(0..BUCKET_COUNT, Some(vec![9]))]);
+    assert_eq!(view.changes, Some(vec![(Token([2; 16]).to_hash(), 1, 4)]));
+    assert_eq!(
+        current
+            .state
+            .index
+            .get(&Token([2; 16]))
+            .unwrap()
+            .service_level(),
+        4
+    );
+    assert_eq!(current.progress.service.sweep, Some((2, 7)));
+    assert_eq!(
+        current
+            .state
+            .read_scoring_batch(false, 0, 10)
+            .unwrap()
+            .levels
+            .len(),
+        1
+    );
+    assert_fixture_state(storage).await;
 }
 
 fn unpack_directory(path: &Path) {
@@ -113,7 +181,7 @@ async fn assert_fixture_state(storage: &mut Storage) {
     // Expiring the rest reads the stored tally and expiry entries.
     apply_entries(
         &mut storage.machine,
-        vec![create_entry(2, Some(i64::MAX), Vec::new())],
+        vec![create_entry(3, Some(i64::MAX), Vec::new())],
     )
     .await
     .unwrap();
@@ -136,6 +204,49 @@ async fn version_1_data_directory_opens() {
 }
 
 #[tokio::test]
+async fn version_2_data_directory_opens() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(VERSION_2_FIXTURE, directory.path());
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    assert_eq!(
+        encode(&storage.log.try_get_log_entries(..).await.unwrap()),
+        encode(&create_version_2_entries())
+    );
+    assert_version_2_state(&mut storage).await;
+}
+
+#[tokio::test]
+async fn migration_resumes_after_a_crash_at_any_step() {
+    for step_count in 1..=5 {
+        let (converted, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        unpack_directory(converted.path());
+        migrate_directory(&DataDirectory::open(converted.path()).unwrap()).unwrap();
+        unpack_directory(directory.path());
+        let get_path = |name| directory.path().join(name);
+        let take_converted =
+            |source, name| fs::rename(converted.path().join(source), get_path(name));
+        fs::create_dir(get_path("migrated")).unwrap();
+        take_converted("log", "migrated/log").unwrap();
+        let steps: [&dyn Fn() -> std::io::Result<()>; 5] = [
+            &|| take_converted("state-1", "migrated/state"),
+            &|| take_converted("FORMAT", "FORMAT"),
+            &|| fs::rename(get_path("migrated/state"), get_path("state-1")),
+            &|| fs::remove_dir_all(get_path("log")),
+            &|| fs::rename(get_path("migrated/log"), get_path("log")),
+        ];
+        steps[..step_count].iter().for_each(|step| step().unwrap());
+        let mut storage = open_storage(directory.path(), &StoreOptions::default())
+            .await
+            .unwrap();
+        assert_eq!(storage.log.try_get_log_entries(..).await.unwrap().len(), 2);
+        assert_fixture_state(&mut storage).await;
+        assert!(!get_path("migrated").exists() && !get_path("state-0").exists());
+    }
+}
+
+#[tokio::test]
 async fn version_1_fresh_window_is_dropped() {
     let directory = TempDir::new().unwrap();
     unpack_fixture(FRESH_WINDOW_FIXTURE, directory.path());
@@ -148,7 +259,7 @@ async fn version_1_fresh_window_is_dropped() {
 }
 
 #[tokio::test]
-async fn version_1_snapshot_installs() {
+async fn version_2_snapshot_installs() {
     let (staging, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let chunks: Vec<Bytes> = decode(SNAPSHOT_FIXTURE).unwrap();
     let incoming = receive_state(
@@ -164,7 +275,7 @@ async fn version_1_snapshot_installs() {
         .install_snapshot(&SnapshotMeta::default(), SnapshotData::Received(incoming))
         .await
         .unwrap();
-    assert_fixture_state(&mut storage).await;
+    assert_version_2_state(&mut storage).await;
 }
 
 /// Returns whether a file under `path`, of a closed database, contains `text`.
@@ -227,13 +338,14 @@ fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
 /// Opens the fixture with one byte flipped. It may fail, or open at an earlier log position as an
 /// old disk would, but what it holds must be the true state at that position.
 async fn open_corrupt_directory(
+    fixture: &[u8],
     file: prop::sample::Index,
     position: prop::sample::Index,
     mask: u8,
 ) {
     let directory = TempDir::new().unwrap();
-    unpack_directory(directory.path());
-    let files: BTreeMap<&str, Option<&[u8]>> = decode(DIRECTORY_FIXTURE).unwrap();
+    unpack_fixture(fixture, directory.path());
+    let files: BTreeMap<&str, Option<&[u8]>> = decode(fixture).unwrap();
     let files: Vec<_> = files
         .into_iter()
         .filter_map(|(name, contents)| Some((name, contents.filter(|bytes| !bytes.is_empty())?)))
@@ -253,7 +365,8 @@ async fn open_corrupt_directory(
     let (token_count, record_count) = match current.progress.applied.map(|log_id| log_id.index) {
         None => (0, 0),
         Some(0) => (3, 3),
-        Some(_) => (2, 3),
+        Some(1) => (2, 3),
+        Some(_) => (2, 4),
     };
     assert_eq!(current.state.index.len(), token_count, "{name}");
     if let Ok(records) = current.state.read_reports(None, 10, usize::MAX) {
@@ -265,8 +378,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(32, |count| count.parse().unwrap())))]
 
     #[test]
-    fn corrupt_byte_on_disk_never_yields_a_wrong_state(file: prop::sample::Index, position: prop::sample::Index, mask in 1..=u8::MAX) {
-        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(open_corrupt_directory(file, position, mask));
+    fn corrupt_byte_on_disk_never_yields_a_wrong_state(version in 0..2usize, file: prop::sample::Index, position: prop::sample::Index, mask in 1..=u8::MAX) {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(open_corrupt_directory([DIRECTORY_FIXTURE, VERSION_2_FIXTURE][version], file, position, mask));
     }
 }
 
