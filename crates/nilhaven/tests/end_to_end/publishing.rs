@@ -152,6 +152,8 @@ fn stale_holders_and_an_old_aggregator_disk_do_not_cover_a_member() {
     });
     cluster.processes.kill_node("a2").unwrap();
     set_partition(stale_nodes, true);
+    // A healed connection delivers its held frames, so the relays must first stop sending any.
+    std::thread::sleep(VISIBILITY_DELAY);
     wait_for_table_holders(2);
     cluster.save_report(OWNER_NODE, "case-1", &["mule"]);
     let written_at = Instant::now();
