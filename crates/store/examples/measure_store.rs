@@ -14,6 +14,7 @@
 //! | `one-way` | repetitions | the same, when the leader can still send |
 //! | `recovery` | identifiers | build time, and time to serve from an intact and an empty disk |
 //! | `levels` | tokens | level lookups with cold caches, for misses and matches, and a shard scan |
+//! | `tokens` | API tokens | CPU time of one token check |
 //! | `build` | identifiers | `build_initial_state` for 40 members of 3 replicas, in parallel |
 
 #[allow(dead_code)]
@@ -27,6 +28,7 @@ use futures::future::join_all;
 use harness::{
     Group, create_report, create_reports, create_token, look_up, save_with_retries, wait_until,
 };
+use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
 use nilhaven_store::{BUCKET_COUNT, Filler, SaveOutcome, Store, StoredReport, build_initial_state};
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
@@ -54,10 +56,11 @@ async fn main() {
         Some("failover") => measure_failover(get_size(10), true).await,
         Some("one-way") => measure_failover(get_size(10), false).await,
         Some("recovery") => measure_recovery(get_size(50_000_000)).await,
+        Some("tokens") => measure_tokens(get_size(100)).await,
         Some("levels") => measure_levels(get_size(3_300_000)).await,
         Some("build") => measure_build(get_size(20_000_000)),
         _ => eprintln!(
-            "usage: measure_store idle|steady|memory|writes|burst|import|failover|one-way|recovery|levels|build [SIZE]"
+            "usage: measure_store idle|steady|memory|writes|burst|import|failover|one-way|recovery|levels|tokens|build [SIZE]"
         ),
     }
 }
@@ -451,6 +454,34 @@ async fn measure_levels(token_count: u64) {
         "scanned {level_count} levels in {:.1?}",
         started_at.elapsed()
     );
+}
+
+async fn measure_tokens(token_count: u64) {
+    const CHECK_COUNT: u32 = 2_000_000;
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    let secrets: Vec<_> = (0..token_count).map(|_| TokenSecret::generate()).collect();
+    for (index, secret) in secrets.iter().enumerate() {
+        let holder = Caller {
+            name: index.to_string().parse().unwrap(),
+            scopes: ScopeSet::new(&[Scope::Query]),
+        };
+        store
+            .create_api_token(holder, secret)
+            .await
+            .unwrap()
+            .unwrap();
+    }
+    let cpu_time_s = get_cpu_time_s();
+    for secret in secrets.iter().cycle().take(CHECK_COUNT as usize) {
+        let credential = Credential::Secret(secret.as_str().as_bytes());
+        let caller = store
+            .find_caller(credential, TokenFreshness::Confirmed)
+            .await;
+        assert!(matches!(caller, Ok(Some(_))));
+    }
+    let check_ns = (get_cpu_time_s() - cpu_time_s) * 1e9 / f64::from(CHECK_COUNT);
+    println!("{check_ns:.0} ns of CPU per check");
 }
 
 fn measure_build(identifier_count: u64) {

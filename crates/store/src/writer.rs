@@ -175,7 +175,14 @@ async fn write_batch(
     };
     let response = node.retry_until(deadline, attempt).await;
     drop(in_flight);
+    // A revocation must not wait for other members.
+    let is_local = operations
+        .iter()
+        .all(|operation| matches!(operation, Operation::Compact | Operation::ChangeApiToken(_)));
     let mut result = match response {
+        Ok((_, outcomes)) if is_local && outcomes.len() == operations.len() => {
+            Ok(outcomes.into_iter())
+        }
         Ok((position, outcomes)) if outcomes.len() == operations.len() => {
             pass_gate(node, position, is_import)
                 .await

@@ -183,8 +183,10 @@ fn exports_and_backups_reproduce_the_reports_and_retractions() {
         1
     );
     assert_eq!(restored.run_for_json("import history.csv")["retracted"], 1);
-    let late_report = restored.run_for_json("report --id never-saved --category other device:d-1");
-    assert_eq!(late_report["outcome"], "retracted");
+    restored.assert_failure(
+        "report --id never-saved --category other device:d-1",
+        "\"never-saved\" is retracted",
+    );
     assert_eq!(restored.run_for_text("export"), expected);
 
     source.run_for_text("export copy.csv");
