@@ -160,6 +160,12 @@ groups:
         annotations:
           summary: "Member {{ $labels.member }} has been absent for {{ $value | humanizeDuration }}"
 
+      - alert: NilhavenWatermarkAhead
+        expr: nilhaven_acceptor_watermark_ahead == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote, because its watermark is ahead of the committee's clock"
+
       - alert: NilhavenDecisionDiskFailure
         expr: increase(nilhaven_acceptor_disk_errors_total[10m]) > 0
         labels: {severity: critical}

@@ -107,6 +107,8 @@ impl HttpSection {
 pub struct InjectionSection {
     /// A file that receives every decrypted inbound frame, for privacy tests.
     pub capture_file: Option<PathBuf>,
+    /// An error that the query protocol adds to the wall clock.
+    pub clock_offset_ms: Option<i64>,
     /// The simulated network between organizations.
     pub link_delays: LinkDelays,
     /// The simulated scoring delay of a member node.
@@ -120,6 +122,7 @@ impl InjectionSection {
     fn has_only_scoring(&self) -> bool {
         self.scoring.is_some()
             && self.capture_file.is_none()
+            && self.clock_offset_ms.is_none()
             && self.link_delays == LinkDelays::default()
     }
 }

@@ -260,6 +260,10 @@ impl DecisionStore for DiskStore {
             .collect()
     }
 
+    fn find_last_bucket_before(&self, end: u64) -> Option<u64> {
+        Some(*self.buckets.range(..end).next_back()?.0)
+    }
+
     fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot {
         let index = self.buckets.get(&bucket);
         let locations = index.map(|index| index.records.clone()).unwrap_or_default();

@@ -77,6 +77,15 @@ pub trait DecisionStore {
     /// watermark may be omitted.
     fn get_bucket_digests(&self) -> Vec<BucketDigest>;
 
+    /// Returns the highest bucket below `end` that [`Self::get_bucket_digests`] lists.
+    fn find_last_bucket_before(&self, end: u64) -> Option<u64> {
+        let mut buckets = self
+            .get_bucket_digests()
+            .into_iter()
+            .map(|digest| digest.bucket);
+        buckets.rfind(|&bucket| bucket < end)
+    }
+
     /// Returns a snapshot of `bucket`.
     fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot;
 }

@@ -1,11 +1,18 @@
 //! The process's clocks, in the protocol's units.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+static WALL_CLOCK_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
+
+/// Adds an injected error to the wall clock that [`read_clocks`] returns.
+pub fn set_wall_clock_offset(offset_ms: i64) {
+    WALL_CLOCK_OFFSET_MS.store(offset_ms, Ordering::Relaxed);
+}
 
 /// Converts `instant` to the protocol's monotonic time.
 pub fn convert_to_micros(instant: Instant) -> Micros {
@@ -32,6 +39,7 @@ pub fn read_clocks() -> Now {
     let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now {
         monotonic: read_monotonic(),
-        unix_ms: since_epoch.as_millis() as u64,
+        unix_ms: (since_epoch.as_millis() as u64)
+            .saturating_add_signed(WALL_CLOCK_OFFSET_MS.load(Ordering::Relaxed)),
     }
 }

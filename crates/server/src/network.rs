@@ -85,6 +85,9 @@ impl Network {
     pub fn new(local: NodeId, injection: Option<&InjectionSection>) -> anyhow::Result<Self> {
         // In a production build, this constant removes the code that creates faults and captures.
         let injection = injection.filter(|_| InjectionSection::IS_SUPPORTED);
+        if let Some(offset_ms) = injection.and_then(|injection| injection.clock_offset_ms) {
+            crate::clock::set_wall_clock_offset(offset_ms);
+        }
         let faults = injection.map(|injection| Faults::new(local, injection.link_delays));
         if let Some((faults, path)) = faults
             .as_ref()

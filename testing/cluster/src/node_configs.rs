@@ -68,6 +68,7 @@ pub(crate) fn write_node_config(
         (local_cluster || scoring.is_some()).then(|| InjectionSection {
             capture_file: spec.capture_frames.then(|| CAPTURE_FILE_NAME.into()),
             link_delays: spec.link_delays,
+            clock_offset_ms: None,
             scoring,
         })
     };

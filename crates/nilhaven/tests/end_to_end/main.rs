@@ -4,6 +4,7 @@ mod bad_input;
 mod bench;
 mod client_commands;
 mod client_failover;
+mod clock_errors;
 mod consortium;
 mod curve_backend;
 mod data_management;

@@ -7,6 +7,7 @@ use nilhaven_manifest::{AggregatorSecrets, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng as _, SeedableRng as _};
 
+use super::expiry::Expiry;
 use super::position::Position;
 use super::recovery::Recovery;
 use super::recovery_source::{Answer, PendingPage, answer_request};
@@ -30,7 +31,7 @@ const MAX_UNSYNCED_WRITES: usize = 4_096;
 /// What the coordinator on the same node needs to know of the acceptor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AcceptorState {
-    /// Whether recovery is complete and the disk keeps up.
+    /// Whether recovery is complete, the disk keeps up and current IDs are not expired.
     pub is_voting: bool,
     /// The highest epoch that this acceptor's recovery has found to be synced on a quorum.
     pub usable_epoch: u32,
@@ -38,6 +39,8 @@ pub struct AcceptorState {
     pub is_in_handover: bool,
     /// See [`crate::message::Status::sync_time`].
     pub sync_time: Micros,
+    /// The watermark, if it is ahead of the committee's clock.
+    pub future_watermark_ms: Option<u64>,
 }
 
 /// One run of an acceptor over an opened store.
@@ -54,6 +57,8 @@ pub struct Acceptor<S> {
     /// Frames that may leave once the write with this sequence number is synced.
     unsynced_replies: BTreeMap<Sequence, Outbox>,
     sync_timer: SyncTimer,
+    expiry: Expiry,
+    future_watermark_ms: Option<u64>,
     maintained_at: Micros,
 }
 
@@ -76,6 +81,8 @@ impl<S: DecisionStore> Acceptor<S> {
             synced_sequence: 0,
             unsynced_replies: BTreeMap::new(),
             sync_timer: SyncTimer::default(),
+            expiry: Expiry::default(),
+            future_watermark_ms: None,
             maintained_at: now,
         }
     }
@@ -84,10 +91,12 @@ impl<S: DecisionStore> Acceptor<S> {
     pub fn get_state(&self) -> AcceptorState {
         AcceptorState {
             is_voting: self.recovery.is_complete(self.synced_sequence)
-                && self.unsynced_replies.len() < MAX_UNSYNCED_WRITES,
+                && self.unsynced_replies.len() < MAX_UNSYNCED_WRITES
+                && self.future_watermark_ms.is_none(),
             usable_epoch: self.recovery.get_usable_epoch(),
             is_in_handover: self.recovery.is_in_handover(),
             sync_time: self.sync_timer.sync_time,
+            future_watermark_ms: self.future_watermark_ms,
         }
     }
 
@@ -259,6 +268,10 @@ impl<S: DecisionStore> Acceptor<S> {
             .poll(self.versions.get_newest().manifest.roster, now, outbox);
         self.sync_timer
             .observe_progress(self.registers.last_sequence, self.synced_sequence, now);
+        if let Some(unix_ms) = committee_unix_ms {
+            let watermark_ms = self.registers.store.get_marks().watermark_ms;
+            self.future_watermark_ms = (watermark_ms > unix_ms).then_some(watermark_ms);
+        }
         let elapsed = now.saturating_sub(self.maintained_at);
         if elapsed < MAINTENANCE_INTERVAL {
             return Ok(());
@@ -269,13 +282,9 @@ impl<S: DecisionStore> Acceptor<S> {
             return Ok(());
         };
         let retention_ms = u64::from(self.versions.get_newest().manifest.retention_s) * 1000;
-        let target_ms = unix_ms.saturating_sub(retention_ms);
-        // The rate limit keeps a clock jump from expiring current IDs for ever.
-        let watermark_ms = match self.registers.store.get_marks().watermark_ms {
-            0 => target_ms,
-            current_ms => target_ms.min(current_ms.saturating_add(2 * elapsed / MILLISECOND)),
-        };
-        self.registers.raise_watermark(watermark_ms)
+        let (store, elapsed_ms) = (&self.registers.store, elapsed / MILLISECOND);
+        let watermark_ms = (self.expiry).advance_horizon(store, unix_ms, retention_ms, elapsed_ms);
+        self.registers.raise_watermark(watermark_ms.unwrap_or(0))
     }
 }
 

@@ -144,9 +144,14 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             acceptor.handle_synced(self.synced_sequence, outbox);
             self.state = acceptor.get_state();
         }
-        if (previous.is_voting, previous.is_in_handover)
-            != (self.state.is_voting, self.state.is_in_handover)
-        {
+        let get_key = |state: AcceptorState| {
+            (
+                state.is_voting,
+                state.is_in_handover,
+                state.future_watermark_ms,
+            )
+        };
+        if get_key(previous) != get_key(self.state) {
             events.push_back(AggregatorEvent::AcceptorChanged(self.state));
         }
         self.state

@@ -8,6 +8,7 @@ mod acceptor_queue;
 mod budgets;
 mod collection;
 mod coordinator;
+mod expiry;
 mod handoffs;
 mod node;
 mod oprf_server;

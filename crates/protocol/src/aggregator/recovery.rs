@@ -61,7 +61,7 @@ pub(super) struct Recovery {
     /// The epoch that the current attempt introduces.
     epoch: u32,
     usable_epoch: u32,
-    /// The highest watermark of any source. It is written last, and so marks a recovered store.
+    /// The highest watermark of any source. It is written last, and at least 1, to mark a recovered store.
     watermark_ms: u64,
     is_in_handover: bool,
     /// The committees below this number have handed over their moved values in this run.
@@ -331,7 +331,7 @@ impl Recovery {
                 self.start_over(now);
             }
             RecoveryRequest::ReadWatermark => {
-                registers.raise_watermark(self.watermark_ms)?;
+                registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
             }
         }

@@ -55,7 +55,7 @@ pub(super) fn answer_request<S: DecisionStore>(
         RecoveryRequest::ReadEpoch => RecoveryReply::Epoch(SourceState {
             epoch: marks.epoch,
             is_voting,
-            // The first watermark is written as a recovery's last step, or after it.
+            // The first watermark is written as a recovery's last step.
             has_recovered: is_voting || marks.watermark_ms > 0,
             manifest_version,
         }),

@@ -21,6 +21,15 @@ use crate::aggregator::node::Node;
 /// The most records between the reading thread and the HTTP response.
 const EXPORT_QUEUE_CAPACITY: usize = 256;
 
+pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
+    let time =
+        jiff::Timestamp::from_millisecond(watermark_ms as i64).unwrap_or(jiff::Timestamp::MAX);
+    format!(
+        "the watermark is ahead of the committee's clock: query IDs before {time} are expired, \
+         so the acceptor does not vote until then; check the aggregators' clocks"
+    )
+}
+
 impl Node {
     fn list_not_ready_reasons(&self) -> Vec<String> {
         let mut reasons = Vec::new();
@@ -37,6 +46,8 @@ impl Node {
             .get_acceptor_state();
         if let Some(error) = &self.disk.lock().error {
             reasons.push(format!("the decision store failed: {error}"));
+        } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
+            reasons.push(describe_future_watermark(watermark_ms));
         } else if acceptor.is_in_handover {
             reasons.push("the acceptor waits for the handover from older committees".to_owned());
         } else if is_routed && !acceptor.is_voting {

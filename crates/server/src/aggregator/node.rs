@@ -13,6 +13,7 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
 
+use super::backend::describe_future_watermark;
 use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
@@ -139,9 +140,13 @@ impl Node {
         match event {
             AggregatorEvent::AcceptorChanged(state) => {
                 self.driver.network.set_handover(state.is_in_handover);
+                metrics::gauge!("nilhaven_acceptor_watermark_ahead")
+                    .set(u8::from(state.future_watermark_ms.is_some()));
                 if state.is_voting {
                     self.disk.lock().error = None;
                     tracing::info!(epoch = state.usable_epoch, "the acceptor votes");
+                } else if let Some(watermark_ms) = state.future_watermark_ms {
+                    tracing::error!("{}", describe_future_watermark(watermark_ms));
                 } else if state.is_in_handover {
                     tracing::info!("handover from older committees");
                 }
