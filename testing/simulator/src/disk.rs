@@ -1,17 +1,20 @@
 //! A simulated disk that loses unsynced writes, and that can come back old, damaged or empty.
 
 use std::io;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use nilhaven_protocol::decision_store::{
     BucketDigest, BucketSnapshot, DecisionStore, Marks, MemoryStore, Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
-use nilhaven_protocol::value::{Accepted, Proposal};
+use nilhaven_protocol::value::{Accepted, Ballot, Proposal};
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 
 use crate::SimulationRng;
+
+/// The kind of a disk error that a schedule causes. Any other is a misuse of the store.
+pub(crate) const INJECTED_ERROR_KIND: io::ErrorKind = io::ErrorKind::StorageFull;
 
 /// What a crash does to an aggregator node's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,47 +40,89 @@ impl DiskFault {
 
 #[derive(Clone)]
 enum Write {
-    Proposal(Rc<Proposal>),
+    Proposal(Arc<Proposal>),
     Marks(Marks),
 }
 
-/// The contents of a disk while no store has it open.
+/// An aggregator node's decisions.
 #[derive(Default)]
 pub(crate) struct Disk {
+    /// The contents when `store` was opened.
     writes: Vec<Write>,
     /// The contents at each earlier crash.
     backups: Vec<Vec<Write>>,
+    pub store: Option<SimulatedStore>,
+    pub open_count: u32,
+    /// The last write for which a sync has been scheduled.
+    requested_sequence: Sequence,
+    synced_sequence: Sequence,
+    /// Whether the acceptor of `store` has started to vote.
+    pub is_recovered: bool,
+    /// Whether the disk has lost synced writes, and no recovery has completed since.
+    pub is_bad: bool,
+    pub is_stalled: bool,
 }
 
 impl Disk {
-    pub fn open_store(&self) -> io::Result<SimulatedStore> {
-        let mut memory = MemoryStore::default();
+    pub fn open_store(&mut self) -> SimulatedStore {
+        let store = SimulatedStore::default();
         for write in &self.writes {
-            match write {
-                Write::Proposal(proposal) => memory.append(proposal)?,
-                Write::Marks(marks) => memory.write_marks(*marks)?,
+            let memory = &mut store.lock_state().memory;
+            let result = match write {
+                Write::Proposal(proposal) => memory.append(proposal),
+                Write::Marks(marks) => memory.write_marks(*marks),
             };
+            result.expect("a memory store does not fail");
         }
-        Ok(SimulatedStore {
-            memory,
-            writes: Vec::new(),
+        self.open_count += 1;
+        (
+            self.requested_sequence,
+            self.synced_sequence,
+            self.is_recovered,
+        ) = (0, 0, false);
+        self.store.insert(store).clone()
+    }
+
+    /// Returns the last write, if it needs a sync.
+    pub fn start_sync(&mut self) -> Option<Sequence> {
+        let sequence = self
+            .store
+            .as_ref()
+            .filter(|_| !self.is_stalled)?
+            .get_last_sequence();
+        (sequence > std::mem::replace(&mut self.requested_sequence, sequence)).then_some(sequence)
+    }
+
+    /// Returns whether the sync belongs to the open store, and no later one has finished.
+    pub fn finish_sync(&mut self, open_count: u32, sequence: Sequence) -> bool {
+        let is_current = open_count == self.open_count && sequence > self.synced_sequence;
+        if is_current {
+            self.synced_sequence = sequence;
+        }
+        is_current
+    }
+
+    /// Returns whether the node could promise `key` with no knowledge of a vote in `ballot` or later.
+    pub fn is_unaware(&self, key: &QueryKey, ballot: Ballot) -> bool {
+        self.store.as_ref().is_some_and(|store| {
+            !self.is_bad
+                && key.query_id.get_timestamp_ms() >= store.get_marks().watermark_ms
+                && !matches!(store.get(key), Ok(Some(value)) if value.ballot >= ballot)
         })
     }
 
-    /// Takes what survives of `store`, whose writes are synced up to `synced_sequence`.
-    pub fn apply_crash(
-        &mut self,
-        store: &SimulatedStore,
-        synced_sequence: Sequence,
-        fault: DiskFault,
-        rng: &mut SimulationRng,
-    ) {
-        let kept_count = match fault {
-            DiskFault::UnsyncedLost => synced_sequence,
-            _ => rng.random_range(synced_sequence..=store.get_last_sequence()),
+    /// Keeps what survives of the open store, if there is one.
+    pub fn close_store(&mut self, fault: DiskFault, rng: &mut SimulationRng) {
+        let Some(store) = self.store.take() else {
+            return;
         };
+        let kept_count = match fault {
+            DiskFault::UnsyncedLost => self.synced_sequence,
+            _ => rng.random_range(self.synced_sequence..=store.get_last_sequence()),
+        };
+        self.is_bad |= fault.is_bad_disk();
         self.writes
-            .extend_from_slice(&store.writes[..kept_count as usize]);
+            .extend_from_slice(&store.lock_state().writes[..kept_count as usize]);
         self.backups.push(self.writes.clone());
         match fault {
             DiskFault::UnsyncedLost | DiskFault::TailLost => {}
@@ -94,21 +139,29 @@ impl Disk {
     }
 }
 
-/// A store that logs its writes since it was opened.
-pub(crate) struct SimulatedStore {
+#[derive(Default)]
+struct StoreState {
     memory: MemoryStore,
     writes: Vec<Write>,
 }
 
+/// A store that logs its writes since it was opened. Clones share their state.
+#[derive(Clone, Default)]
+pub(crate) struct SimulatedStore(Arc<Mutex<StoreState>>);
+
 impl SimulatedStore {
+    fn lock_state(&self) -> MutexGuard<'_, StoreState> {
+        self.0.lock().expect("no thread has panicked")
+    }
+
     pub fn get_last_sequence(&self) -> Sequence {
-        self.writes.len() as Sequence
+        self.lock_state().writes.len() as Sequence
     }
 }
 
 impl DecisionStore for SimulatedStore {
     fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>> {
-        self.memory.get(key)
+        self.lock_state().memory.get(key)
     }
 
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
@@ -122,13 +175,15 @@ impl DecisionStore for SimulatedStore {
                 ));
             }
         }
-        self.memory.append(proposal)?;
-        self.writes.push(Write::Proposal(Rc::new(proposal.clone())));
+        self.lock_state().memory.append(proposal)?;
+        self.lock_state()
+            .writes
+            .push(Write::Proposal(Arc::new(proposal.clone())));
         Ok(self.get_last_sequence())
     }
 
     fn get_marks(&self) -> Marks {
-        self.memory.get_marks()
+        self.lock_state().memory.get_marks()
     }
 
     fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence> {
@@ -138,16 +193,16 @@ impl DecisionStore for SimulatedStore {
                 "write_marks lowers the epoch or the watermark",
             ));
         }
-        self.memory.write_marks(marks)?;
-        self.writes.push(Write::Marks(marks));
+        self.lock_state().memory.write_marks(marks)?;
+        self.lock_state().writes.push(Write::Marks(marks));
         Ok(self.get_last_sequence())
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {
-        self.memory.get_bucket_digests()
+        self.lock_state().memory.get_bucket_digests()
     }
 
     fn snapshot_bucket(&self, bucket: u64) -> BucketSnapshot {
-        self.memory.snapshot_bucket(bucket)
+        self.lock_state().memory.snapshot_bucket(bucket)
     }
 }

@@ -26,14 +26,11 @@ pub(crate) fn draw_conditions(rng: &mut SimulationRng) -> Conditions {
     }
 }
 
-/// Nodes get different tunings, so that gateways of one member prefer different coordinators.
+/// Nodes get different tunings, so that their steps and batches differ.
 pub(crate) fn draw_tuning(rng: &mut SimulationRng) -> Tuning {
     Tuning {
-        replicas_asked: rng.random_range(1..=2),
-        fixed_cut_off: rng.random_bool(0.2),
-        spare_share_senders: rng.random_range(0..=2),
-        successor_count: pick_one(&[0, 1, 2, 2], rng),
-        preferred_coordinator_count: Some(pick_one(&[1, 2, 7], rng)),
+        batching_ms: pick_one(&[0, 14, 40], rng),
+        token_cache_capacity: pick_one(&[0, 64, 64], rng),
         ..Tuning::default()
     }
 }
@@ -82,6 +79,7 @@ pub(crate) type Steps = u16;
 const PHASE_1: Steps = 0b11;
 const ACCEPT: Steps = 1 << 2;
 const RECOVERY: Steps = 0xff << 3;
+const PUBLISHING: Steps = 1 << 12;
 
 /// Returns the bit of the protocol step that `frame` belongs to.
 pub(crate) fn get_step(frame: &Frame) -> Steps {
@@ -138,7 +136,7 @@ impl Partition {
             ACCEPT,
             ACCEPT,
             PHASE_1 | ACCEPT,
-            RECOVERY,
+            RECOVERY | PUBLISHING,
             draw_step(rng),
         ];
         Self {
@@ -148,10 +146,16 @@ impl Partition {
         }
     }
 
+    fn contains_link(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.senders & get_node_bit(sender) != 0 && self.receivers & get_node_bit(receiver) != 0
+    }
+
     pub fn holds_frame(&self, frame: &Frame) -> bool {
-        self.senders & get_node_bit(frame.sender) != 0
-            && self.receivers & get_node_bit(frame.receiver) != 0
-            && self.steps & get_step(frame) != 0
+        self.contains_link(frame.sender, frame.receiver) && self.steps & get_step(frame) != 0
+    }
+
+    pub fn holds_packet(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.contains_link(sender, receiver) && self.steps & PUBLISHING != 0
     }
 }
 

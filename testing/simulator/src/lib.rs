@@ -3,28 +3,33 @@
 //! A [`Cluster`] runs the production state machines in virtual time, passes every frame through the
 //! wire encoding, and shows it to a [`Checker`]. Tests script a cluster by hand, and
 //! [`run_schedule`] drives one with faults that are a function of a seed. [`run_load`] measures latency
-//! and losses under realistic delays.
+//! and losses under realistic delays and CPU costs.
 
-mod aggregator_host;
 mod checker;
 mod cluster;
+mod costs;
 mod disk;
+mod driver;
 mod faults;
+mod levels;
 mod link_model;
 mod load;
-mod member_host;
 mod network;
+mod process;
+mod processors;
 mod request;
 mod scenario;
 mod schedule;
 
 pub use checker::{Checker, Statistics, Violation};
-pub use cluster::Cluster;
+pub use cluster::{Answer, Cluster, TraceEntry};
 pub use disk::DiskFault;
+pub use levels::Levels;
 pub use link_model::Delays;
-pub use load::{Failure, Load, LoadResult, run_load};
+pub use load::{Failure, Load, LoadResult, Loss, run_load};
 pub use network::{Conditions, Frame};
-pub use request::{Request, Response, create_value};
+pub use processors::Cores;
+pub use request::{Request, create_value};
 pub use scenario::{Fixture, Mode, START_UNIX_MS, Scenario};
 pub use schedule::run_schedule;
 

@@ -1,15 +1,15 @@
 //! Ordered links with fixed round trips, and scoring delays, as a workload file describes them.
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::message::{AggregatorMessage, Message};
-use nilhaven_protocol::time::{MILLISECOND, Micros};
+use nilhaven_protocol::time::Micros;
 use nilhaven_scoring::ScoringInjection;
 use rand::RngExt as _;
-use rand_distr::LogNormal;
 
-use crate::{Frame, SimulationRng};
+use crate::SimulationRng;
+
+/// The bytes that TLS, TCP, IP and Ethernet add to a frame.
+const HEADER_BYTES: usize = 100;
 
 /// The delays of a network and its scorers.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Delays {
     pub round_trips: [Micros; 2],
     /// The upper bound of a uniform extra delay of each frame.
     pub jitter: Micros,
+    /// The rate at which each node can send, in Mbit/s.
+    pub bandwidth_mbit_s: u64,
     /// The scorers. Its `member` and `node` are ignored.
     pub scoring: ScoringInjection,
 }
@@ -27,12 +29,13 @@ pub(crate) struct LinkModel {
     /// Added to every frame.
     pub extra_delay: Micros,
     /// By pair of organizations, each named by its first node.
-    round_trips: BTreeMap<[NodeId; 2], Micros>,
-    /// When the last frame from one node to another arrives.
-    last_arrivals: BTreeMap<[NodeId; 2], Micros>,
+    round_trips: HashMap<[NodeId; 2], Micros>,
+    /// When each node's network interface is next idle, in nanoseconds.
+    idle_times_ns: HashMap<NodeId, u64>,
 }
 
-fn get_first_node(node: NodeId) -> NodeId {
+/// Returns the first node of the organization of `node`.
+pub(crate) fn get_first_node(node: NodeId) -> NodeId {
     match node {
         NodeId::Member { member, .. } => NodeId::Member { member, node: 0 },
         NodeId::Aggregator { aggregator, .. } => NodeId::Aggregator {
@@ -45,7 +48,7 @@ fn get_first_node(node: NodeId) -> NodeId {
 impl LinkModel {
     pub fn new(delays: Delays, nodes: &[NodeId], rng: &mut SimulationRng) -> Self {
         let [low, high] = delays.round_trips;
-        let mut round_trips = BTreeMap::new();
+        let mut round_trips = HashMap::default();
         for (&first, &second) in itertools::iproduct!(nodes, nodes) {
             let [first, second] = [first, second].map(get_first_node);
             if first < second && !round_trips.contains_key(&[first, second]) {
@@ -57,32 +60,25 @@ impl LinkModel {
             delays,
             extra_delay: 0,
             round_trips,
-            last_arrivals: BTreeMap::new(),
+            idle_times_ns: HashMap::default(),
         }
     }
 
-    /// Returns when the receiver handles `frame`. For a batch, that is when its scorer has finished.
-    pub fn draw_delay(&mut self, frame: &Frame, now: Micros, rng: &mut SimulationRng) -> Micros {
-        let link = [frame.sender, frame.receiver];
-        let Some(round_trip) = self.round_trips.get(&link.map(get_first_node)) else {
-            return 0;
-        };
-        let arrival = self.last_arrivals.entry(link).or_default();
-        let jitter = rng.random_range(0..=self.delays.jitter);
-        *arrival = (*arrival).max(now + round_trip / 2 + jitter + self.extra_delay);
-        let (Message::Aggregator(AggregatorMessage::Batch(_)), NodeId::Member { member, node }) =
-            (&frame.message, frame.receiver)
-        else {
-            return *arrival - now;
-        };
-        let scoring = ScoringInjection {
-            member: member.0,
-            node,
-            ..self.delays.scoring
-        };
-        let ratio = LogNormal::new(0.0, scoring.sigma).map_or(1.0, |ratios| rng.sample(ratios));
-        let scoring_ms = scoring.compute_stall_wait_ms(*arrival as f64 / MILLISECOND as f64)
-            + scoring.median_ms * ratio;
-        *arrival - now + (scoring_ms * MILLISECOND as f64) as Micros
+    /// Returns when a packet of `byte_count` bytes that is sent at `sent_at` arrives.
+    pub fn draw_arrival(
+        &mut self,
+        link: [NodeId; 2],
+        byte_count: usize,
+        sent_at: Micros,
+        rng: &mut SimulationRng,
+    ) -> Micros {
+        let idle_at_ns = self.idle_times_ns.entry(link[0]).or_default();
+        *idle_at_ns = (*idle_at_ns).max(sent_at * 1_000)
+            + (byte_count + HEADER_BYTES) as u64 * 8_000 / self.delays.bandwidth_mbit_s;
+        let round_trip = self.round_trips.get(&link.map(get_first_node));
+        *idle_at_ns / 1_000
+            + round_trip.map_or(0, |round_trip| {
+                round_trip / 2 + rng.random_range(0..=self.delays.jitter) + self.extra_delay
+            })
     }
 }

@@ -3,17 +3,20 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
+use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::decision_store::Sequence;
-use nilhaven_protocol::member::{AggregatorAddress, Ticket};
 use nilhaven_protocol::message::{AcceptorMessage, Message};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::SimulationRng;
+use crate::cluster::PublishingInput;
+use crate::driver::Input;
 use crate::link_model::LinkModel;
+use crate::processors::Task;
 
-/// A decoded frame on its way.
+/// One decoded message on its way.
 #[derive(Clone, Debug)]
 pub struct Frame {
     /// The sender.
@@ -54,20 +57,42 @@ impl Conditions {
     };
 }
 
-/// Something that happens at one node. A `run` number discards the timers of an earlier process.
+/// One of the two connections between a pair of nodes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Channel {
+    Query,
+    Publishing,
+}
+
+/// Something that happens at one node.
 pub(crate) enum Event {
-    Frame(Box<Frame>),
-    Tick { run: u32 },
-    Synced { run: u32, sequence: Sequence },
-    Connected(AggregatorAddress),
-    Timeout(Ticket),
+    Input(Input),
+    /// A whole frame from this sender, on an ordered connection.
+    Packet(NodeId, Channel, Vec<u8>),
+    Publishing(PublishingInput),
+    Wake,
+    Synced {
+        open_count: u32,
+        sequence: Sequence,
+    },
+    JobFinished {
+        job_id: u64,
+        started_at: Micros,
+    },
+    TaskStarted {
+        task: Task,
+        core: usize,
+    },
+    CoreReleased(usize),
 }
 
 struct Scheduled {
     /// The time, and the order among events of one time.
     position: (Micros, u64),
     node: NodeId,
-    event: Event,
+    /// The only process of `node` that may get the event.
+    run: Option<u32>,
+    event: Box<Event>,
 }
 
 impl Ord for Scheduled {
@@ -93,6 +118,9 @@ impl Eq for Scheduled {}
 /// Selects the frames that a partition holds back.
 pub(crate) type Filter = Box<dyn Fn(&Frame) -> bool>;
 
+/// The same for packets, by sender and receiver.
+pub(crate) type LinkFilter = Box<dyn Fn(NodeId, NodeId) -> bool>;
+
 pub(crate) struct Network {
     pub now: Micros,
     pub rng: SimulationRng,
@@ -103,6 +131,10 @@ pub(crate) struct Network {
     event_count: u64,
     filter: Filter,
     pub held: Vec<Frame>,
+    link_filter: LinkFilter,
+    pub held_packets: Vec<(NodeId, Option<u32>, Event)>,
+    /// When the last packet on each connection arrives.
+    last_arrivals: HashMap<([NodeId; 2], Channel), Micros>,
 }
 
 impl Network {
@@ -116,34 +148,67 @@ impl Network {
             event_count: 0,
             filter: Box::new(|_| false),
             held: Vec::new(),
+            link_filter: Box::new(|_, _| false),
+            held_packets: Vec::new(),
+            last_arrivals: HashMap::default(),
         }
     }
 
-    pub fn schedule_event(&mut self, node: NodeId, delay: Micros, event: Event) {
+    pub fn schedule_event(&mut self, node: NodeId, run: Option<u32>, delay: Micros, event: Event) {
         self.event_count += 1;
         self.queue.push(Scheduled {
             position: (self.now + delay, self.event_count),
             node,
-            event,
+            run,
+            event: event.into(),
         });
     }
 
-    /// Schedules `event` after a delay drawn from the conditions.
-    pub fn schedule_delayed(&mut self, node: NodeId, event: Event) {
+    /// Draws a delay from the conditions.
+    pub fn draw_delay(&mut self) -> Micros {
         let max_delay = if self.rng.random_bool(self.conditions.outlier_probability) {
             self.conditions.max_outlier_delay
         } else {
             self.conditions.max_delay
         };
-        let delay = self.rng.random_range(0..=max_delay);
-        self.schedule_event(node, delay, event);
+        self.rng.random_range(0..=max_delay)
     }
 
+    /// Sends `bytes` after `delay` to the process `run` of the link's receiver.
+    pub fn send_packet(
+        &mut self,
+        link: [NodeId; 2],
+        run: u32,
+        channel: Channel,
+        bytes: Vec<u8>,
+        delay: Micros,
+    ) {
+        let arrival = match &mut self.link_model {
+            Some(model) => model.draw_arrival(link, bytes.len(), self.now + delay, &mut self.rng),
+            None => self.now + delay + self.draw_delay(),
+        };
+        let last_arrival = self.last_arrivals.entry((link, channel)).or_default();
+        *last_arrival = arrival.max(*last_arrival);
+        let delay = *last_arrival - self.now;
+        self.schedule_event(
+            link[1],
+            Some(run),
+            delay,
+            Event::Packet(link[0], channel, bytes),
+        );
+    }
+
+    fn schedule_frame(&mut self, frame: Frame, delay: Micros) {
+        self.schedule_event(
+            frame.receiver,
+            None,
+            delay,
+            Event::Input(Input::Message(frame.into())),
+        );
+    }
+
+    /// Sends `frame`, which may be lost, duplicated, reordered, or reach a later process.
     pub fn send_frame(&mut self, frame: Frame) {
-        if let Some(model) = &mut self.link_model {
-            let delay = model.draw_delay(&frame, self.now, &mut self.rng);
-            return self.schedule_event(frame.receiver, delay, Event::Frame(Box::new(frame)));
-        }
         if self.rng.random_bool(self.conditions.duplicate_probability) {
             self.send_frame(frame.clone());
         }
@@ -154,10 +219,11 @@ impl Network {
         if is_paxos_request && self.rng.random_bool(self.conditions.straggler_probability) {
             if self.rng.random_bool(0.7) {
                 let delay = self.rng.random_range(0..2 * SECOND);
-                self.schedule_event(frame.receiver, delay, Event::Frame(Box::new(frame)));
+                self.schedule_frame(frame, delay);
             }
         } else if !self.rng.random_bool(self.conditions.loss_probability) {
-            self.schedule_delayed(frame.receiver, Event::Frame(Box::new(frame)));
+            let delay = self.draw_delay();
+            self.schedule_frame(frame, delay);
         }
     }
 
@@ -165,16 +231,21 @@ impl Network {
     pub fn set_filter(&mut self, filter: Filter) {
         self.filter = filter;
         for frame in std::mem::take(&mut self.held) {
-            let (receiver, event) = (frame.receiver, Event::Frame(Box::new(frame)));
-            match self.link_model {
-                Some(_) => self.schedule_event(receiver, 0, event),
-                None => self.schedule_delayed(receiver, event),
-            }
+            let delay = self.draw_delay();
+            self.schedule_frame(frame, delay);
+        }
+    }
+
+    /// Replaces the link filter, and delivers the held packets at once.
+    pub fn set_link_filter(&mut self, filter: LinkFilter) {
+        self.link_filter = filter;
+        for (node, run, event) in std::mem::take(&mut self.held_packets) {
+            self.schedule_event(node, run, 0, event);
         }
     }
 
     /// Advances to the next event and returns it, or advances to `deadline` if that is earlier.
-    pub fn pop_event(&mut self, deadline: Micros) -> Option<(NodeId, Event)> {
+    pub fn pop_event(&mut self, deadline: Micros) -> Option<(NodeId, Option<u32>, Event)> {
         while self
             .queue
             .peek()
@@ -182,9 +253,14 @@ impl Network {
         {
             let next = self.queue.pop()?;
             self.now = next.position.0;
-            match next.event {
-                Event::Frame(frame) if (self.filter)(&frame) => self.held.push(*frame),
-                event => return Some((next.node, event)),
+            match *next.event {
+                Event::Input(Input::Message(frame)) if (self.filter)(&frame) => {
+                    self.held.push(*frame)
+                }
+                event @ Event::Packet(sender, ..) if (self.link_filter)(sender, next.node) => {
+                    self.held_packets.push((next.node, next.run, event))
+                }
+                event => return Some((next.node, next.run, event)),
             }
         }
         self.now = self.now.max(deadline);

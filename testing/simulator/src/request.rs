@@ -1,26 +1,30 @@
-//! Simulated requests and scores. Both are pure functions, so the checker can recompute any sum.
+//! Simulated requests. Their identifiers follow from the query ID, so the checker can recompute any sum.
 
 use std::sync::Arc;
 
-use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{Lanes, Nonce};
+use nilhaven_crypto::FingerprintKey;
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
 use nilhaven_manifest::MemberId;
-use nilhaven_protocol::cohort_rule::HISTORY_LANE;
-use nilhaven_protocol::member::FreshWindow;
-use nilhaven_protocol::query::{Fingerprint, PerIdentifier, QueryId, QueryKey};
-use nilhaven_protocol::tally::{MAX_LEVEL, encode_level};
+use nilhaven_protocol::member::{Identifier, Query};
+use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
+use nilhaven_protocol::tally::encode_level;
 use nilhaven_protocol::value::{Basis, Entry, Scoring};
-use rand::{RngExt as _, SeedableRng as _};
+use rand::RngExt as _;
 
-use crate::{Checker, Fixture, SimulationRng};
+use crate::levels::{REPORTED_COUNT, draw_levels};
+use crate::{Checker, Fixture, Levels, SimulationRng};
+
+pub(crate) fn create_fingerprint_key() -> FingerprintKey {
+    FingerprintKey::from_bytes([1; 32])
+}
 
 /// A client's request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request {
     /// The register.
     pub key: QueryKey,
-    /// Stands for the identifiers: two fingerprints under one key are a conflict.
-    pub fingerprint: Fingerprint,
+    /// Selects one of the two lists of identifiers that are sent under `key`.
+    is_conflict: bool,
 }
 
 impl Request {
@@ -32,40 +36,66 @@ impl Request {
                 query_id: QueryId(id.to_be_bytes()),
                 member: MemberId(member),
             },
-            fingerprint: Fingerprint([serial as u8; 16]),
+            is_conflict: false,
         }
+    }
+
+    /// Returns the request that `entry` answers.
+    pub(crate) fn from_entry(entry: &Entry) -> Option<Self> {
+        let mut requests = [false, true].into_iter().map(|is_conflict| Self {
+            key: entry.key,
+            is_conflict,
+        });
+        requests.find(|request| request.compute_fingerprint() == entry.fingerprint)
     }
 
     /// Returns a request with the same ID and other identifiers.
     pub fn create_conflict(self) -> Self {
         Self {
-            fingerprint: Fingerprint([self.fingerprint.0[0].wrapping_add(1); 16]),
+            is_conflict: !self.is_conflict,
             ..self
         }
     }
 
-    /// Returns 1 to 3 tokens. They come from a pool of 8, so that batches repeat tokens.
-    pub(crate) fn list_tokens(&self) -> PerIdentifier<Token> {
-        let first = self.fingerprint.0[0];
-        let create_token = |offset| Token([first.wrapping_add(offset) % 8; 16]);
-        (0..=first % 3).map(create_token).collect()
+    /// Lists 1 to 3 identifiers, each as its index among the reported ones. In seven requests of eight,
+    /// the first is `None`: one that is unique to the query ID, and so in no cache.
+    fn list_indices(&self) -> impl Iterator<Item = Option<usize>> + use<> {
+        let number = usize::from(self.key.query_id.0[15]) + usize::from(self.is_conflict);
+        (0..=number % 3).map(move |offset| {
+            (offset > 0 || number.is_multiple_of(8)).then_some((number + offset) % REPORTED_COUNT)
+        })
     }
-}
 
-/// The state of a member when it answered a batch.
-#[derive(Clone, Copy, Debug)]
-pub struct Response {
-    /// Determines the member's reports. A new seed changes all of its scores.
-    pub report_seed: u64,
-    /// The member's fresh window, if it had one.
-    pub fresh_window: Option<FreshWindow>,
-}
+    /// Lists the level of each identifier at a member with `levels`.
+    pub(crate) fn list_levels(&self, levels: Levels) -> impl Iterator<Item = u8> + use<> {
+        self.list_indices()
+            .map(move |index| index.map_or(0, |index| levels[index]))
+    }
 
-impl Response {
-    /// Returns the level of `token`, and the age in seconds of its latest report.
-    pub(crate) fn get_score(&self, token: Token) -> (u8, u32) {
-        let mut rng = SimulationRng::seed_from_u64(self.report_seed ^ u64::from(token.0[0]));
-        (rng.random_range(0..=MAX_LEVEL), rng.random_range(0..16))
+    pub(crate) fn count_identifiers(&self) -> usize {
+        self.list_indices().count()
+    }
+
+    pub(crate) fn create_query(&self) -> Query {
+        let query_id = self.key.query_id;
+        let create_identifier = |index| match index {
+            Some(index) => Identifier::from(&[index as u8][..]),
+            None => Identifier::from(&query_id.0[..]),
+        };
+        Query {
+            query_id,
+            identifiers: self.list_indices().map(create_identifier).collect(),
+            timeout: None,
+            is_retry_only: false,
+        }
+    }
+
+    /// Computes the fingerprint that a gateway gives the request.
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        let query = self.create_query();
+        let identifiers =
+            Vec::from_iter(query.identifiers.iter().map(|identifier| &identifier.0[..]));
+        Fingerprint::compute(&create_fingerprint_key(), query.query_id, &identifiers)
     }
 }
 
@@ -79,34 +109,32 @@ pub fn create_value(
     checker: &mut Checker,
     rng: &mut SimulationRng,
 ) -> (Arc<Basis>, Entry) {
-    let Request { key, fingerprint } = request;
-    let (manifest_version, tokens, digest) = (1, request.list_tokens(), rng.random());
-    let labels = key.derive_labels(&fingerprint, manifest_version, tokens.len());
-    let mut sums = vec![Lanes::default(); tokens.len()];
+    let (key, fingerprint) = (request.key, request.compute_fingerprint());
+    let (manifest_version, digest) = (1, rng.random());
+    let labels = key.derive_labels(&fingerprint, manifest_version, request.count_identifiers());
+    let mut sums = vec![FieldElement::ZERO; labels.len()];
     let mut nonces = Vec::new();
     for (member_index, secrets) in fixture.member_secrets[..responder_count].iter().enumerate() {
         let nonce = Nonce(rng.random());
-        let response = Response {
-            report_seed: rng.random(),
-            fresh_window: None,
-        };
-        for (lanes, &token) in sums.iter_mut().zip(&tokens) {
-            lanes[HISTORY_LANE] += encode_level(response.get_score(token).0);
+        let levels = draw_levels(rng);
+        for (sum, level) in sums.iter_mut().zip(request.list_levels(levels)) {
+            *sum += encode_level(level);
         }
         secrets.seeds.add_masks(&digest, nonce, &labels, &mut sums);
-        checker.record_response(member_index, nonce, response);
+        checker.record_response(member_index, nonce, levels);
         nonces.push(nonce);
     }
     let scoring = (responder_count > 0).then(|| Scoring {
         digest,
         answered: (0..responder_count).collect(),
         nonces,
+        covers: Vec::new(),
+        is_version_1: false,
     });
-    let masked_sums = sums.iter().map(|lanes| lanes[HISTORY_LANE]);
     let entry = Entry {
         key,
         fingerprint,
-        masked_sums: masked_sums.filter(|_| scoring.is_some()).collect(),
+        masked_sums: sums.into_iter().filter(|_| scoring.is_some()).collect(),
     };
     let basis = Basis {
         manifest_version,

@@ -3,11 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use nilhaven_crypto::Token;
+use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
 use nilhaven_manifest::testing::generate_consortium;
-use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberSecrets, RoutingEntry};
+use nilhaven_manifest::{
+    AggregatorSecrets, Manifest, MemberId, MemberSecrets, RoutingEntry, SecretKeys,
+};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
+use nilhaven_publishing::Topology;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
+
+use crate::levels::REPORTED_COUNT;
 
 /// The wall-clock time at which a simulation starts.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -17,9 +24,9 @@ pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 pub enum Mode {
     /// Proposers and acceptors. The simulator supplies the values, so a schedule needs no heartbeats.
     Registers,
-    /// Gateways, responders, coordinators and acceptors.
+    /// Whole member and aggregator nodes, with publishing.
     System,
-    /// The same with this many members of three nodes, OPRF requests and realistic delays.
+    /// The same with this many members of three nodes, realistic delays and CPU costs.
     Load(u16),
 }
 
@@ -44,6 +51,11 @@ pub struct Fixture {
     pub manifests: Vec<Manifest>,
     /// Each member's secrets, which are the same in every version.
     pub member_secrets: Vec<MemberSecrets>,
+    pub(crate) member_keys: Vec<SecretKeys>,
+    pub(crate) key_shares: Vec<KeyShare>,
+    pub(crate) topology: Arc<Topology>,
+    /// The token of each reported identifier.
+    pub(crate) reported_tokens: Vec<Token>,
     /// For each member, its chains that end at version 1, 2 and so on.
     pub(crate) member_chains: Vec<Vec<Versions<MemberSecrets>>>,
     /// The same for each aggregator.
@@ -89,8 +101,17 @@ impl Fixture {
             });
             manifests.push(manifest);
         }
+        let oprf_key =
+            CombinedKey::from_shares(&manifests[0].oprf.public_keys, &consortium.key_shares);
+        let identifiers = Vec::from_iter(0..REPORTED_COUNT as u8);
         Self {
             scenario,
+            reported_tokens: oprf_key
+                .expect("the shares are valid")
+                .tokenize(&Vec::from_iter(identifiers.chunks(1))),
+            topology: Arc::new(Topology::new(&manifests[0])),
+            member_keys: consortium.member_keys,
+            key_shares: consortium.key_shares,
             member_chains: build_chains(&manifests, &consortium.member_secrets),
             aggregator_chains: build_chains(&manifests, &consortium.aggregator_secrets),
             member_secrets: consortium.member_secrets,
@@ -101,6 +122,11 @@ impl Fixture {
     /// Returns the manifest numbered `version`.
     pub fn get_manifest(&self, version: u32) -> &Manifest {
         &self.manifests[version as usize - 1]
+    }
+
+    /// Lists the members.
+    pub fn list_members(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (0..self.member_secrets.len() as u16).map(MemberId)
     }
 
     /// Returns the size of a quorum.

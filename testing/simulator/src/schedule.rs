@@ -1,15 +1,18 @@
 //! One random schedule: faults and queries, then a fault-free phase that must make progress.
 
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::Rejection;
-use nilhaven_protocol::time::{MILLISECOND, Micros, QUERY_DEADLINE, SECOND};
+use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
+use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
-use crate::{Cluster, Conditions, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
+use crate::{
+    Answer, Cluster, Conditions, Mode, Request, Scenario, SimulationRng, Statistics, Violation,
+};
 
 /// How long each stage of the fault-free phase may take. A recovery round expires after 4 s, and a
 /// third committee may wait for such a round in each of the other two.
@@ -26,6 +29,8 @@ enum Action {
     CrashAtStep,
     /// Crashes several nodes of one committee, so that their recoveries overlap.
     CrashGroup,
+    /// Crashes every node of some members.
+    CrashMembers,
     ReopenStore,
     AddPartition,
     HealPartition,
@@ -34,17 +39,18 @@ enum Action {
     StallTimer,
     JumpClock,
     SpreadManifest,
-    ChangeScores,
+    ChangeLevels,
     ResetLinks,
 }
 
 /// Each action with its mean weight. A schedule scales each weight, and switches some actions off.
-const WEIGHTS: [(Action, u32); 15] = [
+const WEIGHTS: [(Action, u32); 16] = [
     (Action::StartQuery, 14),
     (Action::RetryQuery, 24),
     (Action::Crash, 3),
     (Action::CrashAtStep, 4),
     (Action::CrashGroup, 1),
+    (Action::CrashMembers, 2),
     (Action::ReopenStore, 1),
     (Action::AddPartition, 8),
     (Action::HealPartition, 6),
@@ -53,7 +59,7 @@ const WEIGHTS: [(Action, u32); 15] = [
     (Action::StallTimer, 2),
     (Action::JumpClock, 2),
     (Action::SpreadManifest, 6),
-    (Action::ChangeScores, 2),
+    (Action::ChangeLevels, 2),
     (Action::ResetLinks, 1),
 ];
 
@@ -110,7 +116,7 @@ impl Schedule {
         if rng.random_bool(7.0 / 8.0) {
             self.cluster.run_for(match self.scenario.mode {
                 Mode::Registers => SECOND / 2,
-                Mode::System | Mode::Load(_) => 3 * SECOND / 2,
+                Mode::System | Mode::Load(_) => 5 * SECOND / 2,
             });
         }
         self.cluster.set_conditions(draw_conditions(rng));
@@ -228,10 +234,20 @@ impl Schedule {
                     }
                 }
             }
-            Action::ChangeScores => self
-                .nodes
-                .iter()
-                .for_each(|&node| self.cluster.change_scores(node)),
+            Action::ChangeLevels => self
+                .cluster
+                .fixture
+                .list_members()
+                .for_each(|member| self.cluster.change_levels(member)),
+            Action::CrashMembers => {
+                for _ in 0..pick_one(&[1, 1, 1, 2, 6], &mut self.rng) {
+                    let member = self.pick_member();
+                    self.cluster
+                        .list_member_nodes(member)
+                        .into_iter()
+                        .for_each(|node| self.crash_node(node));
+                }
+            }
             Action::ResetLinks => self.cluster.reset_links(node),
         }
     }
@@ -252,6 +268,12 @@ impl Schedule {
             self.cluster.drop_held_frames();
         }
         let partitions = self.partitions.clone();
+        self.cluster.hold_packets(move |sender, receiver| {
+            partitions
+                .iter()
+                .any(|partition| partition.holds_packet(sender, receiver))
+        });
+        let partitions = self.partitions.clone();
         self.cluster.hold_frames(move |frame| {
             partitions
                 .iter()
@@ -259,10 +281,15 @@ impl Schedule {
         });
     }
 
+    fn pick_member(&mut self) -> MemberId {
+        MemberId(
+            self.rng
+                .random_range(0..self.cluster.fixture.member_secrets.len() as u16),
+        )
+    }
+
     fn create_request(&mut self, offset_ms: i64) -> Request {
-        let member = self
-            .rng
-            .random_range(0..self.cluster.fixture.member_secrets.len() as u16);
+        let member = self.pick_member().0;
         let unix_ms = self.cluster.get_unix_ms().saturating_add_signed(offset_ms);
         let request = Request::new(member, unix_ms, self.requests.len() as u16);
         self.requests.push(request);
@@ -373,13 +400,13 @@ impl Schedule {
         let member_count = self.cluster.fixture.member_secrets.len() as u16;
         self.repeat_until("no new query gets a verdict of all members", |schedule| {
             let request = schedule.create_request(0);
-            schedule.run_queries(&[request]).iter().any(|(answered, outcome)| {
-                *answered == request
-                    && matches!(outcome, Outcome::Verdict { responder_count, .. } if *responder_count == member_count)
+            schedule.run_queries(&[request]).iter().any(|answer| {
+                answer.request == request
+                    && matches!(answer.outcome, Outcome::Verdict { counts, .. } if counts.live == member_count)
             })
         })?;
         self.repeat_until("a retry gets no final answer", |schedule| {
-            for (answered, outcome) in schedule.run_queries(&unanswered) {
+            for Answer { request: answered, outcome, .. } in schedule.run_queries(&unanswered) {
                 if !matches!(outcome, Outcome::Rejected(rejection) if rejection != Rejection::Expired) {
                     unanswered.retain(|&request| request != answered);
                 }
@@ -388,12 +415,12 @@ impl Schedule {
         })
     }
 
-    fn run_queries(&mut self, requests: &[Request]) -> Vec<(Request, Outcome)> {
-        self.cluster.outcomes.clear();
+    fn run_queries(&mut self, requests: &[Request]) -> Vec<Answer> {
+        self.cluster.answers.clear();
         requests
             .iter()
             .for_each(|&request| self.send_request(request));
         self.cluster.run_for(QUERY_DEADLINE);
-        std::mem::take(&mut self.cluster.outcomes)
+        std::mem::take(&mut self.cluster.answers)
     }
 }

@@ -1,10 +1,10 @@
 //! Hand-built histories that break each promise, to show that the checker reports it.
 
-use nilhaven_crypto::sharing::{FieldElement, Lanes};
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::PerIdentifier;
-use nilhaven_protocol::value::{Ballot, Proposal};
+use nilhaven_protocol::value::{Ballot, MemberCounts, Proposal};
 use nilhaven_simulator::{
     Checker, Fixture, Mode, Request, START_UNIX_MS, Scenario, SimulationRng, Violation,
     create_value,
@@ -61,14 +61,14 @@ impl History {
         let labels = entry
             .key
             .derive_labels(&entry.fingerprint, 1, entry.masked_sums.len());
-        let mut masks = vec![Lanes::default(); labels.len()];
+        let mut masks = vec![FieldElement::ZERO; labels.len()];
         for (secrets, &nonce) in self.fixture.member_secrets.iter().zip(&scoring.nonces) {
             secrets
                 .seeds
                 .add_masks(&scoring.digest, nonce, &labels, &mut masks);
         }
         let pairs = entry.masked_sums.iter().zip(masks);
-        pairs.map(|(&sum, mask)| sum - mask[0]).collect()
+        pairs.map(|(&sum, mask)| sum - mask).collect()
     }
 
     fn vote_with(
@@ -83,9 +83,14 @@ impl History {
             proposed_at_ms: 0,
             query_id: self.request.key.query_id,
             ballot: proposal.ballot,
-            fingerprint: self.request.fingerprint,
+            fingerprint: self.request.compute_fingerprint(),
             manifest_version: 1,
-            responder_count: scoring.map(|scoring| scoring.nonces.len() as u16),
+            counts: scoring
+                .map(|scoring| scoring.nonces.len() as u16)
+                .map(|live| MemberCounts {
+                    live,
+                    counted: live,
+                }),
             shares,
         };
         voters.iter().try_for_each(|&aggregator| {

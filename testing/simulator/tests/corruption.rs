@@ -1,7 +1,8 @@
 //! Frames that decode but carry nonsense, sent to running state machines.
 
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::time::{MILLISECOND, QUERY_DEADLINE, SECOND};
+use nilhaven_protocol::time::{MILLISECOND, SECOND};
+use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_simulator::{Cluster, DiskFault, Mode, Request, Scenario};
 
 const QUERY_COUNT: u16 = 30;
@@ -33,7 +34,7 @@ fn no_node_panics_and_every_query_ends_while_frames_are_corrupted() {
         }
         cluster.run_for(QUERY_DEADLINE);
         assert_eq!(
-            cluster.outcomes.len(),
+            cluster.answers.len(),
             usize::from(QUERY_COUNT),
             "seed {seed}"
         );

@@ -22,19 +22,14 @@ fn measure_mean(load: &Load, read: impl Fn(&LoadResult) -> f64) -> f64 {
 
 /// At 1,000 queries/s, this is also the lost traffic in milliseconds.
 fn count_lost_queries(load: &Load) -> f64 {
-    measure_mean(load, |result| {
-        (result.query_count - result.verdicts.len()) as f64
-    })
+    measure_mean(load, |result| result.losses.len() as f64)
 }
 
 #[test]
 fn successors_finish_the_queries_of_two_silent_coordinators() {
-    let mut load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
+    let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
     let lost_count = count_lost_queries(&load);
     assert!(lost_count <= 2.0, "{lost_count}");
-    load.tuning.successor_count = 0;
-    let unassisted_count = count_lost_queries(&load);
-    assert!(unassisted_count > lost_count + 2.0, "{unassisted_count}");
 }
 
 #[test]
@@ -56,7 +51,7 @@ fn retries_at_a_sibling_gateway_finish_within_the_first_deadline() {
 fn a_delay_of_all_links_causes_few_hedges() {
     let count_requests = |failure| {
         measure_mean(&create_load(failure), |result| {
-            result.statistics.batch_frame_count as f64
+            result.statistics.batch_request_count as f64
         })
     };
     let usual_count = count_requests(Failure::None);

@@ -3,18 +3,13 @@
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
-use nilhaven_protocol::member::AggregatorAddress;
-use nilhaven_protocol::message::{NodeBits, Outbox, Submit};
+use nilhaven_protocol::message::{Outbox, Submit};
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::time::Micros;
-use rand::RngExt as _;
 
 use super::Cluster;
-use crate::aggregator_host::{AggregatorHost, Front, Process};
-use crate::faults::draw_tuning;
-use crate::member_host::MemberHost;
-use crate::network::Event;
-use crate::{Conditions, DiskFault, Frame, Mode, Request, Violation, create_value};
+use crate::process::{Process, RegisterProcess};
+use crate::{Conditions, Frame, Request, create_value};
 
 impl Cluster {
     /// Lists every node, running or not.
@@ -22,42 +17,41 @@ impl Cluster {
         self.machines.keys().copied().collect()
     }
 
-    fn get_process(&self, node: NodeId) -> Option<&Process> {
-        self.aggregators.get(&node)?.process.as_ref()
-    }
-
-    fn get_process_mut(&mut self, node: NodeId) -> Option<&mut Process> {
-        self.aggregators.get_mut(&node)?.process.as_mut()
+    pub(super) fn get_register_process(&mut self, node: NodeId) -> Option<&mut RegisterProcess> {
+        match &mut self.get_machine(node).process {
+            Some(Process::Registers(process)) => Some(process),
+            _ => None,
+        }
     }
 
     fn get_proposer(&mut self, node: NodeId) -> Option<&mut Proposer> {
-        match &mut self.get_process_mut(node)?.front {
-            Front::Proposer(proposer) => Some(proposer),
-            Front::Coordinator(_) => None,
-        }
+        Some(&mut self.get_register_process(node)?.proposer)
     }
 
     /// Returns whether the process of `node` runs or is paused.
     pub fn is_running(&self, node: NodeId) -> bool {
-        self.members.contains_key(&node) || self.get_process(node).is_some()
+        self.machines[&node].process.is_some()
     }
 
     /// Returns whether `node` has an acceptor that votes.
     pub fn is_voting(&self, node: NodeId) -> bool {
-        self.get_process(node)
-            .is_some_and(|process| process.acceptor.get_state().is_voting)
+        match &self.machines[&node].process {
+            Some(Process::Registers(process)) => process.acceptor.get_state().is_voting,
+            Some(Process::Aggregator(driver)) => {
+                driver.node.get_coordinator().get_acceptor_state().is_voting
+            }
+            _ => false,
+        }
     }
 
     /// Returns the epoch and the watermark of a running aggregator node.
     pub fn get_marks(&self, node: NodeId) -> Option<Marks> {
-        Some(self.get_process(node)?.acceptor.get_store().get_marks())
+        Some(self.machines[&node].disk.store.as_ref()?.get_marks())
     }
 
     /// Returns whether the store of a running aggregator node holds a value for `key`.
     pub fn holds_value(&self, node: NodeId, key: &QueryKey) -> bool {
-        let store = self
-            .get_process(node)
-            .map(|process| process.acceptor.get_store());
+        let store = self.machines[&node].disk.store.as_ref();
         store.is_some_and(|store| matches!(store.get(key), Ok(Some(_))))
     }
 
@@ -68,180 +62,35 @@ impl Cluster {
 
     /// Returns whether a bad disk at `node` would leave only a minority of its committee with one.
     pub fn tolerates_bad_disk(&self, node: NodeId) -> bool {
-        self.aggregators.get(&node).is_none_or(|local| {
-            let is_other_bad_disk = |host: &&AggregatorHost| {
-                host.has_bad_disk
-                    && host.position.committee == local.position.committee
-                    && host.position != local.position
-            };
-            self.aggregators.values().filter(is_other_bad_disk).count() + 1
-                < self.fixture.get_threshold()
-        })
-    }
-
-    /// Starts `node`, unless it runs.
-    pub fn start_node(&mut self, node: NodeId) {
-        if self.is_running(node) {
-            return;
-        }
-        let now = self.network.now;
-        let machine = self.get_machine(node);
-        (machine.started_at, machine.paused_until) = (now, now);
-        let chain_index = machine.manifest_version as usize - 1;
-        let rng = &mut self.network.rng;
-        let tuning = self.tuning.clone().unwrap_or_else(|| draw_tuning(rng));
-        match node {
-            NodeId::Member { member, .. } => {
-                let versions = &self.fixture.member_chains[usize::from(member.0)][chain_index];
-                self.members
-                    .insert(node, MemberHost::new(member, versions, &tuning, rng));
-                self.start_run(node);
-            }
-            NodeId::Aggregator { aggregator, .. } => {
-                let versions =
-                    &self.fixture.aggregator_chains[usize::from(aggregator)][chain_index];
-                let front = self.aggregators[&node].create_front(
-                    self.fixture.scenario.mode,
-                    tuning,
-                    versions,
-                    rng,
-                );
-                self.start_acceptor(node, front);
-            }
-        }
-        self.connect_node(node);
-    }
-
-    fn start_run(&mut self, node: NodeId) {
-        let machine = self.get_machine(node);
-        machine.run += 1;
-        machine.next_tick_at = Micros::MAX;
-        self.schedule_tick(node, 0);
-    }
-
-    fn start_acceptor(&mut self, node: NodeId, front: Front) {
-        let (now, chain_index) = (
-            self.read_clocks(node),
-            self.get_manifest_version(node) as usize - 1,
-        );
-        let host = self
-            .aggregators
-            .get_mut(&node)
-            .expect("node is an aggregator node");
-        let versions =
-            &self.fixture.aggregator_chains[usize::from(host.position.aggregator)][chain_index];
-        let result = host.start_acceptor(front, versions, now.monotonic, &mut self.network.rng);
-        self.record_result(result.map_err(|error| Violation::BrokenContract(error.to_string())));
-        self.start_run(node);
-    }
-
-    /// Lists the links of `node` between a running member node and a running aggregator node.
-    fn list_member_links(&self, node: NodeId) -> Vec<(NodeId, AggregatorAddress)> {
-        let aggregators = self
-            .aggregators
-            .keys()
-            .filter(|&&aggregator| self.is_running(aggregator));
-        itertools::iproduct!(self.members.keys(), aggregators)
-            .filter(|&(member, aggregator)| *member == node || *aggregator == node)
-            .filter_map(|(&member, &aggregator)| {
-                Some((member, AggregatorAddress::from_node_id(aggregator)?))
-            })
-            .collect()
-    }
-
-    fn connect_node(&mut self, node: NodeId) {
-        for (member, aggregator) in self.list_member_links(node) {
-            self.network
-                .schedule_delayed(member, Event::Connected(aggregator));
-        }
-    }
-
-    fn disconnect_coordinator(&mut self, node: NodeId, peer: NodeId) {
-        let now = self.read_clocks(node).monotonic;
-        if let Some(Process {
-            front: Front::Coordinator(coordinator),
-            ..
-        }) = self.get_process_mut(node)
-        {
-            coordinator.handle_disconnect(peer, now);
-        }
-    }
-
-    /// Closes the links of `node` to other organizations, and opens them again.
-    pub fn reset_links(&mut self, node: NodeId) {
-        if self.aggregators.contains_key(&node) {
-            let peers = self.aggregators.keys().copied();
-            for peer in Vec::from_iter(peers.filter(|&peer| peer != node)) {
-                self.disconnect_coordinator(peer, node);
-            }
-        }
-        for (member, aggregator) in self.list_member_links(node) {
-            self.disconnect_coordinator(aggregator.into(), member);
-            let (now, mut outbox) = (self.read_clocks(member), Outbox::default());
-            if let Some(host) = self.members.get_mut(&member) {
-                host.gateway
-                    .handle_disconnect(aggregator, now.monotonic, &mut outbox);
-            }
-            self.send_frames(member, outbox);
-        }
-        self.connect_node(node);
-    }
-
-    /// Ends the process of `node`, if it runs, without telling its peers.
-    ///
-    /// # Panics
-    /// If `fault` is outside the fault model: see [`Self::tolerates_bad_disk`].
-    pub fn crash_node(&mut self, node: NodeId, fault: DiskFault) {
-        assert!(
-            !fault.is_bad_disk() || self.tolerates_bad_disk(node),
-            "a bad disk at {node} exceeds the fault model"
-        );
-        if !self.is_running(node) {
-            return;
-        }
-        self.members.remove(&node);
-        if let Some(host) = self.aggregators.get_mut(&node) {
-            host.stop_acceptor(fault, &mut self.network.rng);
-        }
-        let version = self.get_manifest_version(node);
-        self.get_machine(node).manifest_version = match fault {
-            DiskFault::Restored => self.network.rng.random_range(1..=version),
-            DiskFault::Replaced => 1,
-            _ => version,
+        let NodeId::Aggregator { committee, .. } = node else {
+            return true;
         };
-    }
-
-    /// Crashes `node` and starts it at once.
-    pub fn restart_node(&mut self, node: NodeId, fault: DiskFault) {
-        self.crash_node(node, fault);
-        self.start_node(node);
-    }
-
-    /// Replaces only the acceptor of `node`, as after a disk error.
-    pub fn reopen_store(&mut self, node: NodeId) {
-        let host = self.aggregators.get_mut(&node);
-        if let Some(front) =
-            host.and_then(|host| host.stop_acceptor(DiskFault::TailLost, &mut self.network.rng))
-        {
-            self.start_acceptor(node, front);
-        }
+        let is_peer = |peer: NodeId| {
+            peer != node
+                && matches!(peer, NodeId::Aggregator { committee: other, .. } if other == committee)
+        };
+        let other_bad_disks = self
+            .machines
+            .iter()
+            .filter(|(peer, machine)| machine.disk.is_bad && is_peer(**peer));
+        other_bad_disks.count() + 1 < self.fixture.get_threshold()
     }
 
     /// Delays every event of `node` until `duration` has passed.
     pub fn pause_node(&mut self, node: NodeId, duration: Micros) {
-        self.get_machine(node).paused_until = self.network.now + duration;
+        let resume_at = self.network.now + duration;
+        let machine = self.get_machine(node);
+        machine.paused_until = machine.paused_until.max(resume_at);
     }
 
     /// Stops or resumes the syncs of an aggregator node.
     pub fn set_disk_stalled(&mut self, node: NodeId, is_stalled: bool) {
-        if let Some(host) = self.aggregators.get_mut(&node) {
-            host.is_disk_stalled = is_stalled;
-        }
+        self.get_machine(node).disk.is_stalled = is_stalled;
     }
 
     /// Stops or resumes the timers of the proposer of `node`.
     pub fn set_timer_stalled(&mut self, node: NodeId, is_stalled: bool) {
-        if let Some(process) = self.get_process_mut(node) {
+        if let Some(process) = self.get_register_process(node) {
             process.is_timer_stalled = is_stalled;
         }
     }
@@ -279,9 +128,21 @@ impl Cluster {
         self.network.set_filter(Box::new(is_held));
     }
 
-    /// Loses the frames that are held.
+    /// Holds back the ordered packets from a sender to a receiver that satisfy `is_held`, and releases
+    /// those that were held so far. They carry all publishing, and all frames of a [`crate::Load`].
+    pub fn hold_packets(&mut self, is_held: impl Fn(NodeId, NodeId) -> bool + 'static) {
+        self.network.set_link_filter(Box::new(is_held));
+    }
+
+    /// Passes each later frame through `alter_frame`, as a faulty sender would.
+    pub fn alter_frames(&mut self, alter_frame: impl Fn(&mut Frame) + 'static) {
+        self.alter_frame = Some(Box::new(alter_frame));
+    }
+
+    /// Loses the frames and packets that are held.
     pub fn drop_held_frames(&mut self) {
         self.network.held.clear();
+        self.network.held_packets.clear();
     }
 
     /// Installs the manifests up to `version` on the disk of `node`, and in its process.
@@ -291,28 +152,22 @@ impl Cluster {
         }
         self.get_machine(node).manifest_version = version;
         let (fixture, chain_index) = (self.fixture.clone(), version as usize - 1);
-        match node {
-            NodeId::Member { member, .. } => {
-                if let Some(host) = self.members.get_mut(&node) {
-                    host.gateway.set_versions(
-                        fixture.member_chains[usize::from(member.0)][chain_index].clone(),
-                    );
+        match (&mut self.get_machine(node).process, node) {
+            (Some(Process::Member(process)), NodeId::Member { member, .. }) => {
+                process.driver.node.set_versions(
+                    fixture.member_chains[usize::from(member.0)][chain_index].clone(),
+                );
+            }
+            (Some(process), NodeId::Aggregator { aggregator, .. }) => {
+                let versions =
+                    fixture.aggregator_chains[usize::from(aggregator)][chain_index].clone();
+                match process {
+                    Process::Registers(process) => process.acceptor.set_versions(versions),
+                    Process::Aggregator(driver) => driver.node.set_versions(versions),
+                    Process::Member(_) => unreachable!("{node} is an aggregator node"),
                 }
             }
-            NodeId::Aggregator { aggregator, .. } => {
-                if let Some(process) = self.get_process_mut(node) {
-                    process.set_versions(
-                        &fixture.aggregator_chains[usize::from(aggregator)][chain_index],
-                    );
-                }
-            }
-        }
-    }
-
-    /// Changes every score of a running member node.
-    pub fn change_scores(&mut self, node: NodeId) {
-        if let Some(host) = self.members.get_mut(&node) {
-            host.report_seed = self.network.rng.random();
+            _ => {}
         }
     }
 
@@ -322,16 +177,10 @@ impl Cluster {
             member: request.key.member,
             node,
         };
-        let (now, mut outbox) = (self.read_clocks(node), Outbox::default());
-        let is_paused = self.machines[&node].paused_until > self.network.now;
-        let Some(host) = self.members.get_mut(&node).filter(|_| !is_paused) else {
-            return;
-        };
-        let needs_oprf = matches!(self.fixture.scenario.mode, Mode::Load(_));
-        if let Err(outcome) = host.start_query(request, needs_oprf, now, &mut outbox) {
-            self.outcomes.push((request, outcome));
+        if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
+            process.unread_requests.push(request);
+            self.request_step(node, 0);
         }
-        self.send_frames(node, outbox);
     }
 
     /// Tells the proposer of `receiver` the usable epoch of `sender`, as a heartbeat would.
@@ -355,21 +204,18 @@ impl Cluster {
     ) {
         let (now, mut outbox) = (self.read_clocks(node).monotonic, Outbox::default());
         let process = self
-            .aggregators
+            .machines
             .get_mut(&node)
-            .and_then(|host| host.process.as_mut());
-        let Some(Process {
-            front: Front::Proposer(proposer),
-            ..
-        }) = process
-        else {
+            .and_then(|machine| machine.process.as_mut());
+        let Some(Process::Registers(process)) = process else {
             return;
         };
+        let proposer = &mut process.proposer;
         if proposer.get_epoch() == 0 {
             return;
         }
         for &request in requests {
-            // A proposer reads only `failed_coordinators` and `share_senders`.
+            // A proposer reads only `failed_coordinators` and the timing.
             let submit = Submit {
                 query_id: request.key.query_id,
                 fingerprint: request.fingerprint,
@@ -379,7 +225,8 @@ impl Cluster {
                 expires_at: now,
                 failed_coordinators: preempts.into(),
                 successors: Default::default(),
-                share_senders: NodeBits::MAX,
+                share_slacks: Default::default(),
+                is_retry_only: false,
             };
             if !proposer.join_query(request.key, 0, &submit) {
                 proposer.start_query(request.key, 0, &submit, None, now);
@@ -394,6 +241,6 @@ impl Cluster {
             }
         }
         proposer.send_prepares(now, &mut outbox);
-        self.send_frames(node, outbox);
+        self.send_frames(node, outbox.into_frames(), 0);
     }
 }

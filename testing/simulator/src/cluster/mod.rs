@@ -1,44 +1,73 @@
 //! A simulated consortium: its nodes, and the loop that delivers their events.
 
 mod control;
+mod frames;
+mod lifecycle;
+mod publishing;
+mod steps;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nilhaven_manifest::{MemberId, NodeId};
-use nilhaven_protocol::aggregator::Position;
-use nilhaven_protocol::member::{AggregatorAddress, KeyState, Outcome};
-use nilhaven_protocol::message::{
-    AcceptorMessage, AggregatorMessage, MemberMessage, Message, Outbox,
-};
-use nilhaven_protocol::time::{GATEWAY_TIMEOUT, MILLISECOND, Micros, Now, PING_INTERVAL};
-use nilhaven_protocol::tuning::Tuning;
-use rand::RngExt as _;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::query::QueryKey;
+use nilhaven_protocol::time::{MILLISECOND, Micros, Now};
 
-use crate::aggregator_host::{AggregatorHost, Front};
-use crate::faults::corrupt_frame;
+pub use self::frames::TraceEntry;
+pub(crate) use self::publishing::PublishingInput;
+use self::publishing::{MemberStore, Publishing};
+use crate::checker::{CoverChecker, RefusalChecker};
+use crate::disk::Disk;
+use crate::driver::Input;
 use crate::link_model::LinkModel;
-use crate::member_host::MemberHost;
-use crate::network::{Event, Network};
-use crate::{Checker, Delays, Fixture, Frame, Mode, Request, START_UNIX_MS, Scenario, Violation};
+use crate::network::{Channel, Event, Network};
+use crate::process::Process;
+use crate::processors::{Processors, Thread};
+use crate::{Checker, Fixture, Frame, Load, Mode, Request, START_UNIX_MS, Scenario, Violation};
 
 /// The number of nodes of each member in [`Mode::System`].
 pub(crate) const NODES_PER_MEMBER: u8 = 2;
 /// The same in [`Mode::Load`].
-pub(crate) const LOAD_NODES_PER_MEMBER: usize = 3;
+pub(crate) const LOAD_NODES_PER_MEMBER: u8 = 3;
 
-/// What a node has in either role.
+/// A query that has ended at a gateway.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The request.
+    pub request: Request,
+    /// How it has ended.
+    pub outcome: Outcome,
+    /// The virtual time of the response.
+    pub sent_at: Micros,
+}
+
+/// One node's clocks, disk and process.
+#[derive(Default)]
 struct Machine {
     /// The newest manifest version on its disk.
     manifest_version: u32,
+    disk: Disk,
+    /// Every file of minimums that it has synced, oldest first.
+    minimum_files: Vec<Vec<u8>>,
     clock_offset_ms: i64,
     /// The origin of its monotonic clock.
     started_at: Micros,
     paused_until: Micros,
-    /// Counts its starts, and its store's.
+    /// Counts its starts and stops, which discard the events of the earlier process.
     run: u32,
-    next_tick_at: Micros,
+    process: Option<Process>,
+    inputs: Vec<Input>,
+    thread: Thread,
+    /// The virtual time of the next [`Event::Wake`].
+    wake_at: Micros,
+    publishing: Option<Publishing>,
+    /// The monotonic time of the next [`PublishingInput::Timeout`].
+    publishing_timeout: Micros,
+    refusals: RefusalChecker,
 }
+
+type FrameEditor = Box<dyn Fn(&mut Frame)>;
 
 /// Every node of a scenario, in virtual time.
 pub struct Cluster {
@@ -46,19 +75,26 @@ pub struct Cluster {
     pub fixture: Arc<Fixture>,
     /// The history so far.
     pub checker: Checker,
-    /// Every query that has ended at a gateway, in order.
-    pub outcomes: Vec<(Request, Outcome)>,
+    /// Every query that has ended, in order.
+    pub answers: Vec<Answer>,
+    /// The holders that a coordinator has reported as faulty.
+    pub suspected_holders: BTreeSet<MemberId>,
+    /// The messages about each query, if they are recorded.
+    pub(crate) traces: Option<BTreeMap<QueryKey, Vec<TraceEntry>>>,
+    covers: CoverChecker,
     network: Network,
-    machines: BTreeMap<NodeId, Machine>,
-    aggregators: BTreeMap<NodeId, AggregatorHost>,
-    /// The member nodes that run.
-    members: BTreeMap<NodeId, MemberHost>,
+    /// `None` if nodes take no time to compute.
+    processors: Option<Processors>,
+    machines: BTreeMap<NodeId, Box<Machine>>,
+    /// Indexed by member.
+    member_stores: Vec<MemberStore>,
     /// What a correct wall clock showed at time 0.
     origin_unix_ms: u64,
     first_violation: Option<Violation>,
     corruption_probability: f64,
-    /// Every node's tuning; `None` draws one for each start.
-    tuning: Option<Tuning>,
+    alter_frame: Option<FrameEditor>,
+    /// The nodes' tuning and reply delays; `None` draws a tuning for each start.
+    load: Option<Load>,
 }
 
 impl Cluster {
@@ -67,64 +103,68 @@ impl Cluster {
         Self::start(scenario, seed, None)
     }
 
-    /// Starts every node of `scenario` with `tuning`, on links that have `delays`.
-    pub(crate) fn new_timed(
-        scenario: Scenario,
-        seed: u64,
-        tuning: &Tuning,
-        delays: Delays,
-    ) -> Self {
-        let mut cluster = Self::start(scenario, seed, Some(tuning.clone()));
-        let model = LinkModel::new(delays, &cluster.list_nodes(), &mut cluster.network.rng);
-        cluster.network.link_model = Some(model);
-        cluster
-    }
-
-    fn start(scenario: Scenario, seed: u64, tuning: Option<Tuning>) -> Self {
+    /// The same with the links, cores and tuning of `load`.
+    pub(crate) fn start(scenario: Scenario, seed: u64, load: Option<Load>) -> Self {
         let fixture = Fixture::load(scenario);
-        let mut aggregators = BTreeMap::new();
-        for committee in 0..scenario.committee_count {
-            for aggregator in 0..scenario.aggregator_count {
-                let position = Position {
-                    aggregator,
-                    committee,
-                    aggregator_count: scenario.aggregator_count,
-                };
-                aggregators.insert(position.get_node(aggregator), AggregatorHost::new(position));
-            }
-        }
-        let mut nodes = Vec::from_iter(aggregators.keys().copied());
-        let node_count = match scenario.mode {
-            Mode::Registers => 0,
-            Mode::System => NODES_PER_MEMBER,
-            Mode::Load(_) => LOAD_NODES_PER_MEMBER as u8,
-        };
-        for member in (0..fixture.member_secrets.len() as u16).map(MemberId) {
-            nodes.extend((0..node_count).map(|node| NodeId::Member { member, node }));
-        }
-        let create_machine = || Machine {
-            manifest_version: 1,
-            clock_offset_ms: 0,
-            started_at: 0,
-            paused_until: 0,
-            run: 0,
-            next_tick_at: 0,
-        };
         let mut cluster = Self {
             checker: Checker::new(fixture.clone()),
-            fixture,
-            outcomes: Vec::new(),
+            answers: Vec::new(),
+            suspected_holders: BTreeSet::new(),
+            traces: None,
+            covers: CoverChecker::default(),
             network: Network::new(seed),
-            machines: nodes.iter().map(|&node| (node, create_machine())).collect(),
-            aggregators,
-            members: BTreeMap::new(),
+            processors: load.as_ref().map(|load| Processors::new(load.cores)),
+            machines: BTreeMap::new(),
+            member_stores: fixture
+                .list_members()
+                .map(|_| MemberStore::default())
+                .collect(),
             origin_unix_ms: START_UNIX_MS,
             first_violation: None,
             corruption_probability: 0.0,
-            tuning,
+            alter_frame: None,
+            load,
+            fixture,
         };
+        let aggregators =
+            itertools::iproduct!(0..scenario.committee_count, 0..scenario.aggregator_count);
+        let mut nodes =
+            Vec::from_iter(
+                aggregators.map(|(committee, aggregator)| NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                }),
+            );
+        nodes.extend(
+            cluster
+                .fixture
+                .list_members()
+                .flat_map(|member| cluster.list_member_nodes(member)),
+        );
+        for &node in &nodes {
+            cluster.machines.entry(node).or_default().manifest_version = 1;
+        }
+        if let Some(load) = &cluster.load {
+            cluster.network.link_model = Some(LinkModel::new(
+                load.delays.clone(),
+                &nodes,
+                &mut cluster.network.rng,
+            ));
+        }
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
+    }
+
+    /// Lists the nodes of `member`, running or not.
+    pub fn list_member_nodes(&self, member: MemberId) -> Vec<NodeId> {
+        let node_count = match self.fixture.scenario.mode {
+            Mode::Registers => 0,
+            Mode::System => NODES_PER_MEMBER,
+            Mode::Load(_) => LOAD_NODES_PER_MEMBER,
+        };
+        (0..node_count)
+            .map(|node| NodeId::Member { member, node })
+            .collect()
     }
 
     /// Returns the virtual time.
@@ -149,13 +189,11 @@ impl Cluster {
             .checker
             .list_quorums()
             .find(|(key, committee, ballot)| {
-                let hosts = self
-                    .aggregators
-                    .values()
-                    .filter(|host| host.position.committee == *committee);
-                hosts.filter(|host| host.is_unaware(key, *ballot)).count()
-                    >= self.fixture.get_threshold()
-            });
+                let unaware = self.machines.iter().filter(|(node, machine)| {
+    matches!(node, NodeId::Aggregator { committee: other, .. } if other == committee) && machine.disk.is_unaware(key, *ballot)
+});
+unaware.count() >= self.fixture.get_threshold()
+});
         self.record_result(lost.map_or(Ok(()), |(key, ..)| Err(Violation::ChosenValueLost(key))));
     }
 
@@ -172,32 +210,94 @@ impl Cluster {
         mut is_last: impl FnMut(&Frame) -> bool,
     ) -> Option<(NodeId, NodeId)> {
         let deadline = self.network.now + timeout;
-        while let Some((node, event)) = self.network.pop_event(deadline) {
-            // In `Mode::Registers` shares are addressed to member nodes that do not exist.
-            let Some(machine) = self.machines.get(&node) else {
-                continue;
-            };
-            if machine.paused_until > self.network.now {
-                self.network
-                    .schedule_event(node, machine.paused_until - self.network.now, event);
-                continue;
-            }
-            let last_link = match event {
-                Event::Tick { run } | Event::Synced { run, .. } if run != machine.run => continue,
-                Event::Tick { .. } if self.network.now < machine.next_tick_at => continue,
-                Event::Frame(ref frame) if is_last(frame) => Some((frame.sender, node)),
-                _ => None,
-            };
-            let result = match node {
-                NodeId::Aggregator { .. } => self.handle_aggregator_event(node, event),
-                NodeId::Member { .. } => self.handle_member_event(node, event),
-            };
-            self.record_result(result);
-            if last_link.is_some() {
-                return last_link;
+        while let Some((node, run, event)) = self.network.pop_event(deadline) {
+            match event {
+                Event::TaskStarted { task, core } => self.run_task(task, core),
+                Event::CoreReleased(core) => self.assign_cores(Some(core)),
+                event => {
+                    let Some(event) = self.filter_event(node, run, event) else {
+                        continue;
+                    };
+                    let last_link = match &event {
+                        Event::Input(Input::Message(frame)) if is_last(frame) => {
+                            Some((frame.sender, node))
+                        }
+                        _ => None,
+                    };
+                    let result = self.handle_event(node, event);
+                    self.record_result(result);
+                    if last_link.is_some() {
+                        if !self.machines[&node].inputs.is_empty() {
+                            self.run_step(node);
+                        }
+                        return last_link;
+                    }
+                }
             }
         }
         None
+    }
+
+    /// Drops an obsolete event, and postpones that of a paused node.
+    fn filter_event(&mut self, node: NodeId, run: Option<u32>, event: Event) -> Option<Event> {
+        let now = self.network.now;
+        // In `Mode::Registers` shares are addressed to member nodes that do not exist.
+        let machine = self.machines.get_mut(&node)?;
+        if machine.process.is_none() || run.is_some_and(|run| run != machine.run) {
+            return None;
+        }
+        if machine.paused_until > now {
+            self.network
+                .schedule_event(node, run, machine.paused_until - now, event);
+            return None;
+        }
+        match event {
+            Event::Wake if now < machine.wake_at => return None,
+            Event::Wake => machine.wake_at = Micros::MAX,
+            Event::Synced {
+                open_count,
+                sequence,
+            } if !machine.disk.finish_sync(open_count, sequence) => return None,
+            _ => {}
+        }
+        Some(event)
+    }
+
+    fn handle_event(&mut self, node: NodeId, event: Event) -> Result<(), Violation> {
+        let process = self.get_machine(node).process.as_mut();
+        match (event, process.expect("only a running node gets events")) {
+            (event, Process::Registers(_)) => return self.handle_register_event(node, event),
+            (Event::Publishing(input), _) => return self.handle_publishing_input(node, input),
+            (Event::Packet(sender, Channel::Publishing, bytes), _) => {
+                return self.handle_publishing_input(node, PublishingInput::Packet(sender, bytes));
+            }
+            (Event::Packet(sender, Channel::Query, bytes), _) => {
+                self.push_input(node, Input::Packet(sender, bytes))
+            }
+            (Event::Input(input), _) => self.push_input(node, input),
+            (Event::Wake, _) => self.wake_node(node),
+            (Event::Synced { sequence, .. }, Process::Aggregator(driver)) => {
+                driver.node.handle_sync_result(Ok(sequence));
+                self.request_step(node, 0);
+            }
+            (Event::JobFinished { job_id, started_at }, Process::Aggregator(driver)) => {
+                driver.run_job(job_id, started_at);
+                self.observe_disk(node);
+                self.request_step(node, 0);
+            }
+            (Event::JobFinished { job_id, started_at }, Process::Member(process)) => {
+                process.driver.run_job(job_id, started_at);
+                self.request_step(node, 0);
+            }
+            _ => unreachable!("{node} has no such event"),
+        }
+        Ok(())
+    }
+
+    /// Schedules `event` for the current process of `node`.
+    fn schedule_event(&mut self, node: NodeId, delay: Micros, event: Event) {
+        self.network
+            .schedule_event(node, Some(self.machines[&node].run), delay, event);
     }
 
     fn record_result(&mut self, result: Result<(), Violation>) {
@@ -219,174 +319,6 @@ impl Cluster {
             unix_ms: self
                 .get_unix_ms()
                 .saturating_add_signed(machine.clock_offset_ms),
-        }
-    }
-
-    /// Makes the node's next tick happen after at most `delay`.
-    fn schedule_tick(&mut self, node: NodeId, delay: Micros) {
-        let now = self.network.now;
-        let machine = self.get_machine(node);
-        if now + delay < machine.next_tick_at {
-            machine.next_tick_at = now + delay;
-            let run = machine.run;
-            self.network
-                .schedule_event(node, delay, Event::Tick { run });
-        }
-    }
-
-    fn handle_aggregator_event(&mut self, node: NodeId, event: Event) -> Result<(), Violation> {
-        let now = self.read_clocks(node);
-        if let Event::Tick { .. } = event {
-            self.get_machine(node).next_tick_at = Micros::MAX;
-        }
-        let host = self
-            .aggregators
-            .get_mut(&node)
-            .expect("node is in the scenario");
-        let Some(process) = &mut host.process else {
-            return Ok(());
-        };
-        let mut outbox = Outbox::default();
-        let result = match event {
-            Event::Frame(frame) => process.handle_frame(*frame, now, &mut outbox),
-            Event::Tick { .. } => process.handle_tick(now, &mut outbox),
-            Event::Synced { sequence, .. } => {
-                process.synced_sequence = process.synced_sequence.max(sequence);
-                process.acceptor.handle_synced(sequence, &mut outbox);
-                Ok(())
-            }
-            Event::Connected(_) | Event::Timeout(_) => unreachable!("these are a member node's"),
-        };
-        process.publish_state();
-        if let Front::Coordinator(coordinator) = &mut process.front {
-            self.checker.statistics.takeover_count +=
-                std::mem::take(&mut coordinator.takeover_count);
-        }
-        if !process.has_voted && process.acceptor.get_state().is_voting {
-            process.has_voted = true;
-            self.checker.statistics.recovery_count += 1;
-            self.checker.statistics.bad_disk_count +=
-                u64::from(std::mem::take(&mut host.has_bad_disk));
-        }
-        let sequence = process.acceptor.get_store().get_last_sequence();
-        if sequence > process.requested_sequence && !host.is_disk_stalled {
-            process.requested_sequence = sequence;
-            let run = self.machines[&node].run;
-            self.network
-                .schedule_delayed(node, Event::Synced { run, sequence });
-        }
-        let tick_delay = process.get_tick_delay(now.monotonic);
-        self.schedule_tick(node, tick_delay);
-        self.send_frames(node, outbox);
-        result.map_err(|error| Violation::BrokenContract(error.to_string()))
-    }
-
-    fn handle_member_event(&mut self, node: NodeId, event: Event) -> Result<(), Violation> {
-        let now = self.read_clocks(node);
-        let Some(host) = self.members.get_mut(&node) else {
-            return Ok(());
-        };
-        let mut outbox = Outbox::default();
-        let mut result = Ok(());
-        match event {
-            Event::Frame(frame) => {
-                if let (Some(sender), Message::Aggregator(message)) =
-                    (AggregatorAddress::from_node_id(frame.sender), frame.message)
-                {
-                    host.handle_message(sender, message, now, &mut self.checker, &mut outbox);
-                }
-            }
-            Event::Connected(peer) => {
-                host.gateway
-                    .handle_connect(peer, now.monotonic, &mut outbox);
-                host.gateway.set_key_state(peer, KeyState::Verified);
-            }
-            Event::Timeout(ticket) => {
-                host.gateway
-                    .handle_timeout(ticket, now.monotonic, &mut outbox);
-                if host.gateway.get_timeout(ticket).is_some() {
-                    let (request, received_at) = host.requests[&ticket];
-                    if now.monotonic >= received_at + GATEWAY_TIMEOUT {
-                        result = Err(Violation::MissedDeadline(request.key));
-                    } else {
-                        host.new_tickets.push(ticket);
-                    }
-                }
-            }
-            Event::Tick { .. } => {
-                host.gateway.handle_tick(true, now.monotonic, &mut outbox);
-                self.get_machine(node).next_tick_at = Micros::MAX;
-                self.schedule_tick(node, PING_INTERVAL / 2);
-            }
-            Event::Synced { .. } => unreachable!("a member node has no decision store"),
-        }
-        self.send_frames(node, outbox);
-        result
-    }
-
-    /// Decodes, checks and sends the frames of `sender`, and checks the outcomes at its gateway.
-    fn send_frames(&mut self, sender: NodeId, mut outbox: Outbox) {
-        let (now, mut outcomes) = (self.read_clocks(sender).monotonic, Vec::new());
-        if let Some(host) = self.members.get_mut(&sender) {
-            outcomes = host.take_outcomes(now, &mut outbox);
-            for ticket in host.new_tickets.drain(..) {
-                if let Some(timeout) = host.gateway.get_timeout(ticket) {
-                    // The deadline is checked even if the gateway asks for a later timeout.
-                    let deadline = host.requests[&ticket].1 + GATEWAY_TIMEOUT;
-                    let delay = timeout.min(deadline).saturating_sub(now);
-                    self.network
-                        .schedule_event(sender, delay, Event::Timeout(ticket));
-                }
-            }
-        }
-        for frame in outbox.frames {
-            let (receiver, mut bytes) = (frame.destination, frame.bytes);
-            self.checker.statistics.frame_count += 1;
-            if self.network.rng.random_bool(self.corruption_probability) {
-                bytes = corrupt_frame(&bytes, &mut self.network.rng).into();
-            }
-            let result = Message::decode(sender, receiver, &bytes)
-                .map_err(|error| Violation::BrokenContract(error.to_string()))
-                .and_then(|message| {
-                    let frame = Frame {
-                        sender,
-                        receiver,
-                        message,
-                    };
-                    let result = self.observe_frame(&frame);
-                    self.network.send_frame(frame);
-                    result
-                });
-            self.record_result(result);
-        }
-        for (request, outcome) in outcomes {
-            let result = self.checker.observe_outcome(request, &outcome);
-            self.record_result(result);
-            self.outcomes.push((request, outcome));
-        }
-    }
-
-    fn observe_frame(&mut self, frame: &Frame) -> Result<(), Violation> {
-        let statistics = &mut self.checker.statistics;
-        match &frame.message {
-            Message::Aggregator(AggregatorMessage::Batch(_)) => statistics.batch_frame_count += 1,
-            Message::Member(MemberMessage::Evaluate(_)) => statistics.oprf_request_count += 1,
-            _ => {}
-        }
-        let sender = AggregatorAddress::from_node_id(frame.sender);
-        let Some(sender) = sender.filter(|_| self.corruption_probability == 0.0) else {
-            return Ok(());
-        };
-        match (&frame.message, frame.receiver) {
-            (Message::Acceptor(AcceptorMessage::Accept(accept)), _) => self
-                .checker
-                .observe_proposal(sender.committee, &accept.proposal),
-            (
-                Message::Aggregator(AggregatorMessage::Shares(votes)),
-                NodeId::Member { member, .. },
-            ) => (votes.iter())
-                .try_for_each(|shares| self.checker.observe_vote(sender, member, shares)),
-            _ => Ok(()),
         }
     }
 }

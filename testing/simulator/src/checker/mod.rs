@@ -1,19 +1,23 @@
 //! Checks the protocol's promises against everything that was ever sent, delivered or not.
 
+mod covers;
+mod refusals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools as _;
 use nilhaven_crypto::sharing::{FieldElement, Nonce, reconstruct};
-use nilhaven_manifest::{Manifest, MemberId};
+use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, Outcome};
-use nilhaven_protocol::member_set::MemberSet;
 use nilhaven_protocol::message::QueryShares;
 use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::tally::Tally;
-use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal};
+use nilhaven_protocol::value::{Ballot, Basis, Entry, MemberCounts, Proposal};
 
-use crate::{Fixture, Request, Response};
+pub(crate) use self::covers::{CoverChecker, Snapshot};
+pub(crate) use self::refusals::RefusalChecker;
+use crate::{Fixture, Levels, Request};
 
 /// A broken promise or invariant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +53,20 @@ pub enum Violation {
     /// P1.
     #[error("MissedDeadline: a gateway did not answer {0:?} at its timeout")]
     MissedDeadline(QueryKey),
+    /// A cover does not stand for levels that its owner ever had.
+    #[error(
+        "InvalidCover: a cover of {0:?} has no key holder's reply, or levels that were never written"
+    )]
+    InvalidCover(MemberId),
+    /// A cover lacks a write that was acknowledged over 3 s earlier.
+    #[error("StaleCover: a cover of {0:?} lacks an acknowledged write")]
+    StaleCover(MemberId),
+    /// A final refusal, or a heartbeat that supports one, although k members were reachable.
+    #[error("UnfoundedRefusal: {0} claims a shortfall of members that its inputs do not show")]
+    UnfoundedRefusal(NodeId),
+    /// An honest OPRF server or holder was reported as faulty.
+    #[error("FalseAccusation: {0} is honest")]
+    FalseAccusation(String),
     /// A state machine sent a frame that its receiver refuses, or misused its store.
     #[error("BrokenContract: {0}")]
     BrokenContract(String),
@@ -57,14 +75,24 @@ pub enum Violation {
     NoProgress(&'static str),
 }
 
+impl Violation {
+    pub(crate) fn from_error(error: impl std::error::Error) -> Self {
+        Self::BrokenContract(error.to_string())
+    }
+}
+
 /// How much of the protocol a simulation has exercised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
     /// Frames sent.
     pub frame_count: u64,
-    /// Batches among them.
-    pub batch_frame_count: u64,
-    /// OPRF requests among them.
+    /// Their total size.
+    pub byte_count: u64,
+    /// The microseconds of CPU time that a [`crate::Load`] has used.
+    pub cpu_time: u64,
+    /// Batches in them.
+    pub batch_request_count: u64,
+    /// OPRF requests in them.
     pub oprf_request_count: u64,
     /// Registers with a chosen value.
     pub chosen_count: u64,
@@ -74,6 +102,10 @@ pub struct Statistics {
     pub adoption_count: u64,
     /// Those of them whose value came from another committee.
     pub handover_count: u64,
+    /// Proposed values with a covered member.
+    pub cover_count: u64,
+    /// Proposed values that are refusals.
+    pub refusal_count: u64,
     /// Queries that a successor took over.
     pub takeover_count: u64,
     /// Final outcomes at gateways.
@@ -87,7 +119,11 @@ pub struct Statistics {
 impl std::ops::AddAssign for Statistics {
     fn add_assign(&mut self, other: Self) {
         self.frame_count += other.frame_count;
-        self.batch_frame_count += other.batch_frame_count;
+        self.byte_count += other.byte_count;
+        self.cpu_time += other.cpu_time;
+        self.cover_count += other.cover_count;
+        self.refusal_count += other.refusal_count;
+        self.batch_request_count += other.batch_request_count;
         self.oprf_request_count += other.oprf_request_count;
         self.chosen_count += other.chosen_count;
         self.rival_count += other.rival_count;
@@ -103,8 +139,8 @@ impl std::ops::AddAssign for Statistics {
 /// An aggregator's number and its share of each sum.
 type Vote = (u8, PerIdentifier<FieldElement>);
 
-/// The responder count and the sums of a value that is not a refusal.
-type Sums = (u16, PerIdentifier<Tally>);
+/// The member counts and the sums of a value that is not a refusal.
+type Sums = (MemberCounts, PerIdentifier<Tally>);
 
 struct Value {
     basis: Arc<Basis>,
@@ -142,7 +178,7 @@ impl Register {
 /// The history of every register.
 pub struct Checker {
     fixture: Arc<Fixture>,
-    responses: BTreeMap<(usize, Nonce), Response>,
+    responses: BTreeMap<(usize, Nonce), Levels>,
     registers: BTreeMap<QueryKey, Register>,
     /// The counts so far.
     pub statistics: Statistics,
@@ -160,8 +196,17 @@ impl Checker {
     }
 
     /// Records the plaintext behind the response of `member_index` that carries `nonce`.
-    pub fn record_response(&mut self, member_index: usize, nonce: Nonce, response: Response) {
-        self.responses.insert((member_index, nonce), response);
+    pub fn record_response(&mut self, member_index: usize, nonce: Nonce, levels: Levels) {
+        self.responses.insert((member_index, nonce), levels);
+    }
+
+    pub(crate) fn has_refusal(&self, key: &QueryKey) -> bool {
+        let mut values = self
+            .registers
+            .get(key)
+            .into_iter()
+            .flat_map(|register| &register.values);
+        values.any(|value| value.basis.scoring.is_none())
     }
 
     /// Returns the number of ballots in which `key` got a quorum of votes.
@@ -215,6 +260,12 @@ impl Checker {
                     u64::from(register.values[index].first_committee != committee);
             } else {
                 self.statistics.rival_count += u64::from(!register.values.is_empty());
+                match &basis.scoring {
+                    Some(scoring) => {
+                        self.statistics.cover_count += u64::from(!scoring.covers.is_empty())
+                    }
+                    None => self.statistics.refusal_count += 1,
+                }
                 register.values.push(Value {
                     expected: compute_sums(&self.fixture, &self.responses, basis, entry),
                     basis: basis.clone(),
@@ -245,7 +296,7 @@ impl Checker {
         let value = &register.values[poll.value_index];
         require(
             value.expected.is_some() == value.basis.scoring.is_some()
-                && value.expected.as_ref().map(|sums| sums.0) == shares.responder_count,
+                && value.expected.as_ref().map(|sums| sums.0) == shares.counts,
             Violation::InvalidVote(key),
         )?;
         if poll.votes.iter().any(|vote| vote.0 == acceptor.aggregator) {
@@ -297,11 +348,12 @@ impl Checker {
                 )
             };
             match &value.expected {
-                _ if value.entry.fingerprint != request.fingerprint => Outcome::Conflict,
+                _ if value.entry.fingerprint != request.compute_fingerprint() => Outcome::Conflict,
                 None => Outcome::TooFewResponders { min_responders },
-                Some((responder_count, tallies)) => Outcome::Verdict {
+                Some((counts, tallies)) => Outcome::Verdict {
                     identifiers: tallies.iter().map(classify).collect(),
-                    responder_count: *responder_count,
+                    counts: *counts,
+                    member_count: manifest.members.len() as u16,
                     min_responders,
                 },
             }
@@ -346,8 +398,13 @@ fn opens_to(votes: &[&Vote], (_, tallies): &Sums) -> bool {
 }
 
 /// Lists the members that count for `querier`, independently of the protocol's cohort rule.
-fn list_counted(manifest: &Manifest, answered: &MemberSet, querier: MemberId) -> Vec<MemberId> {
-    let is_whole = |cohort: &Vec<MemberId>| cohort.iter().all(|id| answered.contains(id.0.into()));
+fn list_counted(
+    manifest: &Manifest,
+    present: &BTreeMap<usize, Nonce>,
+    querier: MemberId,
+) -> Vec<MemberId> {
+    let is_whole =
+        |cohort: &Vec<MemberId>| cohort.iter().all(|id| present.contains_key(&id.0.into()));
     let mut groups = manifest.cohorts.clone();
     let own = groups.iter().position(|cohort| cohort.contains(&querier));
     if let Some(own) = own.filter(|&own| groups[own].len() == 2) {
@@ -363,7 +420,7 @@ fn list_counted(manifest: &Manifest, answered: &MemberSet, querier: MemberId) ->
 
 fn compute_sums(
     fixture: &Fixture,
-    responses: &BTreeMap<(usize, Nonce), Response>,
+    responses: &BTreeMap<(usize, Nonce), Levels>,
     basis: &Basis,
     entry: &Entry,
 ) -> Option<Sums> {
@@ -371,32 +428,39 @@ fn compute_sums(
         fixture.get_manifest(basis.manifest_version),
         basis.scoring.as_ref()?,
     );
-    let counted = list_counted(manifest, &scoring.answered, entry.key.member);
-    if counted.len() < usize::from(manifest.min_responders) {
+    let live = scoring.answered.iter().zip(scoring.nonces.iter().copied());
+    let covered = scoring
+        .covers
+        .iter()
+        .map(|cover| (cover.owner_index.into(), cover.nonce));
+    let present = BTreeMap::from_iter(live.chain(covered));
+    let counted = list_counted(manifest, &present, entry.key.member);
+    let counts = MemberCounts {
+        live: counted
+            .iter()
+            .filter(|member| scoring.answered.contains(member.0.into()))
+            .count() as u16,
+        counted: counted.len() as u16,
+    };
+    if counts.live < manifest.min_responders
+        || present.len() != scoring.nonces.len() + scoring.covers.len()
+    {
         return None;
     }
-    let request = Request {
-        key: entry.key,
-        fingerprint: entry.fingerprint,
-    };
-    let mut tallies = PerIdentifier::new();
-    for token in request.list_tokens() {
-        let (mut score_sum, mut flagged_by) = (0, 0);
-        for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
-            let response = responses.get(&(member_index, nonce))?;
-            let (level, age_s) = response.get_score(token);
-            let is_fresh = response
-                .fresh_window
-                .is_some_and(|window| window.contains(age_s));
-            if is_fresh || counted.contains(&MemberId(member_index as u16)) {
-                score_sum += u32::from(level);
-                flagged_by += u32::from(level > 0);
-            }
+    let request = Request::from_entry(entry)?;
+    let mut tallies = PerIdentifier::from_elem(
+        Tally {
+            score_sum: 0,
+            flagged_by: 0,
+        },
+        request.count_identifiers(),
+    );
+    for member_index in counted.into_iter().map(|member| usize::from(member.0)) {
+        let levels = responses.get(&(member_index, present[&member_index]))?;
+        for (tally, level) in tallies.iter_mut().zip(request.list_levels(*levels)) {
+            tally.score_sum += u32::from(level);
+            tally.flagged_by += u32::from(level > 0);
         }
-        tallies.push(Tally {
-            score_sum,
-            flagged_by,
-        });
     }
-    Some((counted.len() as u16, tallies))
+    Some((counts, tallies))
 }

@@ -1,0 +1,265 @@
+//! Shows every sent message to the checkers, and passes it to the network.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::member::AggregatorAddress;
+use nilhaven_protocol::message::{
+    self, AcceptorMessage, AggregatorMessage, BatchReply, CoordinatorMessage, MemberMessage,
+    Message, StandbyReply,
+};
+use nilhaven_protocol::query::QueryKey;
+use nilhaven_protocol::time::Micros;
+use nilhaven_protocol::value::Proposal;
+use rand::RngExt as _;
+
+use super::Cluster;
+use super::publishing::Publishing;
+use crate::faults::corrupt_frame;
+use crate::network::Channel;
+use crate::{Frame, Mode, Violation};
+
+/// One message about a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TraceEntry {
+    /// The virtual time of sending.
+    pub sent_at: Micros,
+    /// The kind of message.
+    pub kind: &'static str,
+    /// The aggregator node that sends the message, or receives it from a gateway.
+    pub aggregator: NodeId,
+}
+
+impl Cluster {
+    /// Checks `frames` and sends them after `delay`. Without a link model, each message travels alone.
+    pub(super) fn send_frames(
+        &mut self,
+        sender: NodeId,
+        frames: Vec<message::Frame>,
+        delay: Micros,
+    ) {
+        for message::Frame {
+            destination: receiver,
+            bytes,
+        } in frames
+        {
+            self.checker.statistics.frame_count += 1;
+            self.checker.statistics.byte_count += bytes.len() as u64;
+            for message in Message::decode_frame(sender, receiver, &bytes) {
+                let result = message.map_err(Violation::from_error).and_then(|message| {
+                    let frame = Frame {
+                        sender,
+                        receiver,
+                        message,
+                    };
+                    let result = self.observe_frame(&frame);
+                    self.trace_frame(&frame);
+                    if self.network.link_model.is_none() {
+                        self.send_message(frame);
+                    }
+                    result
+                });
+                self.record_result(result);
+            }
+            if self.network.link_model.is_some() {
+                self.send_packet(sender, receiver, Channel::Query, bytes, delay);
+            }
+        }
+    }
+
+    pub(super) fn send_packet(
+        &mut self,
+        sender: NodeId,
+        receiver: NodeId,
+        channel: Channel,
+        bytes: Vec<u8>,
+        delay: Micros,
+    ) {
+        self.network.send_packet(
+            [sender, receiver],
+            self.machines[&receiver].run,
+            channel,
+            bytes,
+            delay,
+        );
+    }
+
+    fn send_message(&mut self, mut frame: Frame) {
+        if let Some(alter_frame) = &self.alter_frame {
+            alter_frame(&mut frame);
+        }
+        if self.network.rng.random_bool(self.corruption_probability) {
+            let bytes = corrupt_frame(&frame.message.encode(), &mut self.network.rng);
+            let Some(Ok(message)) =
+                Message::decode_frame(frame.sender, frame.receiver, &bytes).next()
+            else {
+                return;
+            };
+            frame.message = message;
+        }
+        self.network.send_frame(frame);
+    }
+
+    fn observe_frame(&mut self, frame: &Frame) -> Result<(), Violation> {
+        if self.corruption_probability > 0.0 {
+            return Ok(());
+        }
+        match (&frame.message, frame.sender, frame.receiver) {
+            (Message::Member(MemberMessage::Evaluate(_)), ..) => {
+                self.checker.statistics.oprf_request_count += 1
+            }
+            (Message::Aggregator(AggregatorMessage::Batch(request)), ..) => {
+                self.checker.statistics.batch_request_count += 1;
+                self.covers.observe_request(request, self.network.now);
+            }
+            (
+                Message::Member(MemberMessage::BatchReply {
+                    batch_id,
+                    reply: BatchReply::Standby(owner, StandbyReply::Words(words)),
+                }),
+                NodeId::Member { member, .. },
+                _,
+            ) => {
+                if let Some(Publishing::Member(_, holdings)) =
+                    &self.machines[&frame.sender].publishing
+                {
+                    self.covers
+                        .observe_words(member, holdings, *batch_id, *owner, words);
+                }
+            }
+            (Message::Coordinator(CoordinatorMessage::Heartbeat(heartbeat)), sender, _)
+                if self.fixture.scenario.mode == Mode::System =>
+            {
+                let min_responders = self.fixture.manifests[0].min_responders;
+                self.get_machine(sender).refusals.check_heartbeat(
+                    sender,
+                    heartbeat,
+                    min_responders,
+                )?;
+            }
+            (
+                Message::Acceptor(AcceptorMessage::Accept(accept)),
+                NodeId::Aggregator { committee, .. },
+                _,
+            ) => {
+                self.check_basis(frame.sender, &accept.proposal)?;
+                self.checker.observe_proposal(committee, &accept.proposal)?;
+            }
+            (
+                Message::Aggregator(AggregatorMessage::Shares(shares)),
+                NodeId::Aggregator {
+                    aggregator,
+                    committee,
+                },
+                NodeId::Member { member, .. },
+            ) => {
+                self.checker.observe_vote(
+                    AggregatorAddress {
+                        committee,
+                        aggregator,
+                    },
+                    member,
+                    shares,
+                )?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Checks the grounds of a new refusal, or the levels of each covered member.
+    fn check_basis(&mut self, sender: NodeId, proposal: &Proposal) -> Result<(), Violation> {
+        let Some(scoring) = &proposal.basis.scoring else {
+            let is_new = proposal
+                .entries
+                .iter()
+                .any(|entry| !self.checker.has_refusal(&entry.key));
+            if is_new && self.fixture.scenario.mode == Mode::System {
+                return self.machines[&sender]
+                    .refusals
+                    .check_refusal(sender, self.fixture.get_threshold());
+            }
+            return Ok(());
+        };
+        for cover in &scoring.covers {
+            let owner_index = usize::from(cover.owner_index);
+            let levels = self.covers.find_levels(
+                cover,
+                &self.member_stores[owner_index].snapshots,
+                &self.fixture.reported_tokens,
+            )?;
+            self.checker
+                .record_response(owner_index, cover.nonce, levels);
+        }
+        Ok(())
+    }
+
+    fn trace_frame(&mut self, frame: &Frame) {
+        let Some(traces) = &mut self.traces else {
+            return;
+        };
+        let mut add_entry = |key, kind, aggregator| {
+            let trace: &mut Vec<_> = traces.entry(key).or_default();
+            trace.push(TraceEntry {
+                sent_at: self.network.now,
+                kind,
+                aggregator,
+            });
+            trace.dedup();
+        };
+        match (&frame.message, frame.sender, frame.receiver) {
+            (
+                Message::Member(MemberMessage::Submit(submit)),
+                NodeId::Member { member, .. },
+                receiver,
+            ) => {
+                add_entry(
+                    QueryKey {
+                        query_id: submit.query_id,
+                        member,
+                    },
+                    "submit",
+                    receiver,
+                );
+            }
+            (Message::Acceptor(AcceptorMessage::Prepare(prepare)), sender, _) => {
+                let kind = if prepare.preempts {
+                    "preempt"
+                } else {
+                    "prepare"
+                };
+                prepare
+                    .keys
+                    .iter()
+                    .for_each(|&key| add_entry(key, kind, sender));
+            }
+            (Message::Acceptor(AcceptorMessage::Accept(accept)), sender, _) => {
+                accept
+                    .proposal
+                    .entries
+                    .iter()
+                    .for_each(|entry| add_entry(entry.key, "accept", sender));
+            }
+            (
+                Message::Aggregator(AggregatorMessage::Shares(shares)),
+                sender,
+                NodeId::Member { member, .. },
+            ) => {
+                add_entry(
+                    QueryKey {
+                        query_id: shares.query_id,
+                        member,
+                    },
+                    "shares",
+                    sender,
+                );
+            }
+            (
+                &Message::Aggregator(AggregatorMessage::Rejected { query_id, .. }),
+                sender,
+                NodeId::Member { member, .. },
+            ) => {
+                add_entry(QueryKey { query_id, member }, "reject", sender);
+            }
+            _ => {}
+        }
+    }
+}

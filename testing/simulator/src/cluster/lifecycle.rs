@@ -1,0 +1,236 @@
+//! Starts, connects and stops nodes.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Position, Proposer};
+use nilhaven_protocol::member::MemberNode;
+use nilhaven_protocol::time::Micros;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use super::{Cluster, PublishingInput};
+use crate::disk::{INJECTED_ERROR_KIND, SimulatedStore};
+use crate::driver::{Driver, Input};
+use crate::faults::draw_tuning;
+use crate::levels::SimulatedLevels;
+use crate::link_model::get_first_node;
+use crate::network::Event;
+use crate::process::{MemberProcess, Process, RegisterProcess};
+use crate::request::create_fingerprint_key;
+use crate::{DiskFault, Mode, SimulationRng};
+
+fn is_aggregator(node: NodeId) -> bool {
+    matches!(node, NodeId::Aggregator { .. })
+}
+
+impl Cluster {
+    /// Starts `node`, unless it runs.
+    pub fn start_node(&mut self, node: NodeId) {
+        if self.is_running(node) {
+            return;
+        }
+        let now = self.network.now;
+        let machine = self.get_machine(node);
+        (machine.started_at, machine.paused_until, machine.wake_at) = (now, now, Micros::MAX);
+        (machine.inputs, machine.thread, machine.refusals) = Default::default();
+        machine.run += 1;
+        self.get_machine(node).process = Some(self.create_process(node));
+        self.request_step(node, 0);
+        if self.fixture.scenario.mode != Mode::Registers {
+            self.start_publishing(node);
+        }
+        self.open_links(node);
+    }
+
+    fn create_process(&mut self, local: NodeId) -> Process {
+        let (fixture, chain_index) = (
+            self.fixture.clone(),
+            self.get_manifest_version(local) as usize - 1,
+        );
+        let rng = &mut self.network.rng;
+        let tuning = self
+            .load
+            .as_ref()
+            .map_or_else(|| draw_tuning(rng), |load| load.tuning.clone());
+        let seed = rng.random();
+        if let NodeId::Member { member, node } = local {
+            let levels = Box::new(SimulatedLevels {
+                reported_tokens: fixture.reported_tokens.clone(),
+                levels: self.member_stores[usize::from(member.0)].levels.clone(),
+                delays: self
+                    .load
+                    .as_ref()
+                    .map(|load| load.get_reply_delays(member, node)),
+                rng: SimulationRng::from_rng(rng),
+            });
+            let versions = fixture.member_chains[usize::from(member.0)][chain_index].clone();
+            let node = MemberNode::new(
+                member,
+                node,
+                &tuning,
+                versions,
+                create_fingerprint_key(),
+                levels,
+                seed,
+            );
+            return Process::Member(MemberProcess::new(node).into());
+        }
+        let position = self.get_position(local);
+        if fixture.scenario.mode == Mode::Registers {
+            return Process::Registers(Box::new(RegisterProcess {
+                proposer: Proposer::new(position, StdRng::from_seed(seed)),
+                acceptor: self.create_acceptor(local),
+                is_timer_stalled: false,
+            }));
+        }
+        let index = usize::from(position.aggregator);
+        let versions = fixture.aggregator_chains[index][chain_index].clone();
+        let mut node = AggregatorNode::new(
+            position,
+            &tuning,
+            versions,
+            fixture.key_shares[index].clone(),
+            seed,
+            0,
+        );
+        node.attach_store(self.get_machine(local).disk.open_store(), 0);
+        Process::Aggregator(Driver::new(node).into())
+    }
+
+    fn get_position(&self, node: NodeId) -> Position {
+        let NodeId::Aggregator {
+            aggregator,
+            committee,
+        } = node
+        else {
+            unreachable!("{node} is not an aggregator node");
+        };
+        Position {
+            aggregator,
+            committee,
+            aggregator_count: self.fixture.scenario.aggregator_count,
+        }
+    }
+
+    fn create_acceptor(&mut self, node: NodeId) -> Acceptor<SimulatedStore> {
+        let (position, now) = (self.get_position(node), self.read_clocks(node).monotonic);
+        let chains = &self.fixture.aggregator_chains[usize::from(position.aggregator)];
+        let versions = chains[self.get_manifest_version(node) as usize - 1].clone();
+        let store = self.get_machine(node).disk.open_store();
+        Acceptor::new(position, versions, store, self.network.rng.random(), now)
+    }
+
+    /// Lists both directions of each link between the running `node` and another running node.
+    fn list_links(&self, node: NodeId) -> Vec<(NodeId, NodeId)> {
+        let is_linked = |&peer: &NodeId| {
+            self.fixture.scenario.mode != Mode::Registers
+                && peer != node
+                && self.is_running(peer)
+                && self.is_running(node)
+                && (is_aggregator(node)
+                    || is_aggregator(peer)
+                    || get_first_node(node) == get_first_node(peer))
+        };
+        let peers = self.machines.keys().copied().filter(is_linked);
+        peers
+            .flat_map(|peer| [(node, peer), (peer, node)])
+            .collect()
+    }
+
+    fn open_links(&mut self, node: NodeId) {
+        for (local, peer) in self.list_links(node) {
+            let delay = self.network.draw_delay();
+            self.schedule_event(local, delay, Event::Input(Input::Connect(peer)));
+            if is_aggregator(local) != is_aggregator(peer) {
+                self.notify_publishing(local, PublishingInput::Disconnect(peer));
+                self.notify_publishing(local, PublishingInput::Connect(peer));
+            }
+        }
+    }
+
+    fn close_links(&mut self, node: NodeId) {
+        for (local, peer) in self.list_links(node) {
+            self.schedule_event(local, 0, Event::Input(Input::Disconnect(peer)));
+            if is_aggregator(local) != is_aggregator(peer) {
+                self.notify_publishing(local, PublishingInput::Disconnect(peer));
+            }
+        }
+    }
+
+    /// Closes the links of `node`, and opens them again.
+    pub fn reset_links(&mut self, node: NodeId) {
+        self.close_links(node);
+        self.open_links(node);
+    }
+
+    /// Ends the process of `node`, and closes its links.
+    pub fn kill_node(&mut self, node: NodeId) {
+        self.close_links(node);
+        self.crash_node(node, DiskFault::UnsyncedLost);
+    }
+
+    /// Ends the process of `node`, if it runs, without telling its peers.
+    ///
+    /// # Panics
+    /// If `fault` is outside the fault model: see [`Self::tolerates_bad_disk`].
+    pub fn crash_node(&mut self, node: NodeId, fault: DiskFault) {
+        assert!(
+            !fault.is_bad_disk() || self.tolerates_bad_disk(node),
+            "a bad disk at {node} exceeds the fault model"
+        );
+        let machine = self
+            .machines
+            .get_mut(&node)
+            .expect("node is in the scenario");
+        if machine.process.take().is_none() {
+            return;
+        }
+        machine.run += 1;
+        machine.disk.close_store(fault, &mut self.network.rng);
+        machine.manifest_version = match fault {
+            DiskFault::Restored => self.network.rng.random_range(1..=machine.manifest_version),
+            DiskFault::Replaced => 1,
+            _ => machine.manifest_version,
+        };
+        self.stop_publishing(node, fault);
+    }
+
+    /// Crashes `node` and starts it at once.
+    pub fn restart_node(&mut self, node: NodeId, fault: DiskFault) {
+        self.crash_node(node, fault);
+        self.start_node(node);
+    }
+
+    /// Replaces only the acceptor of `node`, as after a disk error.
+    pub fn reopen_store(&mut self, node: NodeId) {
+        match &mut self.get_machine(node).process {
+            Some(Process::Registers(_)) => self.replace_acceptor(node),
+            Some(Process::Aggregator(driver)) => {
+                driver
+                    .node
+                    .handle_sync_result(Err(INJECTED_ERROR_KIND.into()));
+                self.request_step(node, 0);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn replace_acceptor(&mut self, node: NodeId) {
+        let now = self.read_clocks(node).monotonic;
+        let machine = self
+            .machines
+            .get_mut(&node)
+            .expect("node is in the scenario");
+        machine
+            .disk
+            .close_store(DiskFault::TailLost, &mut self.network.rng);
+        if let Some(Process::Aggregator(driver)) = &mut machine.process {
+            driver.node.attach_store(machine.disk.open_store(), now);
+        } else {
+            let acceptor = self.create_acceptor(node);
+            self.get_register_process(node)
+                .expect("the node runs")
+                .acceptor = acceptor;
+        }
+        self.request_step(node, 0);
+    }
+}

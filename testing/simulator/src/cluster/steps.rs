@@ -1,0 +1,248 @@
+//! Schedules and runs the steps and jobs of nodes.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_protocol::aggregator::AggregatorEvent;
+use nilhaven_protocol::message::Outbox;
+use nilhaven_protocol::node::Node as _;
+use nilhaven_protocol::time::{MILLISECOND, Micros};
+use rand::RngExt as _;
+
+use super::{Answer, Cluster};
+use crate::Violation;
+use crate::disk::INJECTED_ERROR_KIND;
+use crate::driver::{Input, StepOutput};
+use crate::network::Event;
+use crate::process::Process;
+use crate::processors::Task;
+
+/// The tick interval of [`Process::Registers`].
+const TICK_INTERVAL: Micros = 40 * MILLISECOND;
+
+impl Cluster {
+    /// Makes the next step of `node` start after at most `delay`, or as soon as its thread is ready.
+    pub(super) fn request_step(&mut self, node: NodeId, delay: Micros) {
+        let now = self.network.now;
+        let machine = self.get_machine(node);
+        let wake_at = machine.thread.ready_at.max(now + delay);
+        if !machine.thread.is_awake && wake_at < machine.wake_at {
+            machine.wake_at = wake_at;
+            self.schedule_event(node, wake_at - now, Event::Wake);
+        }
+    }
+
+    pub(super) fn push_input(&mut self, node: NodeId, input: Input) {
+        self.get_machine(node).inputs.push(input);
+        // Without a CPU model, a random delay lets inputs share a step.
+        let delay = match self.processors {
+            Some(_) => 0,
+            None => self.network.rng.random_range(0..MILLISECOND),
+        };
+        self.request_step(node, delay);
+    }
+
+    pub(super) fn wake_node(&mut self, node: NodeId) {
+        let now = self.network.now;
+        if self.processors.is_none() {
+            self.run_step(node);
+            return;
+        }
+        self.get_machine(node).thread.start_step(now);
+        self.queue_task(node, None);
+    }
+
+    fn queue_task(&mut self, node: NodeId, job: Option<(u64, Micros)>) {
+        let run = self.machines[&node].run;
+        if let Some(processors) = &mut self.processors {
+            processors.run_queue.push_back(Task { node, run, job });
+            self.assign_cores(None);
+        } else if let Some((job_id, _)) = job {
+            let (delay, started_at) = (
+                self.network.draw_delay() / 4,
+                self.read_clocks(node).monotonic,
+            );
+            self.schedule_event(node, delay, Event::JobFinished { job_id, started_at });
+        }
+    }
+
+    pub(super) fn assign_cores(&mut self, released_core: Option<usize>) {
+        let processors = self.processors.as_mut().expect("there is a CPU model");
+        if let Some(core) = released_core {
+            processors.release_core(core);
+        }
+        while let Some((task, core, delay)) =
+            processors.assign_core(self.network.now, &mut self.network.rng)
+        {
+            self.network
+                .schedule_event(task.node, None, delay, Event::TaskStarted { task, core });
+        }
+    }
+
+    pub(super) fn run_task(&mut self, Task { node, run, job }: Task, core: usize) {
+        let cpu_time = match job {
+            _ if run != self.machines[&node].run => 0,
+            None => self.run_step(node),
+            Some((job_id, cpu_time)) => {
+                let started_at = self.read_clocks(node).monotonic;
+                self.schedule_event(node, cpu_time, Event::JobFinished { job_id, started_at });
+                cpu_time
+            }
+        };
+        self.checker.statistics.cpu_time += cpu_time;
+        self.network
+            .schedule_event(node, None, cpu_time, Event::CoreReleased(core));
+    }
+
+    /// Runs a step of a member or aggregator node, and returns the time that it takes.
+    pub(super) fn run_step(&mut self, node: NodeId) -> Micros {
+        let mut output = StepOutput::default();
+        let result = self.drive_process(node, &mut output);
+        self.record_result(result);
+        let (now, mut duration) = (self.network.now, 0);
+        if self.processors.is_some() {
+            duration = output.cpu_time;
+            // The server's timers have this resolution.
+            output.timeout = output.timeout.next_multiple_of(MILLISECOND);
+            self.get_machine(node)
+                .thread
+                .finish_step(now + duration, output.wake_interval);
+        }
+        self.request_step(
+            node,
+            output
+                .timeout
+                .saturating_sub(self.read_clocks(node).monotonic)
+                .max(1),
+        );
+        self.observe_disk(node);
+        self.send_frames(node, output.frames, duration);
+        for job in output.jobs {
+            self.queue_task(node, Some(job));
+        }
+        for (request, outcome) in output.outcomes {
+            let result = self.checker.observe_outcome(request, &outcome);
+            self.record_result(result);
+            self.answers.push(Answer {
+                request,
+                outcome,
+                sent_at: now + duration,
+            });
+        }
+        duration
+    }
+
+    fn drive_process(&mut self, node: NodeId, output: &mut StepOutput) -> Result<(), Violation> {
+        let now = self.read_clocks(node);
+        let machine = self
+            .machines
+            .get_mut(&node)
+            .expect("node is in the scenario");
+        let (inputs, busy_time) = (
+            std::mem::take(&mut machine.inputs),
+            machine.thread.busy_time,
+        );
+        match &mut machine.process {
+            Some(Process::Member(process)) => {
+                process.start_queries(now, output);
+                process
+                    .driver
+                    .run_step(inputs, busy_time, now, output)
+                    .map_err(Violation::from_error)?;
+                let may_be_late =
+                    self.processors.is_some() || self.network.now <= machine.paused_until;
+                process.finish_queries(now.monotonic, may_be_late, output)
+            }
+            Some(Process::Aggregator(driver)) => {
+                machine.refusals.observe_inputs(
+                    &inputs,
+                    self.fixture.manifests[0].min_responders,
+                    now.monotonic,
+                );
+                let takeover_count = driver.node.get_coordinator().takeover_count;
+                driver
+                    .run_step(inputs, busy_time, now, output)
+                    .map_err(Violation::from_error)?;
+                self.checker.statistics.takeover_count +=
+                    driver.node.get_coordinator().takeover_count - takeover_count;
+                let events = Vec::from_iter(std::iter::from_fn(|| driver.node.poll_event()));
+                events
+                    .into_iter()
+                    .try_for_each(|event| self.handle_aggregator_event(node, event))
+            }
+            _ => unreachable!("only a running node has steps"),
+        }
+    }
+
+    fn handle_aggregator_event(
+        &mut self,
+        node: NodeId,
+        event: AggregatorEvent,
+    ) -> Result<(), Violation> {
+        match event {
+            AggregatorEvent::StoreFailed(error) => {
+                self.replace_acceptor(node);
+                if error.kind() != INJECTED_ERROR_KIND {
+                    return Err(Violation::from_error(error));
+                }
+            }
+            AggregatorEvent::HoldersDisagree { suspects, .. } if self.alter_frame.is_none() => {
+                return Err(Violation::FalseAccusation(format!("{suspects:?}")));
+            }
+            AggregatorEvent::HoldersDisagree { suspects, .. } => {
+                self.suspected_holders.extend(suspects)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Handles an event of [`Process::Registers`], which has no steps.
+    pub(super) fn handle_register_event(
+        &mut self,
+        node: NodeId,
+        event: Event,
+    ) -> Result<(), Violation> {
+        let (now, mut outbox) = (self.read_clocks(node), Outbox::default());
+        let process = self.get_register_process(node).expect("the node runs");
+        let mut result = Ok(());
+        match event {
+            Event::Input(Input::Message(frame)) => {
+                result = process.handle_frame(*frame, now.monotonic, &mut outbox)
+            }
+            Event::Wake => result = process.handle_tick(now, &mut outbox),
+            Event::Synced { sequence, .. } => process.acceptor.handle_synced(sequence, &mut outbox),
+            _ => {}
+        }
+        process
+            .proposer
+            .observe_epoch(process.acceptor.get_state().usable_epoch);
+        self.observe_disk(node);
+        self.request_step(node, TICK_INTERVAL);
+        self.send_frames(node, outbox.into_frames(), 0);
+        result.map_err(Violation::from_error)
+    }
+
+    /// Counts a recovery that has just completed, and starts the sync of new writes.
+    pub(super) fn observe_disk(&mut self, node: NodeId) {
+        let is_voting = self.is_voting(node);
+        let disk = &mut self
+            .machines
+            .get_mut(&node)
+            .expect("node is in the scenario")
+            .disk;
+        if is_voting && !std::mem::replace(&mut disk.is_recovered, true) {
+            self.checker.statistics.recovery_count += 1;
+            self.checker.statistics.bad_disk_count += u64::from(std::mem::take(&mut disk.is_bad));
+        }
+        if let Some(sequence) = disk.start_sync() {
+            let (open_count, delay) = (disk.open_count, self.network.draw_delay());
+            self.schedule_event(
+                node,
+                delay,
+                Event::Synced {
+                    open_count,
+                    sequence,
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! What runs on a simulated machine.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Proposer};
+use nilhaven_protocol::member::{AggregatorAddress, MemberEvent, MemberNode, Outcome, Ticket};
+use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox, Rejection};
+use nilhaven_protocol::node::Node as _;
+use nilhaven_protocol::time::{Micros, Now};
+use nilhaven_protocol::timing::GATEWAY_TIMEOUT;
+
+use crate::disk::SimulatedStore;
+use crate::driver::{Driver, StepOutput};
+use crate::{Frame, Request, Violation, costs};
+
+pub(crate) enum Process {
+    Registers(Box<RegisterProcess>),
+    Aggregator(Box<Driver<AggregatorNode<SimulatedStore>>>),
+    Member(Box<MemberProcess>),
+}
+
+/// A member node with its clients' requests.
+pub(crate) struct MemberProcess {
+    pub driver: Driver<MemberNode>,
+    /// The requests that the next step reads.
+    pub unread_requests: Vec<Request>,
+    /// The request of each query in flight, and when it was read.
+    requests: BTreeMap<Ticket, (Request, Micros)>,
+}
+
+impl MemberProcess {
+    pub fn new(node: MemberNode) -> Self {
+        Self {
+            driver: Driver::new(node),
+            unread_requests: Vec::new(),
+            requests: BTreeMap::new(),
+        }
+    }
+
+    pub fn start_queries(&mut self, now: Now, output: &mut StepOutput) {
+        let node = &mut self.driver.node;
+        for request in self.unread_requests.drain(..) {
+            if node.admit_query() {
+                output.cpu_time += costs::QUERY_COST;
+                let ticket = node.start_query(request.create_query(), now.monotonic, now);
+                self.requests.insert(ticket, (request, now.monotonic));
+            } else {
+                output.cpu_time += costs::REFUSAL_COST;
+                output
+                    .outcomes
+                    .push((request, Outcome::Rejected(Rejection::Overloaded)));
+            }
+        }
+    }
+
+    /// Collects the outcomes of a step. A query may be late only in the step that ends a pause.
+    pub fn finish_queries(
+        &mut self,
+        now: Micros,
+        may_be_late: bool,
+        output: &mut StepOutput,
+    ) -> Result<(), Violation> {
+        let find_overdue = |requests: &BTreeMap<_, (Request, Micros)>, timeout| {
+            let (request, received_at) = requests.values().next()?;
+            (now >= received_at + timeout).then_some(Violation::MissedDeadline(request.key))
+        };
+        let mut violation =
+            find_overdue(&self.requests, GATEWAY_TIMEOUT + 1).filter(|_| !may_be_late);
+        while let Some(event) = self.driver.node.poll_event() {
+            match event {
+                MemberEvent::QueryFinished(ticket, outcome) => {
+                    let (request, _) = self.requests.remove(&ticket).expect("a query ends once");
+                    output.outcomes.push((request, outcome));
+                }
+                MemberEvent::ServerExcluded(server) => {
+                    violation = Some(Violation::FalseAccusation(format!("{server:?}")))
+                }
+                _ => {}
+            }
+        }
+        violation
+            .or(find_overdue(&self.requests, GATEWAY_TIMEOUT))
+            .map_or(Ok(()), Err)
+    }
+}
+
+/// A proposer and an acceptor without the rest of their node: see [`crate::Mode::Registers`].
+pub(crate) struct RegisterProcess {
+    pub proposer: Proposer,
+    pub acceptor: Acceptor<SimulatedStore>,
+    /// Whether the proposer's timers fire late, so that it still counts very old promises.
+    pub is_timer_stalled: bool,
+}
+
+impl RegisterProcess {
+    pub fn handle_frame(
+        &mut self,
+        frame: Frame,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let sender =
+            AggregatorAddress::from_node_id(frame.sender).expect("there are no member nodes");
+        match frame.message {
+            Message::Acceptor(message) => {
+                if let AcceptorMessage::Prepare(prepare) = &message {
+                    self.proposer.observe_ballot(prepare.ballot);
+                }
+                if let Some(page) = self.acceptor.handle_message(sender, message, now, outbox)? {
+                    page.read_and_send(outbox)?;
+                }
+            }
+            Message::Coordinator(CoordinatorMessage::Promise(promise)) => {
+                self.proposer
+                    .handle_promise(sender.aggregator, promise, now, outbox);
+            }
+            message => unreachable!("no proposer or acceptor sends {message:?} to an aggregator"),
+        }
+        Ok(())
+    }
+
+    pub fn handle_tick(&mut self, now: Now, outbox: &mut Outbox) -> io::Result<()> {
+        if !self.is_timer_stalled && self.proposer.handle_tick(0, now.monotonic) {
+            self.proposer.send_prepares(now.monotonic, outbox);
+        }
+        // The node's own clock, with no median, is the worst case for safety.
+        self.acceptor
+            .handle_tick(now.monotonic, Some(now.unix_ms), outbox)
+    }
+}
