@@ -5,9 +5,10 @@ use nilhaven_decisions::format::{
     FrameParser, HEADER_BYTES, Record, decode_frame, decode_header, encode_frame,
 };
 
+const VERSION_1_SEGMENT: &[u8] = include_bytes!("../../crates/decisions/tests/fixtures/v1.segment");
+
 /// Frames `body` for log offset 0, since mutation alone rarely gets past the checksum.
-fn build_frame(body: &[u8]) -> Vec<u8> {
-    let marker = &encode_frame(&Record::Marks(Default::default()), 0)[..4];
+fn build_frame(marker: &[u8], body: &[u8]) -> Vec<u8> {
     let checksum = crc32fast::hash(&[&0_u64.to_le_bytes(), body].concat());
     [
         marker,
@@ -27,7 +28,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         .sum();
     assert!(frame_bytes + parser.get_dropped_bytes() <= bytes.len().saturating_sub(HEADER_BYTES));
 
-    if let Some((_, record)) = decode_frame(&build_frame(bytes), 0) {
+    let current_frame = encode_frame(&Record::Marks(Default::default()), 0);
+    for marker in [&current_frame[..4], &VERSION_1_SEGMENT[HEADER_BYTES..][..4]] {
+        let Some((_, record)) = decode_frame(&build_frame(marker, bytes), 0) else {
+            continue;
+        };
         let frame = encode_frame(&record, 7);
         assert_eq!(
             decode_frame(&frame, 7).map(|decoded| decoded.1),

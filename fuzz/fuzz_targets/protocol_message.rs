@@ -18,16 +18,16 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         (MEMBER, AGGREGATOR),
         (AGGREGATOR, MEMBER),
         (AGGREGATOR, AGGREGATOR),
+        (MEMBER, MEMBER),
     ];
     let mut accepted = Vec::new();
     for (sender, receiver) in links {
-        if let Ok(message) = Message::decode(sender, receiver, frame) {
-            assert_eq!(
-                Message::decode(sender, receiver, &message.encode()).as_ref(),
-                Ok(&message)
-            );
-            accepted.push(message);
-        }
+        let messages = Vec::from_iter(Message::decode_frame(sender, receiver, frame).flatten());
+        let encoded = Vec::from_iter(messages.iter().flat_map(Message::encode));
+        let decoded: Result<Vec<_>, _> =
+            Message::decode_frame(sender, receiver, &encoded).collect();
+        assert_eq!(decoded.as_ref(), Ok(&messages));
+        accepted.extend(messages.into_iter().next());
     }
     // Only manifests may cross more than one kind of link.
     assert!(matches!(

@@ -2,7 +2,7 @@
 
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::testing::generate_consortium;
-use nilhaven_protocol::cohort_rule::{WholeCohorts, list_neighbours};
+use nilhaven_protocol::cohort_rule::WholeCohorts;
 use nilhaven_protocol::consortium::Consortium;
 use nilhaven_protocol::member_set::MemberSet;
 use rand::SeedableRng as _;
@@ -16,63 +16,65 @@ fn create_consortium() -> Consortium {
     Consortium::new(generate_consortium(MEMBER_COUNT as u16, 3, 2, 5, rng).manifest)
 }
 
-/// Returns one character for each member: `H` if the sum takes its history lane, `f` if it takes
-/// its fresh lane, and `-` if it takes neither.
-fn describe_sum(consortium: &Consortium, querier: usize, absent: &[usize]) -> Option<String> {
-    let answered: MemberSet = (0..MEMBER_COUNT)
-        .filter(|member| !absent.contains(member))
-        .collect();
-    let cohorts = WholeCohorts::new(consortium, &answered);
+/// Takes one character for each member: `L` if it is live, `c` if it is covered, and `-` if it is missing.
+/// Returns the same with `-` for each member that the sum leaves out.
+fn describe_sum(consortium: &Consortium, querier: usize, states: &str) -> Option<String> {
+    let list_members = |state| states.match_indices(state).map(|(member, _)| member);
+    let cohorts = WholeCohorts::new(
+        consortium,
+        &MemberSet::from_iter(list_members('L')),
+        list_members('c'),
+    );
     let set = cohorts.select_set(querier)?;
-    let mut sums = [FieldElement::default()];
-    for member in answered.iter() {
-        let lanes = [1, 2].map(|lane| FieldElement::new(lane << (2 * member)));
-        cohorts.add_member(member, [lanes].into_iter(), &[set], &mut sums);
+    let mut sums = [FieldElement::ZERO];
+    for member in list_members('L').chain(list_members('c')) {
+        cohorts.add_member(
+            member,
+            [FieldElement::new(1 << member)].into_iter(),
+            &[set],
+            &mut sums,
+        );
     }
     let describe_member =
-        |member| ['-', 'H', 'f', '?'][sums[0].value() as usize >> (2 * member) & 3];
-    let description: String = (0..MEMBER_COUNT).map(describe_member).collect();
-    assert_eq!(description.matches('H').count(), set.responder_count);
+        |(member, state): (usize, char)| ['-', state][sums[0].value() as usize >> member & 1];
+    let description: String = states.char_indices().map(describe_member).collect();
+    assert_eq!(
+        description.matches('L').count(),
+        usize::from(set.counts.live)
+    );
+    assert_eq!(sums[0].value().count_ones(), u32::from(set.counts.counted));
     Some(description)
 }
 
 #[test]
-fn whole_cohorts_and_the_querier_count_and_the_rest_add_their_fresh_lane() {
+fn whole_cohorts_and_the_querier_count() {
     let consortium = create_consortium();
-    let cases: [(usize, &[usize], Option<&str>); 10] = [
-        (0, &[], Some("HHHHHHHHH")),
-        (0, &[4], Some("HHHH-fHHH")),
-        (0, &[0], Some("-HHHHHHHH")),
+    for (querier, states, expected) in [
+        (0, "LLLLLLLLL", Some("LLLLLLLLL")),
+        (0, "LLLL-LLLL", Some("LLLL--LLL")),
+        (0, "-LLLLLLLL", Some("-LLLLLLLL")),
         // The querier's single mate and the next cohort are one unit.
-        (0, &[1], Some("H-ffHHHHH")),
-        (0, &[2], Some("Hf-fHHHHH")),
-        (4, &[8], Some("HHHHHfff-")),
+        (0, "L-LLLLLLL", Some("L---LLLLL")),
+        (0, "LL-LLLLLL", Some("L---LLLLL")),
+        (4, "LLLLLLLL-", Some("LLLLL----")),
         // Two mates are a unit by themselves.
-        (6, &[0], Some("-fHHHHHHH")),
-        (6, &[7], Some("HHHHHHH-f")),
+        (6, "-LLLLLLLL", Some("--LLLLLLL")),
+        (6, "LLLLLLL-L", Some("LLLLLLL--")),
         // Seven members answer. The querier decides whether five count.
-        (6, &[0, 2], Some("-f-fHHHHH")),
-        (0, &[2, 4], None),
-    ];
-    for (querier, absent, expected) in cases {
-        let description = describe_sum(&consortium, querier, absent);
-        assert_eq!(
-            description.as_deref(),
-            expected,
-            "querier {querier} without {absent:?}"
-        );
-    }
-}
-
-#[test]
-fn neighbours_are_the_mates_and_the_cohorts_that_share_a_unit() {
-    let consortium = create_consortium();
-    for (member, expected) in [
-        (0, &[1, 2, 3][..]),
-        (2, &[0, 1, 3, 4, 5]),
-        (6, &[4, 5, 7, 8]),
+        (6, "-L-LLLLLL", Some("----LLLLL")),
+        (0, "LL-L-LLLL", None),
+        // A covered member completes its cohort, and is left out with it.
+        (0, "LcLcLcLLc", Some("LcLcLcLLc")),
+        (0, "LLLL-cLLL", Some("LLLL--LLL")),
+        (0, "c-LLLLLLL", Some("c---LLLLL")),
+        // It does not count towards k.
+        (0, "LcLcLcLcc", None),
+        (0, "c-LLLLLLc", None),
     ] {
-        let neighbours: MemberSet = list_neighbours(&consortium, member).collect();
-        assert_eq!(Vec::from_iter(neighbours.iter()), expected);
+        assert_eq!(
+            describe_sum(&consortium, querier, states).as_deref(),
+            expected,
+            "querier {querier} with {states}"
+        );
     }
 }

@@ -1,21 +1,22 @@
-//! What one coordinator sends to members, with its peers played by the test.
+//! What one coordinator sends to members.
 
 use std::collections::BTreeSet;
 
 use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{MemberId, NodeId};
-use nilhaven_protocol::aggregator::{AcceptorState, Coordinator, Position};
+use nilhaven_protocol::aggregator::{AggregatorNode, Position};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
-use nilhaven_protocol::load::QueryRate;
+use nilhaven_protocol::decision_store::MemoryStore;
 use nilhaven_protocol::message::{
-    AcceptorMessage, AggregatorMessage, CoordinatorMessage, Handoff, Heartbeat, MAX_BATCH_TOKENS,
-    MemberMessage, MemberQuery, Message, MessageError, Outbox, Ping, Prepare, Status, Submit,
+    AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS, MemberMessage, MemberQuery,
+    Message, MessageError, Ping, Status, Submit,
 };
+use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId};
-use nilhaven_protocol::time::{MILLISECOND, Micros, Now, QUERY_DEADLINE, SECOND};
+use nilhaven_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::tuning::Tuning;
-use nilhaven_protocol::value::Ballot;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -29,7 +30,7 @@ const MEMBER_NODE: NodeId = NodeId::Member {
     member: MEMBER,
     node: 0,
 };
-/// The time of the last tick of [`start_coordinator`].
+/// The time of the last step of [`start_coordinator`].
 const READY_AT: Micros = 2 * SECOND;
 
 fn create_now(monotonic: Micros) -> Now {
@@ -39,56 +40,86 @@ fn create_now(monotonic: Micros) -> Now {
     }
 }
 
-/// Returns a coordinator that has heard both of its peers until [`READY_AT`].
-fn start_coordinator() -> Coordinator {
-    let mut consortium = generate_consortium(4, 3, 2, 2, &mut StdRng::seed_from_u64(0));
-    let versions = Versions::new(Version {
-        consortium: Consortium::new(consortium.manifest),
-        secrets: consortium.aggregator_secrets.remove(0),
-        installed_at: None,
-    });
-    let mut coordinator = Coordinator::new(POSITION, Tuning::default(), versions, [0; 32], 0);
-    coordinator.set_acceptor_state(AcceptorState {
-        is_voting: true,
-        usable_epoch: 1,
-        ..AcceptorState::default()
-    });
-    for time in (0..=READY_AT).step_by(5 * MILLISECOND as usize) {
-        let outbox = &mut Outbox::default();
-        for peer in [1, 2] {
-            let heartbeat = CoordinatorMessage::Heartbeat(Heartbeat {
-                now: create_now(time),
-                echo: Some(time),
-                manifest_version: 1,
-                is_voting: true,
-                is_isolated: false,
-                is_idle: false,
-                usable_epoch: 1,
-                absences: Vec::new(),
-            });
-            coordinator.handle_peer_message(peer, heartbeat, time, outbox);
+type Aggregator = AggregatorNode<MemoryStore>;
+
+/// Runs a committee until [`READY_AT`], and returns its first node.
+fn start_coordinator() -> Aggregator {
+    let consortium = generate_consortium(4, 3, 2, 2, &mut StdRng::seed_from_u64(0));
+    let mut nodes = Vec::from_iter((0..3).map(|aggregator| {
+        let versions = Versions::new(Version {
+            consortium: Consortium::new(consortium.manifest.clone()),
+            secrets: consortium.aggregator_secrets[usize::from(aggregator)].clone(),
+            installed_at: None,
+        });
+        let key_share = consortium.key_shares[usize::from(aggregator)].clone();
+        let mut node = Aggregator::new(
+            Position {
+                aggregator,
+                ..POSITION
+            },
+            &Tuning::default(),
+            versions,
+            key_share,
+            [aggregator; 32],
+            0,
+        );
+        node.attach_store(MemoryStore::default(), 0);
+        node
+    }));
+    for now in (0..=READY_AT)
+        .step_by(5 * MILLISECOND as usize)
+        .map(create_now)
+    {
+        for sender in 0..3 {
+            let node = &mut nodes[usize::from(sender)];
+            node.handle_timeout(now);
+            let frames = Vec::from_iter(std::iter::from_fn(|| node.poll_transmit()));
+            while let Some(job) = node.poll_job() {
+                node.handle_job_output((job.run)(now.monotonic), now);
+            }
+            node.handle_sync_result(Ok(node.get_store().unwrap().get_last_sequence()));
+            for frame in frames {
+                let index = POSITION
+                    .list_nodes()
+                    .position(|node| node == frame.destination)
+                    .unwrap();
+                nodes[index]
+                    .handle_frame(POSITION.get_node(sender), &frame.bytes, now)
+                    .unwrap();
+            }
         }
-        coordinator.handle_tick(create_now(time), outbox);
     }
-    coordinator
+    nodes.swap_remove(0)
 }
 
-fn decode_at_member(frame: &[u8]) -> Result<Message, MessageError> {
-    Message::decode(POSITION.get_node(0), MEMBER_NODE, frame)
+fn decode_at_member(frame: &[u8]) -> Result<Vec<Message>, MessageError> {
+    Message::decode_frame(POSITION.get_node(0), MEMBER_NODE, frame).collect()
+}
+
+/// Runs a step, and returns its messages to [`MEMBER_NODE`].
+fn run_step(coordinator: &mut Aggregator, time: Micros) -> Vec<Message> {
+    coordinator.handle_timeout(create_now(time));
+    let frames = std::iter::from_fn(|| coordinator.poll_transmit());
+    frames
+        .filter(|frame| frame.destination == MEMBER_NODE)
+        .flat_map(|frame| decode_at_member(&frame.bytes).unwrap())
+        .collect()
 }
 
 /// Announces [`MEMBER_NODE`] as ready, and returns the reply.
-fn send_ping(coordinator: &mut Coordinator, time: Micros) -> Status {
+fn send_ping(coordinator: &mut Aggregator, time: Micros) -> Status {
     let ping = MemberMessage::Ping(Ping {
         sent_at: time,
         round_trip: Some(1_000),
+        min_round_trip: 1_000,
         manifest_version: 1,
         is_responder_ready: true,
     });
-    let mut outbox = Outbox::default();
-    coordinator.handle_member_message(MEMBER, 0, ping, create_now(time), &mut outbox);
-    match decode_at_member(&outbox.frames[0].bytes) {
-        Ok(Message::Aggregator(AggregatorMessage::Status(status))) => status,
+    coordinator
+        .handle_frame(MEMBER_NODE, &Message::from(ping).encode(), create_now(time))
+        .unwrap();
+    match run_step(coordinator, time).swap_remove(0) {
+        Message::Aggregator(AggregatorMessage::Status(status)) => status,
         other => panic!("expected a status, got {other:?}"),
     }
 }
@@ -106,7 +137,8 @@ fn create_query(number: usize) -> MemberQuery {
             expires_at: READY_AT + QUERY_DEADLINE,
             failed_coordinators: 0,
             successors: vec![0].into(),
-            share_senders: 0b111,
+            share_slacks: Default::default(),
+            is_retry_only: false,
         },
     }
 }
@@ -114,41 +146,25 @@ fn create_query(number: usize) -> MemberQuery {
 #[test]
 fn large_takeover_is_split_into_batches_that_members_accept() {
     let query_count = 2 * MAX_BATCH_TOKENS / MAX_IDENTIFIERS + 1;
-    let (mut coordinator, mut outbox) = (start_coordinator(), Outbox::default());
+    let mut coordinator = start_coordinator();
     send_ping(&mut coordinator, READY_AT);
     let handoff = CoordinatorMessage::Handoff(Handoff {
         sent_at: READY_AT,
         queries: (0..query_count).map(create_query).collect(),
     });
-    coordinator.handle_peer_message(1, handoff, READY_AT, &mut outbox);
-    coordinator.handle_disconnect(POSITION.get_node(1), READY_AT);
-    coordinator.handle_tick(create_now(READY_AT + MILLISECOND), &mut outbox);
+    let now = create_now(READY_AT);
+    coordinator
+        .handle_frame(POSITION.get_node(1), &Message::from(handoff).encode(), now)
+        .unwrap();
+    coordinator.handle_disconnect(POSITION.get_node(1), now);
 
     let mut labels = BTreeSet::new();
-    for frame in outbox.frames {
-        if frame.destination == MEMBER_NODE
-            && let Message::Aggregator(AggregatorMessage::Batch(batch)) =
-                decode_at_member(&frame.bytes).unwrap()
-        {
-            labels.extend(batch.labels);
+    for message in run_step(&mut coordinator, READY_AT + MILLISECOND) {
+        if let Message::Aggregator(AggregatorMessage::Batch(request)) = message {
+            labels.extend(request.batch.labels.clone());
         }
     }
     assert_eq!(labels.len(), query_count * MAX_IDENTIFIERS);
-}
-
-#[test]
-fn status_does_not_count_the_queries_of_a_small_batch() {
-    let mut coordinator = start_coordinator();
-    let prepare = AcceptorMessage::Prepare(Prepare {
-        ballot: Ballot::default(),
-        preempts: false,
-        keys: vec![create_query(0).get_key()],
-    });
-    coordinator.observe_acceptor_message(1, &prepare, READY_AT);
-    let time = READY_AT + 100 * MILLISECOND;
-    coordinator.handle_tick(create_now(time), &mut Outbox::default());
-    assert_eq!(coordinator.get_query_rate(), QueryRate(10));
-    assert_eq!(send_ping(&mut coordinator, time).query_rate, QueryRate(0));
 }
 
 #[test]

@@ -21,15 +21,17 @@ const AGGREGATOR: NodeId = NodeId::Aggregator {
 };
 
 fn is_over_limit(sender: NodeId, receiver: NodeId, message: impl Into<Message>) -> bool {
-    match Message::decode(sender, receiver, &message.into().encode()) {
+    match Message::decode_frame(sender, receiver, &message.into().encode())
+        .next()
+        .unwrap()
+    {
         Ok(_) => false,
         Err(MessageError::Invalid(_)) => true,
         Err(error) => panic!("{error}"),
     }
 }
 
-/// Every field has its longest encoding.
-fn create_shares(query_count: usize, share_count: usize) -> AggregatorMessage {
+fn create_shares(share_count: usize) -> AggregatorMessage {
     let shares = QueryShares {
         proposed_at_ms: u16::MAX,
         query_id: QueryId([1; 16]),
@@ -40,10 +42,10 @@ fn create_shares(query_count: usize, share_count: usize) -> AggregatorMessage {
         },
         fingerprint: Fingerprint([2; 16]),
         manifest_version: u32::MAX,
-        responder_count: Some(u16::MAX),
+        counts: None,
         shares: vec![FieldElement::ONE; share_count].into(),
     };
-    AggregatorMessage::Shares(vec![shares; query_count])
+    AggregatorMessage::Shares(shares)
 }
 
 fn create_accept(entry_count: usize) -> AcceptorMessage {
@@ -55,7 +57,7 @@ fn create_accept(entry_count: usize) -> AcceptorMessage {
         fingerprint: Fingerprint([2; 16]),
         masked_sums: Default::default(),
     };
-    AcceptorMessage::Accept(Accept {
+    AcceptorMessage::Accept(Arc::new(Accept {
         proposed_at_ms: 0,
         proposal: Proposal {
             ballot: Ballot::default(),
@@ -66,14 +68,14 @@ fn create_accept(entry_count: usize) -> AcceptorMessage {
             entries: (0..entry_count).map(create_entry).collect(),
         },
         gateways: vec![1; entry_count],
-        share_senders: vec![1; entry_count],
+        share_slacks: vec![Default::default(); entry_count],
+        roster: 0,
         zero_seed: [3; 32],
-        is_new: true,
-    })
+    }))
 }
 
 #[test]
-fn shares_of_the_largest_accept_reach_a_member() {
+fn accepts_and_shares_are_refused_above_their_limits() {
     assert!(!is_over_limit(
         AGGREGATOR,
         AGGREGATOR,
@@ -87,23 +89,19 @@ fn shares_of_the_largest_accept_reach_a_member() {
     assert!(!is_over_limit(
         AGGREGATOR,
         MEMBER,
-        create_shares(MAX_BATCH_TOKENS, MAX_IDENTIFIERS)
+        create_shares(MAX_IDENTIFIERS)
     ));
     assert!(is_over_limit(
         AGGREGATOR,
         MEMBER,
-        create_shares(1, MAX_IDENTIFIERS + 1)
+        create_shares(MAX_IDENTIFIERS + 1)
     ));
 }
 
 #[test]
 fn only_a_manifest_may_exceed_the_limit_of_a_member_link() {
     for (sender, receiver) in [(AGGREGATOR, MEMBER), (MEMBER, AGGREGATOR)] {
-        assert!(is_over_limit(
-            sender,
-            receiver,
-            create_shares(4 * MAX_BATCH_TOKENS, 1)
-        ));
+        assert!(is_over_limit(sender, receiver, create_shares(1 << 19)));
         assert!(!is_over_limit(
             sender,
             receiver,
@@ -121,6 +119,7 @@ fn an_empty_handoff_and_a_repeated_bucket_are_refused() {
     assert!(is_over_limit(AGGREGATOR, AGGREGATOR, handoff));
     for (buckets, expected) in [([1, 2], false), ([1, 1], true), ([2, 1], true)] {
         let request = AcceptorMessage::RecoveryRequest {
+            roster: 0,
             request_id: 0,
             request: RecoveryRequest::ReadValues {
                 buckets: buckets.into(),

@@ -4,11 +4,13 @@ use std::borrow::Cow;
 use std::fs;
 use std::io::ErrorKind;
 
+use nilhaven_crypto::sharing::Nonce;
 use nilhaven_decisions::format::{
     FrameParser, HEADER_BYTES, Record, decode_frame, decode_header, encode_frame, encode_header,
 };
 use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
+use nilhaven_protocol::value::Cover;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -76,6 +78,50 @@ fn version_1_fixture_is_readable() {
         })
         .unwrap();
     expected.append(&create_version_1(4, &keys[1..])).unwrap();
+    assert_stores_equal(
+        &TestStore::open(directory.path(), 4096).store,
+        &expected,
+        &keys,
+    );
+}
+
+#[test]
+fn version_2_fixture_is_readable() {
+    let keys = [
+        create_key(1_800_000_000_000, 0),
+        create_key(1_800_000_001_000, 3),
+        create_key(1_800_000_001_000, 4),
+    ];
+    let [mut covered, mut migrated, refusal] =
+        [0, 1, 2].map(|index| create_proposal(2 + index as u64, [keys[index]]));
+    let [covered_scoring, migrated_scoring] = [&mut covered, &mut migrated].map(|proposal| {
+        std::sync::Arc::make_mut(&mut proposal.basis)
+            .scoring
+            .as_mut()
+            .unwrap()
+    });
+    covered_scoring.covers.push(Cover {
+        owner_index: 4,
+        key_holder_index: 9,
+        nonce: Nonce([7; 8]),
+    });
+    migrated_scoring.is_version_1 = true;
+    let mut expected = MemoryStore::default();
+    for proposal in [covered, migrated, refusal] {
+        expected.append(&proposal).unwrap();
+    }
+    expected
+        .write_marks(Marks {
+            epoch: 2,
+            watermark_ms: 1_799_999_000_000,
+        })
+        .unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(
+        directory.path().join(FIRST_SEGMENT_NAME),
+        include_bytes!("../fixtures/v2.segment"),
+    )
+    .unwrap();
     assert_stores_equal(
         &TestStore::open(directory.path(), 4096).store,
         &expected,

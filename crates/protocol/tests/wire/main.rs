@@ -8,6 +8,7 @@ use nilhaven_crypto::Label;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::MAX_IDENTIFIERS;
+use nilhaven_protocol::value::Cover;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -26,26 +27,37 @@ const SECOND_COMMITTEE: NodeId = NodeId::Aggregator {
     committee: 1,
 };
 
+fn decode_first(sender: NodeId, receiver: NodeId, frame: &[u8]) -> Result<Message, MessageError> {
+    let messages: Result<Vec<_>, _> = Message::decode_frame(sender, receiver, frame).collect();
+    messages?
+        .into_iter()
+        .next()
+        .ok_or(MessageError::Malformed("the frame is empty".to_owned()))
+}
+
 /// Decodes `frame` on a link whose roles permit its first byte, which is the [`Message`] variant.
 fn decode_on_permitted_link(frame: &[u8]) -> Result<Message, MessageError> {
     match frame.first() {
-        Some(0) => Message::decode(MEMBER, FIRST_COMMITTEE, frame),
-        Some(1) => Message::decode(FIRST_COMMITTEE, MEMBER, frame),
-        _ => Message::decode(FIRST_COMMITTEE, FIRST_COMMITTEE, frame),
+        Some(0) => decode_first(MEMBER, FIRST_COMMITTEE, frame),
+        Some(1) => decode_first(FIRST_COMMITTEE, MEMBER, frame),
+        Some(5) => decode_first(MEMBER, MEMBER, frame),
+        _ => decode_first(FIRST_COMMITTEE, FIRST_COMMITTEE, frame),
     }
 }
 
 /// Nodes upgrade one at a time, so after a release other bytes need a new [`WIRE_PROTOCOL`].
+/// Before one, `UPDATE_FIXTURES=1 cargo test -p nilhaven-protocol --test wire` rewrites the fixture.
 #[test]
 fn every_message_has_its_pinned_bytes() {
     let encode_line = |message: &Message| hex::encode(message.encode()) + "\n";
     let lines: String = list_messages().iter().map(encode_line).collect();
-    let fixture = include_str!("../fixtures/v2-frames.hex");
-    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/2");
-    assert!(
-        lines == fixture,
-        "the frames differ from v2-frames.hex:\n{lines}"
-    );
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3-frames.hex");
+    if std::env::var_os("UPDATE_FIXTURES").is_some() {
+        std::fs::write(path, &lines).unwrap();
+    }
+    let fixture = std::fs::read_to_string(path).unwrap();
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-query/3");
+    assert!(lines == fixture, "the frames differ from {path}:\n{lines}");
     for (line, message) in fixture.lines().zip(list_messages()) {
         assert_eq!(
             decode_on_permitted_link(&hex::decode(line).unwrap()),
@@ -70,6 +82,7 @@ fn each_message_is_permitted_only_between_its_roles() {
                 Message::Member(_) => sender == MEMBER && receiver != MEMBER,
                 Message::Aggregator(_) => sender != MEMBER && receiver == MEMBER,
                 Message::Manifest(_) => true,
+                Message::Sibling(_) => link == (MEMBER, MEMBER),
                 _ if within_committees.contains(&link) => true,
                 Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => {
                     let is_write = matches!(
@@ -86,19 +99,20 @@ fn each_message_is_permitted_only_between_its_roles() {
             let expected = is_permitted
                 .then(|| message.clone())
                 .ok_or(MessageError::WrongRole { sender, receiver });
-            assert_eq!(
-                Message::decode(sender, receiver, &message.encode()),
-                expected
-            );
+            assert_eq!(decode_first(sender, receiver, &message.encode()), expected);
         }
     }
 }
 
 #[test]
 fn a_member_node_number_must_fit_a_bitmap() {
-    let frame = Message::from(MemberMessage::Decline { batch_id: 1 }).encode();
+    let frame = Message::from(MemberMessage::BatchReply {
+        batch_id: 1,
+        reply: BatchReply::Decline,
+    })
+    .encode();
     let decode_from = |node| {
-        Message::decode(
+        decode_first(
             NodeId::Member {
                 member: MemberId(1),
                 node,
@@ -140,13 +154,13 @@ fn counts_are_accepted_exactly_up_to_their_limits() {
             .masked_sums
             .resize(count, Default::default());
         assert_eq!(
-            find_cause(AcceptorMessage::Accept(accept)).is_empty(),
+            find_cause(AcceptorMessage::Accept(accept.into())).is_empty(),
             is_valid
         );
     }
     for (count, is_valid) in [(0, false), (MAX_ELEMENTS, true), (MAX_ELEMENTS + 1, false)] {
         let mut request = create_evaluate();
-        request.elements.resize(count, [0; 32]);
+        request.elements.resize(count, Default::default());
         assert_eq!(
             find_cause(MemberMessage::Evaluate(request)).is_empty(),
             is_valid
@@ -158,10 +172,7 @@ fn counts_are_accepted_exactly_up_to_their_limits() {
             .map(|index| Label(index.to_be_bytes()))
             .collect();
         batch.sealed_tokens.resize(count, batch.sealed_tokens[0]);
-        assert_eq!(
-            find_cause(AggregatorMessage::Batch(batch)).is_empty(),
-            is_valid
-        );
+        assert_eq!(find_cause(wrap_batch(batch)).is_empty(), is_valid);
     }
 }
 
@@ -170,9 +181,9 @@ fn an_inconsistent_message_is_refused_with_its_cause() {
     // Two tokens under one label would share a mask, and their difference would be in the clear.
     let mut batch = create_batch();
     batch.labels[1] = batch.labels[0];
-    assert!(find_cause(AggregatorMessage::Batch(batch.clone())).contains("strictly ascending"));
+    assert!(find_cause(wrap_batch(batch.clone())).contains("strictly ascending"));
     batch.labels.pop();
-    assert!(find_cause(AggregatorMessage::Batch(batch)).contains("one label for each"));
+    assert!(find_cause(wrap_batch(batch)).contains("one label for each"));
 
     let [mut foreign_gateway, mut foreign_successor] = [(); 2].map(|()| create_handoff());
     foreign_gateway.queries[0].node = 16;
@@ -186,7 +197,7 @@ fn an_inconsistent_message_is_refused_with_its_cause() {
 
     let mut accept = create_accept();
     accept.gateways.clear();
-    assert!(find_cause(AcceptorMessage::Accept(accept)).contains("gateways"));
+    assert!(find_cause(AcceptorMessage::Accept(accept.into())).contains("gateways"));
 
     let [mut repeated, mut refusal, mut unmasked] = [(); 3].map(|()| create_accept().proposal);
     repeated.entries.extend_from_within(..);
@@ -214,6 +225,45 @@ fn an_inconsistent_message_is_refused_with_its_cause() {
 }
 
 #[test]
+fn an_accept_that_counts_a_member_twice_is_refused() {
+    // Member 4 is covered, and member 9 is live.
+    for (owner_index, is_valid) in [(4, false), (5, true), (9, false)] {
+        let mut accept = create_accept();
+        let covers = &mut Arc::make_mut(&mut accept.proposal.basis)
+            .scoring
+            .as_mut()
+            .unwrap()
+            .covers;
+        covers.push(Cover {
+            owner_index,
+            ..covers[0]
+        });
+        let cause = find_cause(AcceptorMessage::Accept(accept.into()));
+        assert_eq!(
+            cause,
+            if is_valid {
+                ""
+            } else {
+                "a value must not count a member twice"
+            }
+        );
+    }
+}
+
+#[test]
+fn a_sibling_message_from_another_member_is_refused() {
+    let sender = NodeId::Member {
+        member: MemberId(2),
+        node: 1,
+    };
+    let frame = Message::from(SiblingMessage::Ping { has_quorums: true }).encode();
+    assert!(matches!(
+        decode_first(sender, MEMBER, &frame),
+        Err(MessageError::WrongRole { .. })
+    ));
+}
+
+#[test]
 fn a_truncated_or_extended_frame_is_malformed() {
     for frame in list_messages().iter().map(Message::encode) {
         let extended = [&frame[..], &[0]].concat();
@@ -231,8 +281,8 @@ fn a_truncated_or_extended_frame_is_malformed() {
 
 #[test]
 fn a_huge_declared_length_is_malformed() {
-    // `Shares` with 2^62 elements and no bytes for them.
-    let frame = [&[1, 3][..], &[0x80; 8], &[0x40]].concat();
+    // `Evaluated` with 2^62 elements and no bytes for them.
+    let frame = [&[1, 1, 7, 0][..], &[0x80; 8], &[0x40]].concat();
     assert!(matches!(
         decode_on_permitted_link(&frame),
         Err(MessageError::Malformed(_))

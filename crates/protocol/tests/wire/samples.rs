@@ -5,12 +5,17 @@ use std::sync::Arc;
 use nilhaven_crypto::Label;
 use nilhaven_crypto::sealing::SealedToken;
 use nilhaven_crypto::sharing::{FieldElement, Nonce};
-use nilhaven_manifest::MemberId;
+use nilhaven_manifest::{MemberId, Verdict};
 use nilhaven_protocol::decision_store::BucketDigest;
+use nilhaven_protocol::member::{Outcome, Query};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
+use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::time::Now;
-use nilhaven_protocol::value::{Accepted, Ballot, Basis, Entry, Proposal, Scoring};
+use nilhaven_protocol::value::{
+    Accepted, Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring,
+};
+use nilhaven_standby::VersionId;
 use smallvec::smallvec;
 
 const QUERY_ID: QueryId = QueryId([0x11; 16]);
@@ -23,6 +28,10 @@ const BALLOT: Ballot = Ballot {
     epoch: 2,
     round: 1_000,
     incarnation: u64::MAX,
+};
+const COUNTS: MemberCounts = MemberCounts {
+    live: 34,
+    counted: 40,
 };
 const NOW: Now = Now {
     monotonic: 5_000_000,
@@ -39,7 +48,8 @@ pub fn create_submit() -> Submit {
         expires_at: 194_000,
         failed_coordinators: 0b1000,
         successors: smallvec![4, 1],
-        share_senders: 0b10110,
+        share_slacks: [25, 0, 3, 25, 0, 0, 0, 0, 0],
+        is_retry_only: true,
     }
 }
 
@@ -48,7 +58,9 @@ pub fn create_evaluate() -> Evaluate {
         request_id: 7,
         allowance: Allowance::Import,
         expires_at: 194_000,
-        elements: vec![[0x44; 32]],
+        roster: 1,
+        reply_slack: 4_000,
+        elements: vec![[[0x44; 32]; 3]],
     }
 }
 
@@ -60,6 +72,21 @@ pub fn create_batch() -> Batch {
         labels: vec![Label([0x55; 16]), Label([0x56; 16])],
         sealed_tokens: vec![SealedToken([0x33; 16]), SealedToken([0x34; 16])],
     }
+}
+
+pub fn wrap_batch(batch: Batch) -> AggregatorMessage {
+    let create_request = |(owner, part)| StandbyRequest {
+        owner: MemberId(owner),
+        version_id: VersionId([0x99; 16]),
+        part,
+    };
+    AggregatorMessage::Batch(BatchRequest {
+        needs_scores: true,
+        standby_requests: [(4, Part::Hash), (300, Part::Words)]
+            .map(create_request)
+            .into(),
+        batch: batch.into(),
+    })
 }
 
 pub fn create_handoff() -> Handoff {
@@ -78,6 +105,12 @@ pub fn create_accept() -> Accept {
         digest: [0x66; 32],
         answered: [0, 9].into_iter().collect(),
         nonces: vec![Nonce([0x77; 8]), Nonce([0x78; 8])],
+        covers: vec![Cover {
+            owner_index: 4,
+            key_holder_index: 9,
+            nonce: Nonce([0x79; 8]),
+        }],
+        is_version_1: false,
     };
     let entry = Entry {
         key: KEY,
@@ -94,9 +127,9 @@ pub fn create_accept() -> Accept {
             entries: vec![entry],
         },
         gateways: vec![0b101],
-        share_senders: vec![0b10110],
+        share_slacks: vec![create_submit().share_slacks],
+        roster: 1,
         zero_seed: [0x88; 32],
-        is_new: true,
         proposed_at_ms: 700,
     }
 }
@@ -133,8 +166,24 @@ pub fn wrap_reply(reply: RecoveryReply) -> AcceptorMessage {
 }
 
 fn list_member_messages() -> Vec<MemberMessage> {
-    vec![
+    let masked_values = MaskedValues {
+        nonce: Nonce([0x77; 8]),
+        values: [1, 2].map(FieldElement::new).into(),
+    };
+    let words = Words {
+        bytes: vec![0xaa; 3],
+        negated_blinds: Some(masked_values.clone()),
+    };
+    let replies = [
+        BatchReply::Scores(masked_values),
+        BatchReply::Standby(MemberId(4), StandbyReply::Hash([0xbb; 32])),
+        BatchReply::Standby(MemberId(4), StandbyReply::Words(words)),
+        BatchReply::Standby(MemberId(4), StandbyReply::UnknownVersion),
+        BatchReply::Decline,
+    ];
+    let mut messages = vec![
         MemberMessage::Ping(Ping {
+            min_round_trip: 24_000,
             sent_at: 1_000,
             round_trip: Some(25_000),
             manifest_version: 3,
@@ -142,13 +191,44 @@ fn list_member_messages() -> Vec<MemberMessage> {
         }),
         MemberMessage::Evaluate(create_evaluate()),
         MemberMessage::Submit(create_submit()),
-        MemberMessage::Scores(Scores {
-            batch_id: 9,
-            nonce: Nonce([0x77; 8]),
-            masked_values: vec![[1, 2].map(FieldElement::new)],
-        }),
-        MemberMessage::Decline { batch_id: 9 },
-    ]
+    ];
+    messages.extend(replies.map(|reply| MemberMessage::BatchReply { batch_id: 9, reply }));
+    messages
+}
+
+fn list_sibling_messages() -> Vec<SiblingMessage> {
+    let query = Query {
+        query_id: QUERY_ID,
+        identifiers: smallvec![b"ab"[..].into()],
+        timeout: Some(100_000),
+        is_retry_only: true,
+    };
+    let verdict = Outcome::Verdict {
+        identifiers: smallvec![(
+            Tally {
+                score_sum: 2,
+                flagged_by: 1
+            },
+            Verdict::Clear
+        )],
+        counts: COUNTS,
+        member_count: 40,
+        min_responders: 20,
+    };
+    let outcomes = [
+        verdict,
+        Outcome::TooFewResponders { min_responders: 20 },
+        Outcome::Conflict,
+        Outcome::FutureId,
+        Outcome::InvalidValue,
+        Outcome::Rejected(Rejection::Overloaded),
+    ];
+    let mut messages = vec![
+        SiblingMessage::Ping { has_quorums: true },
+        SiblingMessage::Query(7, query.into()),
+    ];
+    messages.extend(outcomes.map(|outcome| SiblingMessage::Outcome(7, outcome)));
+    messages
 }
 
 fn list_aggregator_messages() -> Vec<AggregatorMessage> {
@@ -163,26 +243,26 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         scoring_time: 40_000,
         quorum_scoring_time: 30_000,
         queue_time: 500,
-        query_rate: nilhaven_protocol::load::QueryRate(12_000),
+        budget_use: Some(Default::default()),
         sync_time: 60_000,
-        neighbour_outage: Some(3_000_000),
-        has_unseen_neighbour: true,
+        reaches_fewer_members: true,
+        member_round_trip: 38_000,
     };
     let shares = QueryShares {
         query_id: QUERY_ID,
         ballot: BALLOT,
         fingerprint: FINGERPRINT,
         manifest_version: 3,
-        responder_count: Some(34),
+        counts: Some(COUNTS),
         proposed_at_ms: 700,
         shares: smallvec![FieldElement::new(5)],
     };
     let mut messages = vec![
         AggregatorMessage::Status(status),
-        AggregatorMessage::Batch(create_batch()),
-        AggregatorMessage::Shares(vec![shares]),
+        wrap_batch(create_batch()),
+        AggregatorMessage::Shares(shares),
     ];
-    let results = [Ok(vec![[0x44; 32]]), Err(Rejection::QuotaExceeded)];
+    let results = [Ok(vec![[[0x44; 32]; 3]]), Err(Rejection::QuotaExceeded)];
     messages.extend(results.map(|result| AggregatorMessage::Evaluated {
         request_id: 7,
         result,
@@ -192,6 +272,8 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         Rejection::Unavailable,
         Rejection::Overloaded,
         Rejection::Expired,
+        Rejection::TooFewResponders,
+        Rejection::NotDecided,
     ];
     messages.extend(rejections.map(|rejection| AggregatorMessage::Rejected {
         query_id: QUERY_ID,
@@ -209,7 +291,11 @@ fn list_coordinator_messages() -> Vec<CoordinatorMessage> {
         is_isolated: false,
         is_idle: true,
         usable_epoch: 2,
-        absences: vec![(MemberId(300), 3_000_000)],
+        reach: Reach {
+            linked_count: 38,
+            responsive_count: 37,
+            countable_count: 40,
+        },
     };
     vec![
         CoordinatorMessage::Heartbeat(heartbeat),
@@ -252,15 +338,17 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
     ];
     let prepare = Prepare {
         ballot: BALLOT,
+        roster: 1,
         preempts: true,
         keys: vec![KEY],
     };
     let mut messages = vec![
         AcceptorMessage::Prepare(prepare),
-        AcceptorMessage::Accept(create_accept()),
+        AcceptorMessage::Accept(create_accept().into()),
     ];
     messages.extend(requests.map(|request| AcceptorMessage::RecoveryRequest {
         request_id: 7,
+        roster: 1,
         request,
     }));
     messages.extend(replies.map(wrap_reply));
@@ -276,6 +364,7 @@ pub fn list_messages() -> Vec<Message> {
     messages.extend(list_aggregator_messages().into_iter().map(Message::from));
     messages.extend(list_coordinator_messages().into_iter().map(Message::from));
     messages.extend(list_acceptor_messages().into_iter().map(Message::from));
+    messages.extend(list_sibling_messages().into_iter().map(Message::from));
     messages.extend(manifest_messages.map(Message::from));
     messages
 }

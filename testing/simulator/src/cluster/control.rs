@@ -139,6 +139,11 @@ impl Cluster {
         self.alter_frame = Some(Box::new(alter_frame));
     }
 
+    /// Sends `frame` without showing it to the checker.
+    pub fn inject_frame(&mut self, frame: Frame) {
+        self.network.send_frame(frame);
+    }
+
     /// Loses the frames and packets that are held.
     pub fn drop_held_frames(&mut self) {
         self.network.held.clear();
@@ -218,7 +223,7 @@ impl Cluster {
             // A proposer reads only `failed_coordinators` and the timing.
             let submit = Submit {
                 query_id: request.key.query_id,
-                fingerprint: request.fingerprint,
+                fingerprint: request.compute_fingerprint(),
                 manifest_version: 1,
                 sealed_tokens: PerIdentifier::new(),
                 cut_off: now,

@@ -106,6 +106,21 @@ impl Cluster {
             (Message::Member(MemberMessage::Evaluate(_)), ..) => {
                 self.checker.statistics.oprf_request_count += 1
             }
+            (
+                Message::Member(MemberMessage::BatchReply {
+                    reply: BatchReply::Scores(scores),
+                    ..
+                }),
+                NodeId::Member { member, .. },
+                _,
+            ) => {
+                let levels = self.member_stores[usize::from(member.0)]
+                    .levels
+                    .lock()
+                    .expect("no thread has panicked");
+                self.checker
+                    .record_response(member.0.into(), scores.nonce, *levels);
+            }
             (Message::Aggregator(AggregatorMessage::Batch(request)), ..) => {
                 self.checker.statistics.batch_request_count += 1;
                 self.covers.observe_request(request, self.network.now);

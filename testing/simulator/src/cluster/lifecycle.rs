@@ -77,7 +77,7 @@ impl Cluster {
         let position = self.get_position(local);
         if fixture.scenario.mode == Mode::Registers {
             return Process::Registers(Box::new(RegisterProcess {
-                proposer: Proposer::new(position, StdRng::from_seed(seed)),
+                proposer: Proposer::new(position, 0, StdRng::from_seed(seed)),
                 acceptor: self.create_acceptor(local),
                 is_timer_stalled: false,
             }));

@@ -1,5 +1,6 @@
 //! Scripted traces. Most are counterexamples to a simpler protocol that random search rarely finds.
 
+mod covering;
 mod handover;
 mod recovery;
 mod voting;
