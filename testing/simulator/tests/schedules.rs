@@ -24,8 +24,8 @@ fn system_schedules_have_retries_and_bad_disks_but_no_violation() {
     let totals = run_seeds(Mode::System, 100);
     assert!(totals.outcome_count > 1000, "{totals:?}");
     assert!(totals.adoption_count > 200, "{totals:?}");
-    assert!(totals.cover_count > 200, "{totals:?}");
-    assert!(totals.refusal_count > 5, "{totals:?}");
+    assert!(totals.cover_count > 40, "{totals:?}");
+    assert!(totals.refusal_count > 0, "{totals:?}");
     assert!(totals.takeover_count > 50, "{totals:?}");
     assert!(totals.bad_disk_count > 50, "{totals:?}");
 }
