@@ -34,7 +34,5 @@ scored under. A node without the file approves the version that it starts with, 
 The first build reported an unapproved node as not ready. The end-to-end test waited for it after a restart, which showed that a load
 balancer would also have stopped sending it reports.
 
-## Open
-
-A member that is down when the version arrives cannot withdraw. It stays covered once holders of both kinds have approved.
-Closing that needs the manifest version in the owner's signed minimum.
+It also relied on the member withdrawing its coverage, which a member that is down cannot do. The owner's signed minimum now states
+the k and cohort size that it approved, and aggregators cover it under nothing weaker.

@@ -35,7 +35,7 @@ Plain zero tags fail with B: two masks share half of their positions, so a wrong
 make all 29 checks depend on the other half. Of the 8,568 cyclic [127, 35] codes, 8,399 are decodable from a mask. I chose one with
 sparse parity checks (seven of weight 7, three of weight 8), for which the wrong masks of the intact slot pass with probability
 196 x 2^-29 in total; the ideal is 126. With three random slots and a hash collision, a token fails with probability
-2 x ((196 + 381) x 2^-29 + 2^-21) = 3.1e-6. A token is wrong if a collision and one false match coincide: 9e-13, against 1.5e-12 before.
+2 x ((196 + 381) x 2^-29 + 2^-21) = 3.1e-6. A token is wrong if a collision and one false match coincide: 9e-13, against 1.6e-12 before.
 False positives of the tables are unchanged, at 2^-38 + 2^-36.
 
 ## Measurements

@@ -82,6 +82,8 @@ fn payload_opens_only_unaltered_and_for_holders_of_its_kind() {
 fn standby_frames_match_the_version_1_fixture() {
     let (_, topology, payload) = seal_sample_payload();
     let minimum = Minimum {
+        min_responders: 3,
+        cohort_size: 2,
         owner: OWNER,
         stamp: STAMP,
         version_sequence: Some(8),

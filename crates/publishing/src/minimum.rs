@@ -38,12 +38,20 @@ pub(crate) struct Minimum {
     pub stamp: Stamp,
     /// The sequence number of the session's oldest allowed version; `None` if the owner withdraws.
     pub version_sequence: Option<u64>,
+    /// The k and the cohort size of the owner's manifest, which it has approved.
+    pub min_responders: u16,
+    pub cohort_size: u16,
 }
 
 impl Minimum {
     pub fn allows_version(&self, version: Stamp) -> bool {
         version.session == self.stamp.session
             && (self.version_sequence).is_some_and(|oldest| version.sequence >= oldest)
+    }
+
+    /// An absent owner cannot approve a weaker manifest, and so is not covered under one.
+    pub fn allows_topology(&self, topology: &Topology) -> bool {
+        topology.min_responders >= self.min_responders && topology.cohort_size >= self.cohort_size
     }
 
     pub fn sign_with(

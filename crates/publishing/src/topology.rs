@@ -42,6 +42,8 @@ pub struct Topology {
     pub(crate) consortium: String,
     pub(crate) aggregator_count: u8,
     pub(crate) majority: u32,
+    pub(crate) min_responders: u16,
+    pub(crate) cohort_size: u16,
     pub(crate) owners: BTreeMap<MemberId, Assignment>,
 }
 
@@ -71,6 +73,8 @@ impl Topology {
             consortium: manifest.consortium.clone(),
             aggregator_count: manifest.aggregator_count(),
             majority: manifest.threshold().into(),
+            min_responders: manifest.min_responders,
+            cohort_size: manifest.cohort_size,
             owners,
         }
     }

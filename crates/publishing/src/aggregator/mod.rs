@@ -276,6 +276,10 @@ impl StandbyAggregator {
 
     fn choose_versions(&mut self, now: Micros) {
         let choices = self.topology.owners.keys().filter_map(|&owner| {
+            let signed = self.minimums.get_minimum(owner);
+            if signed.is_some_and(|signed| !signed.minimum.allows_topology(&self.topology)) {
+                return None;
+            }
             let nodes = self.inventories.list_holder_nodes(owner, &self.topology);
             Some((owner, choose_version(owner, &nodes, &self.reads, now)?))
         });

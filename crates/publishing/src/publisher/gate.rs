@@ -89,6 +89,8 @@ impl WriteGate {
             owner: context.member,
             stamp: Stamp { session, sequence },
             version_sequence: version.map(|version| version.sequence),
+            min_responders: context.topology.min_responders,
+            cohort_size: context.topology.cohort_size,
         };
         self.latest = Some(LatestMinimum {
             signed: minimum.sign_with(&*context.authenticator, &context.topology),

@@ -66,3 +66,25 @@ fn member_is_in_no_sum_under_a_weaker_manifest_until_it_approves() {
     operators.change_manifest(&cluster, "--min-responders 4", &[], &nodes);
     wait_for_sum(4, 6);
 }
+
+#[test]
+fn absent_member_is_covered_under_a_stricter_manifest_but_not_under_a_weaker_one() {
+    let cluster = TestCluster::start();
+    let (operators, mut nodes) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
+    report_at_every_member(&cluster);
+    cluster.wait_for_coverage("m05-0");
+    for node in nodes.extract_if(.., |name| name.starts_with("m05")) {
+        cluster.processes.kill_node(node).unwrap();
+    }
+    for (min_responders, cohort_size, flagged_by) in [(5, 2, 6), (3, 1, 5)] {
+        let changes = format!("--min-responders {min_responders} --cohort-size {cohort_size}");
+        let hash = operators.sign_version(&changes, &[]);
+        operators.approve_manifest(&cluster.file.members[..5], &hash);
+        operators.publish_manifests(&cluster, &hash, &nodes);
+        wait_for_verdict(&cluster, |body| {
+            let sum = &body["identifiers"][0]["flagged_by"];
+            assert!(body["min_responders"] != 3 || sum != 6, "{body}");
+            body["min_responders"] == min_responders && sum == flagged_by
+        });
+    }
+}
