@@ -230,7 +230,7 @@ fn prepared_directory_runs_from_another_path_over_https() {
 }
 
 #[test]
-fn demo_shows_a_verdict_and_a_refusal_and_cleans_up() {
+fn demo_shows_a_covered_flag_and_a_refusal_and_cleans_up() {
     let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
     let output = build_command(&["demo"])
         .env("TMPDIR", &*directory)
@@ -242,12 +242,24 @@ fn demo_shows_a_verdict_and_a_refusal_and_cleans_up() {
         "{stdout}\n{}",
         String::from_utf8_lossy(&output.stderr)
     );
-    for expected in [
-        "known_fraud, flagged by 3 of 6 responders",
-        "known_fraud, flagged by 3 of 4 responders",
-        "not_enough_members",
-        "Between organizations: in 0 of",
-    ] {
+    let count_flagged_verdicts = |member_counts: &str| {
+        let lines = stdout
+            .lines()
+            .filter(|line| line.contains("known_fraud, flagged by 3,"));
+        lines.filter(|line| line.contains(member_counts)).count()
+    };
+    // The first answer and its retry; then without a reporter, and without an aggregator too.
+    assert_eq!(
+        count_flagged_verdicts("6 of 6 members counted, 6 live"),
+        2,
+        "{stdout}"
+    );
+    assert_eq!(
+        count_flagged_verdicts("6 of 6 members counted"),
+        4,
+        "{stdout}"
+    );
+    for expected in ["not_enough_members", "Between organizations: in 0 of"] {
         assert!(
             stdout.contains(expected),
             "{expected:?} is not in:\n{stdout}"

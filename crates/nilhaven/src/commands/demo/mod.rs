@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use nilhaven_client::api::{
-    Category, Identifier, IdentifierType, QueryRequest, QueryResponse, ReportRequest,
+    Category, Coverage, Identifier, IdentifierType, QueryRequest, QueryResponse, ReportRequest,
     VerdictResponse,
 };
 use nilhaven_client::{Client, ClientConfig, NodeClient, create_query_id};
@@ -16,6 +16,11 @@ use tokio::signal::unix::{SignalKind, signal};
 const MEMBER_COUNT: u16 = 6;
 const MIN_RESPONDERS: u16 = 4;
 const QUERIER: usize = 0;
+/// The reporting member whose nodes are all killed.
+const ABSENT_REPORTER: usize = REPORTS[2].0;
+/// The querier is a holder, and its answer counts only if another holder of its kind confirms it.
+const MIN_HOLDERS_PER_KIND: u8 = 2;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const READY_TIMEOUT: Duration = Duration::from_secs(45);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -93,14 +98,14 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     let gateway = NodeClient::new(&querier.nodes[0].url, &querier.api_token)?;
 
     println!("\n3. {} asks about two payees", querier.id);
-    let is_complete = |verdict: &VerdictResponse| verdict.responders == MEMBER_COUNT;
+    let are_all_live = |verdict: &VerdictResponse| verdict.responders == MEMBER_COUNT;
     query_until(&gateway, UNREPORTED_IBAN, |response| {
-        get_verdict(response).is_some_and(is_complete)
+        get_verdict(response).is_some_and(are_all_live)
     })
     .await?;
     let (request, response) = query_until(&gateway, MULE_IBAN, |response| {
         get_verdict(response).is_some_and(|verdict| {
-            is_complete(verdict)
+            are_all_live(verdict)
                 && verdict.identifiers[0]
                     .get_result()
                     .map_or(0, |result| result.flagged_by) as usize
@@ -117,27 +122,44 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     )
     .await?;
 
-    println!("\n5. Kill aggregator a0 and all nodes of m05");
+    let first_sums = get_verdict(&response).map(|verdict| &verdict.identifiers);
+    let has_same_sums = |response: &QueryResponse| {
+        let complete = get_verdict(response).filter(|verdict| verdict.is_complete);
+        complete.map(|verdict| &verdict.identifiers) == first_sums
+    };
+    let reporter = &file.members[ABSENT_REPORTER];
     println!(
-        "   m04 is left out with m05, so that subtracting two sums cannot isolate one member."
+        "\n5. Kill all nodes of {}, one of the three that reported the account",
+        reporter.id
     );
-    cluster.kill_node("a0")?;
-    kill_member(cluster, 5)?;
-    query_until(&gateway, MULE_IBAN, |response| {
-        get_verdict(response).is_some()
-    })
+    let coverage = wait_until_covered(&NodeClient::new(
+        &reporter.nodes[0].url,
+        &reporter.api_token,
+    )?)
     .await?;
+    println!(
+        "   {} is covered: {} members hold its encrypted tables and {} hold the keys. Either alone is\n   \
+         random data. Together they answer for it, so its flag still counts.",
+        reporter.id, coverage.table_holders, coverage.key_holders
+    );
+    kill_member(cluster, ABSENT_REPORTER)?;
+    query_until(&gateway, MULE_IBAN, has_same_sums).await?;
 
-    println!("\n6. Kill all nodes of m03 too");
-    println!("   Fewer than {MIN_RESPONDERS} members count now, so no sum is opened.");
-    kill_member(cluster, 3)?;
+    println!("\n6. Kill aggregator a0 too");
+    cluster.kill_node("a0")?;
+    query_until(&gateway, MULE_IBAN, has_same_sums).await?;
+
+    println!("\n7. Kill all nodes of m04 and m05 too");
+    println!("   Fewer than {MIN_RESPONDERS} members are live now, so no sum is opened.");
+    kill_member(cluster, 4)?;
+    kill_member(cluster, 5)?;
     query_until(&gateway, MULE_IBAN, |response| {
         response.is_final() && get_verdict(response).is_none()
     })
     .await?;
 
     println!(
-        "\n7. Retry the query ID of step 3 at another node of {}",
+        "\n8. Retry the query ID of step 3 at another node of {}",
         querier.id
     );
     let other_nodes = querier.nodes[1..].iter().map(|node| node.url.clone());
@@ -151,7 +173,7 @@ async fn run_steps(cluster: &LocalCluster) -> anyhow::Result<()> {
     );
     println!("   This is the stored answer: a query ID is opened only once.");
 
-    println!("\n8. Search every decrypted frame for the account number {MULE_ACCOUNT_NUMBER}");
+    println!("\n9. Search every decrypted frame for the account number {MULE_ACCOUNT_NUMBER}");
     views::print_plaintext_search(&file, MULE_ACCOUNT_NUMBER)
 }
 
@@ -179,6 +201,23 @@ async fn report_mule(file: &ClusterFile) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+async fn wait_until_covered(node: &NodeClient) -> anyhow::Result<Coverage> {
+    let deadline = Instant::now() + READY_TIMEOUT;
+    loop {
+        let status = node.get_status().await?.node;
+        let coverage = status.coverage.context("the status has no coverage")?;
+        if coverage.table_holders.min(coverage.key_holders) >= MIN_HOLDERS_PER_KIND {
+            return Ok(coverage);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{} reports {coverage:?} after {READY_TIMEOUT:?}",
+            status.name
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn kill_member(cluster: &LocalCluster, member_index: usize) -> anyhow::Result<()> {
@@ -220,7 +259,7 @@ async fn query_until(
             "unexpected answer after {attempt} attempts: {description}"
         );
         attempt += 1;
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -238,13 +277,15 @@ fn describe_response(response: &QueryResponse) -> String {
                 .get_result()
                 .expect("the query has no skip_invalid");
             format!(
-                "{}, flagged by {} of {} responders, score sum {}",
+                "{}, flagged by {}, score sum {}; {} of {} members counted, {} live",
                 serde_json::json!(verdict.verdict)
                     .as_str()
                     .unwrap_or_default(),
                 result.flagged_by,
-                verdict.responders,
-                result.score_sum
+                result.score_sum,
+                verdict.members_counted,
+                verdict.member_count,
+                verdict.responders
             )
         }
         QueryResponse::NotEnoughMembers(refusal) => {
