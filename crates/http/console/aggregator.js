@@ -6,6 +6,8 @@ import { createElement, formatDuration, formatNumber, setChildren, sumValues } f
 const samples = [];
 let previous = null;
 
+const countAnswering = (status) => status.members.filter((member) => member.answering).length;
+
 /** Appends to `samples`, with empty entries for the seconds in which no poll succeeded. */
 function recordSample(status) {
   const current = {
@@ -23,18 +25,19 @@ function recordSample(status) {
   samples.push({
     queryRate: computeRate("queryCount", 1),
     cpuPercent: computeRate("cpuUs", 1e4),
-    answering: status.members.filter((member) => member.answering).length,
+    answering: countAnswering(status),
   });
   samples.splice(0, samples.length - SAMPLE_COUNT);
   previous = current;
 }
 
 function createMemberTile(member, isCohortWhole) {
-  let [tone, state] = ["success", "answering"];
-  if (!member.answering) {
-    [tone, state] = ["danger", `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`];
+  const absence = `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`;
+  let [tone, state] = member.answering ? ["success", "answering"] : ["blue", `${absence}, covered`];
+  if (!member.answering && !member.covered) {
+    [tone, state] = ["danger", `${absence}, not covered`];
   } else if (!isCohortWhole) {
-    [tone, state] = ["warning", "not counted"];
+    [tone, state] = ["warning", `${state}, not counted`];
   }
   return createElement(
     "div",
@@ -46,10 +49,17 @@ function createMemberTile(member, isCohortWhole) {
   );
 }
 
+export function assessAggregatorService(status) {
+  const count = countAnswering(status);
+  if (count >= status.min_responders) return { tone: "success", label: "ready" };
+  const fault = `${count} of ${status.member_count} members answer this node, and a verdict needs ${status.min_responders}`;
+  return { tone: "danger", label: "too few members", fault };
+}
+
 export function renderAggregatorView(status) {
   recordSample(status);
   const cohorts = [...Map.groupBy(status.members, (member) => member.cohort).values()];
-  const isWhole = (cohort) => cohort.every((member) => member.answering);
+  const isWhole = (cohort) => cohort.every((member) => member.answering || member.covered);
   const countedMembers = cohorts.filter(isWhole).flat().length;
   const getValues = (name) => samples.map((sample) => sample[name] ?? null);
   const latest = samples.at(-1);
@@ -67,7 +77,7 @@ export function renderAggregatorView(status) {
       title: "Members answering",
       value: formatNumber(latest.answering),
       unit: `of ${status.member_count}`,
-      note: `${countedMembers} in whole cohorts; a verdict needs ${status.min_responders}`,
+      note: `${countedMembers} counted, with standby; a verdict needs ${status.min_responders} answering`,
       series: [{ tone: "success", values: getValues("answering") }],
       threshold: status.min_responders,
     },

@@ -15,9 +15,26 @@ export function createBadge(tone, text) {
   return createElement("span", `badge ${tone}`, text);
 }
 
+export function createButton(text, handleClick) {
+  const button = createElement("button", "", text);
+  button.type = "button";
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+export function createOptions(names) {
+  return names.map((name) => new Option(formatName(name), name));
+}
+
+/** Each cell has its heading in `data-label`, for layouts that hide the heading row. */
 export function createTable(headings, rows) {
+  const createCell = (tag, content, index) => {
+    const cell = createElement(tag, "", content);
+    cell.dataset.label = headings[index];
+    return cell;
+  };
   const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+    createElement("tr", "", ...cells.map((content, index) => createCell(tag, content, index)));
   return createElement(
     "table",
     "",
@@ -38,9 +55,18 @@ export function formatDuration(seconds) {
   return `${Math.floor(seconds / 86400)} days`;
 }
 
-/** Turns an API name such as `known_fraud` into `known fraud`. */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Formats an RFC 3339 string or Unix milliseconds in the browser's time zone. */
+export function formatTime(time) {
+  return new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+}
+
+/** Turns API names such as `known_fraud` and `uk_account` into `known fraud` and `UK account`. */
 export function formatName(name) {
-  return name.replaceAll("_", " ");
+  return name.replaceAll("_", " ").replace(/\b(iban|id|ip|uk|us)\b/, (acronym) => acronym.toUpperCase());
 }
 
 export function sumValues(values) {

@@ -1,12 +1,15 @@
 // Signs in, polls the node's status, and renders the parts that both node types share.
 
-import { renderAggregatorView } from "./aggregator.js";
+import { assessAggregatorService, renderAggregatorView } from "./aggregator.js";
+import { loadCurrencies } from "./amount.js";
 import { callApi, clearToken, getToken, setToken } from "./api.js";
 import { createBadge, createElement, createTable, formatDuration, formatNumber, setChildren } from "./dom.js";
-import { initializeForms } from "./forms.js";
-import { renderMemberView } from "./member.js";
+import { assessMemberService, renderMemberView } from "./member.js";
+import { initializeQueryForm } from "./query.js";
+import { initializeReportForms } from "./reports.js";
 
 const POLL_INTERVAL_MS = 1000;
+const POLL_TIMEOUT_MS = 3000;
 const signInForm = document.getElementById("sign-in");
 
 const formatMebibytes = (bytes) => `${formatNumber(bytes / 2 ** 20, 1)} MiB`;
@@ -14,6 +17,7 @@ const formatMebibytes = (bytes) => `${formatNumber(bytes / 2 ** 20, 1)} MiB`;
 function createLinkBadge(link) {
   if (!link.connected) return createBadge("danger", "disconnected");
   if (link.key_share_verified === false) return createBadge("danger", "wrong key share");
+  if (link.round_trip_ms === null) return createBadge("danger", "not responding");
   return link.voting ? createBadge("success", "voting") : createBadge("warning", "recovering");
 }
 
@@ -45,12 +49,13 @@ function listFacts(status) {
   ];
 }
 
-function renderNode(status) {
+/** `service` says whether verdicts are available, which a ready node does not imply. */
+function renderNode(status, service) {
   document.title = `${status.name} · Nilhaven`;
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
-  setChildren("readiness", status.ready ? createBadge("success", "ready") : createBadge("danger", "not ready"));
-  const faults = listFaults(status);
+  setChildren("readiness", status.ready ? createBadge(service.tone, service.label) : createBadge("danger", "not ready"));
+  const faults = listFaults(status).concat(service.fault ?? []);
   setChildren("banner", ...(faults.length ? [faults.join("; ")] : []));
   const rows = status.aggregators.map((link) => [
     link.name,
@@ -70,32 +75,54 @@ function signOut() {
   location.reload();
 }
 
+async function renderStatus() {
+  const status = await callApi("GET", "/v1/status", { timeoutMs: POLL_TIMEOUT_MS });
+  if (status.role === "member") {
+    const traffic = await callApi("GET", "/v1/traffic", { timeoutMs: POLL_TIMEOUT_MS });
+    renderNode(status, assessMemberService(status, traffic));
+    renderMemberView(status, traffic);
+  } else {
+    renderNode(status, assessAggregatorService(status));
+    renderAggregatorView(status);
+  }
+}
+
 async function pollStatus() {
   try {
-    const status = await callApi("/v1/status");
-    renderNode(status);
-    await (status.role === "member" ? renderMemberView : renderAggregatorView)(status);
+    await renderStatus();
+    document.body.classList.remove("stale");
   } catch (error) {
-    if (error.problem?.code === "unauthorized") return signOut();
+    // After the reload, the sign-in form says that the token was rejected.
+    if (error.code === "unauthorized") return location.reload();
+    document.body.classList.add("stale");
     setChildren("readiness", createBadge("danger", "unreachable"));
-    setChildren("banner", `The node does not respond (${error.message}). The figures below are stale.`);
+    setChildren("banner", `${error.message} The figures below are stale.`);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+/** Takes the forms' choices and limits from the node's OpenAPI document. */
+async function initializeForms() {
+  const [{ components }] = await Promise.all([callApi("GET", "/openapi.json"), loadCurrencies()]);
+  initializeQueryForm(components.schemas);
+  initializeReportForms(components.schemas);
 }
 
 async function openConsole() {
   signInForm.inert = true;
   try {
-    const { role } = await callApi("/v1/status");
+    const { role } = await callApi("GET", "/v1/status");
     if (role === "member") await initializeForms();
     for (const element of document.querySelectorAll("[data-role]")) {
       if (element.dataset.role !== role) element.remove();
     }
   } catch (error) {
     clearToken();
-    const isWrongToken = error.problem?.code === "unauthorized";
-    setChildren("sign-in-error", isWrongToken ? "This is not the node's API token." : error.message);
+    const isRejected = error.code === "unauthorized";
+    setChildren("sign-in-error", isRejected ? "This token is revoked, or not valid at this node." : error.message);
     signInForm.hidden = signInForm.inert = false;
+    signInForm.elements.token.focus();
+    signInForm.elements.token.select();
     return;
   }
   signInForm.remove();
@@ -110,5 +137,9 @@ signInForm.addEventListener("submit", (event) => {
 });
 document.getElementById("sign-out").addEventListener("click", signOut);
 
-if (getToken()) openConsole();
-else signInForm.hidden = false;
+if (getToken()) {
+  openConsole();
+} else {
+  signInForm.hidden = false;
+  signInForm.elements.token.focus();
+}

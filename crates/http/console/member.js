@@ -1,20 +1,39 @@
 // The charts of a member node. They show this node's own queries and no other member.
 
-import { callApi } from "./api.js";
 import { createChart } from "./chart.js";
+import { renderCoverage } from "./coverage.js";
 import { formatName, formatNumber, setChildren, sumValues } from "./dom.js";
+import { describeRefusal } from "./query.js";
 
 const DEADLINE_MS = 200;
 /** The node reports all latencies from this value on as this value. */
 const MAX_LATENCY_MS = 255;
 const RATE_AVERAGE_S = 5;
+/** An older verdict is no evidence that the consortium still answers. */
+const VERDICT_MAX_AGE_S = 10;
 
 const formatLatency = (ms) => formatNumber(ms) + (ms >= MAX_LATENCY_MS ? "+" : "");
 const countRefusals = (sample) => sumValues(Object.values(sample.refusals));
 const countQueries = (sample) => sample.verdicts + countRefusals(sample);
 
-export async function renderMemberView(status) {
-  const { seconds, total } = await callApi("/v1/traffic");
+/** Returns the sample of the last second with a query, if there is one. */
+const findLatestSample = (seconds) => seconds.findLast((sample) => countQueries(sample) > 0);
+
+/** A member node knows of other members only through the outcomes of its own queries. */
+export function assessMemberService(status, { seconds }) {
+  const latest = findLatestSample(seconds);
+  if (latest && countRefusals(latest) >= latest.verdicts) {
+    const causes = Object.keys(latest.refusals).map((cause) => describeRefusal(cause, status.min_responders));
+    const ageS = seconds.length - seconds.lastIndexOf(latest);
+    return { tone: "danger", label: "queries refused", fault: `queries were refused ${ageS} s ago: ${causes.join(", and ")}` };
+  }
+  if (!findLatestSample(seconds.slice(-VERDICT_MAX_AGE_S))) return { tone: "neutral", label: "ready, no recent queries" };
+  return { tone: "success", label: "ready" };
+}
+
+export function renderMemberView(status, { seconds, total }) {
+  renderCoverage(status);
+  const responderCount = findLatestSample(seconds.slice(-VERDICT_MAX_AGE_S))?.mean_responders;
   const rates = seconds.map(countQueries);
   const recentRates = rates.slice(-RATE_AVERAGE_S);
   const causes = Object.entries(total.refusals).map(
@@ -44,9 +63,9 @@ export async function renderMemberView(status) {
     {
       id: "responders",
       title: "Responders",
-      value: formatNumber(total.mean_responders, 1),
+      value: formatNumber(responderCount, 1),
       unit: `of ${status.member_count} members`,
-      note: `A verdict needs ${status.min_responders}`,
+      note: `${responderCount ? "In the latest verdicts" : "No current verdict"}; a verdict needs ${status.min_responders}`,
       series: [{ tone: "success", values: seconds.map((sample) => sample.mean_responders) }],
       threshold: status.min_responders,
     },

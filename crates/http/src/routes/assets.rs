@@ -3,7 +3,10 @@
 //! They need no token, because they hold no data: the console reads all of it from the `/v1`
 //! routes, with the token that its user enters.
 
+use std::collections::BTreeMap;
+
 use hyper::header::{self, HeaderValue};
+use iso_currency::Currency;
 use nilhaven_api::NodeRole;
 
 use crate::openapi::build_document;
@@ -33,18 +36,34 @@ const CONSOLE_FILES: &[(&str, &str, &str)] = &[
     embed_file!("style.css", "text/css; charset=utf-8"),
     embed_file!("icon.svg", "image/svg+xml"),
     embed_file!("aggregator.js", JAVASCRIPT),
+    embed_file!("amount.js", JAVASCRIPT),
     embed_file!("api.js", JAVASCRIPT),
     embed_file!("chart.js", JAVASCRIPT),
+    embed_file!("coverage.js", JAVASCRIPT),
     embed_file!("dom.js", JAVASCRIPT),
     embed_file!("forms.js", JAVASCRIPT),
+    embed_file!("identifiers.js", JAVASCRIPT),
     embed_file!("main.js", JAVASCRIPT),
     embed_file!("member.js", JAVASCRIPT),
+    embed_file!("query.js", JAVASCRIPT),
+    embed_file!("reports.js", JAVASCRIPT),
 ];
+
+/// Returns the number of decimal places of each ISO 4217 currency, by its alphabetic code.
+fn list_currency_exponents() -> BTreeMap<&'static str, u16> {
+    (0..1000)
+        .filter_map(Currency::from_numeric)
+        .filter_map(|currency| Some((currency.code(), currency.exponent()?)))
+        .collect()
+}
 
 /// Returns the response for `path`, if it names a file.
 pub(super) fn create_asset_response(path: &str, role: NodeRole) -> Option<Response> {
     let path = match path {
         "/openapi.json" => return Some(create_json_response(&build_document(role))),
+        "/console/currencies.json" => {
+            return Some(create_json_response(&list_currency_exponents()));
+        }
         "/" | "/console" | "/console/" => "/console/index.html",
         path => path,
     };

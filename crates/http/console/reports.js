@@ -1,0 +1,144 @@
+// The forms that save, find and retract the member's own reports.
+
+import { formatAmount, parseAmount } from "./amount.js";
+import { FieldError, callApi } from "./api.js";
+import { createBadge, createButton, createElement, createOptions, setChildren } from "./dom.js";
+import { formatCount, formatName, formatTime } from "./dom.js";
+import { clearResult, initializeForm, runRequest } from "./forms.js";
+import { createIdentifierText, initializeIdentifiers, normalizeIdentifiers, readIdentifiers } from "./identifiers.js";
+
+const SEARCH_PAGE_SIZE = 20;
+const reportForm = document.getElementById("report-form");
+const searchForm = document.getElementById("search-form");
+const retractionDialog = document.getElementById("retraction-dialog");
+
+/** The default `confirmed_at` by report ID. A retry must repeat it, or it would be a conflict. */
+const submissionTimes = new Map();
+
+const getReportPath = (reportId) => `/v1/reports/${encodeURIComponent(reportId)}`;
+
+function createOutcome(tone, label, reportId, text) {
+  const description = createElement("span", "", createElement("code", "", reportId), ` ${text}`);
+  return createElement("p", "outcome", createBadge(tone, label), description);
+}
+
+function createReportDetails(report) {
+  const facts = [
+    formatName(report.category),
+    `confirmed ${formatTime(report.confirmed_at)}`,
+    report.expires_at && `expires ${formatTime(report.expires_at)}`,
+    report.currency && `loss ${formatAmount(report)}`,
+  ];
+  const summary = createElement("p", "note", facts.filter(Boolean).join(" · "));
+  return createElement("div", "", ...report.identifiers.map(createIdentifierText), summary);
+}
+
+function parseReportId(input) {
+  const reportId = input.value.trim();
+  if (!reportId) throw new FieldError(input.name, "must not be blank");
+  return reportId;
+}
+
+async function submitReport(form) {
+  const fields = form.elements;
+  const reportId = parseReportId(fields.report_id);
+  const amount = parseAmount(fields.amount.value, fields.currency.value);
+  const identifiers = readIdentifiers(form);
+  const normalized = await normalizeIdentifiers(identifiers);
+  const submissionTime = submissionTimes.get(reportId) ?? Date.now();
+  if (!normalized.includes(null)) submissionTimes.set(reportId, submissionTime);
+  const report = {
+    report_id: reportId,
+    identifiers,
+    category: fields.category.value,
+    confirmed_at: new Date(fields.confirmed_at.value || submissionTime).toISOString(),
+    ...amount,
+  };
+  const { outcome } = await callApi("POST", "/v1/reports", { body: report });
+  if (outcome === "retracted") {
+    throw new FieldError("report_id", "this ID was retracted, so the report is not saved; use a new ID");
+  }
+  form.reset();
+  return [
+    createOutcome("success", outcome === "created" ? "Saved" : "Already saved", reportId, "counts in verdicts within 5 seconds."),
+    createReportDetails({ ...report, identifiers: identifiers.map((typed, index) => normalized[index] ?? typed) }),
+  ];
+}
+
+function confirmRetraction(report) {
+  setChildren("retraction-id", report.report_id);
+  setChildren("retraction-details", createReportDetails(report));
+  retractionDialog.returnValue = "";
+  retractionDialog.showModal();
+  return new Promise((resolve) => {
+    retractionDialog.addEventListener("close", () => resolve(retractionDialog.returnValue === "retract"), { once: true });
+  });
+}
+
+/** Retracts `report` after a confirmation, and then shows the rest of `page`. */
+async function retractReport(report, page) {
+  if (!(await confirmRetraction(report))) return;
+  // The other form may still say that this report counts.
+  if (reportForm.querySelector(".outcome code")?.textContent === report.report_id) clearResult(reportForm);
+  await runRequest(searchForm, "Retracting…", async () => {
+    await callApi("DELETE", getReportPath(report.report_id));
+    return [
+      createOutcome("neutral", "Retracted", report.report_id, "is erased, and stops counting within 5 seconds."),
+      ...createReportList({ ...page, reports: page.reports.filter((other) => other !== report) }),
+    ];
+  });
+}
+
+function createReportList(page) {
+  const entries = page.reports.map((report) => {
+    const heading = createElement(
+      "div",
+      "actions",
+      createElement("code", "", report.report_id),
+      createBadge(report.state === "live" ? "blue" : "neutral", report.state),
+      createButton("Retract…", () => retractReport(report, page)),
+    );
+    return createElement("article", "report", heading, createReportDetails(report));
+  });
+  const showMore = () => runRequest(searchForm, "Searching…", () => searchByIdentifier(page));
+  return page.next_after ? [...entries, createButton("Show more", showMore)] : entries;
+}
+
+async function searchByIdentifier(previousPage = { reports: [] }) {
+  const body = { identifier: readIdentifiers(searchForm)[0], after: previousPage.next_after, limit: SEARCH_PAGE_SIZE };
+  const page = await callApi("POST", "/v1/report-searches", { body });
+  page.reports.unshift(...previousPage.reports);
+  const count = `${page.next_after ? "more than " : ""}${formatCount(page.reports.length, "report")}`;
+  return [createElement("p", "", `Your organization has ${count} on this identifier.`), ...createReportList(page)];
+}
+
+async function searchById(reportId) {
+  try {
+    return createReportList({ reports: [await callApi("GET", getReportPath(reportId))] });
+  } catch (error) {
+    if (error.code === "report_retracted") {
+      return [createOutcome("neutral", "Retracted", reportId, "was retracted, and its content is erased.")];
+    }
+    if (error.code === "report_not_found") {
+      return [createOutcome("neutral", "Not found", reportId, "is not one of your organization's report IDs.")];
+    }
+    throw error;
+  }
+}
+
+function submitSearch({ elements }) {
+  return elements.type.value === "report_id" ? searchById(parseReportId(elements.value)) : searchByIdentifier();
+}
+
+export function initializeReportForms(schemas) {
+  const types = schemas.Identifier.properties.type.enum;
+  const { category, identifiers } = schemas.ReportRequest.properties;
+  reportForm.elements.category.append(...createOptions(category.enum));
+  initializeIdentifiers(reportForm, types, identifiers.maxItems);
+  initializeForm(reportForm, "Saving…", submitReport);
+  initializeIdentifiers(searchForm, ["report_id", ...types]);
+  initializeForm(searchForm, "Searching…", submitSearch);
+  for (const button of retractionDialog.querySelectorAll("button")) {
+    button.addEventListener("click", () => retractionDialog.close(button.value));
+  }
+}
