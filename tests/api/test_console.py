@@ -2,6 +2,8 @@
 
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from cluster import pause_nodes, wait_until
@@ -27,8 +29,8 @@ def page(browser):
     page = browser.new_page()
 
     def record_error(entry):
-        # Chromium also logs each 4xx or 503 response, which some tests cause on purpose.
-        if entry.type == "error" and not re.search(r"status of (4\d\d|503)", entry.text):
+        # Chromium also logs the failed requests that some tests cause on purpose.
+        if entry.type == "error" and not re.search(r"status of (4\d\d|503)|net::ERR_", entry.text):
             errors.append(entry.text)
 
     page.on("pageerror", lambda error: errors.append(error.message))
@@ -55,15 +57,35 @@ def submit_until(form, expected_text):
     def submit_form():
         form.locator(".primary").click()
         expect(form.locator(".result")).not_to_be_empty()
-        return re.search(expected_text, form.locator(".result").inner_text())
+        expect(form.locator(".primary")).to_be_enabled()
+        return re.search(expected_text, form.locator(".result").inner_text(), re.DOTALL)
 
     wait_until(submit_form)
+
+
+def save_report(node, report_id, email):
+    report = {
+        "report_id": report_id,
+        "identifiers": [{"type": "email", "value": email}],
+        "category": "mule_account",
+        "confirmed_at": datetime.now(UTC).isoformat(),
+    }
+    wait_until(lambda: node.send_request("POST", "/v1/reports", report).ok)
+
+
+def wait_until_covered(node):
+    def is_covered():
+        coverage = node.send_request("GET", "/v1/status").json()["coverage"]
+        return min(coverage["table_holders"], coverage["key_holders"]) >= 2
+
+    wait_until(is_covered)
 
 
 def test_console_needs_this_members_token(cluster, page):
     node = cluster.members[0][0]
     sign_in(page, node, token=cluster.members[1][0].token)
-    expect(page.get_by_role("alert")).to_have_text("This is not the node's API token.")
+    expect(page.get_by_role("alert")).to_contain_text("not valid at this node")
+    expect(page.get_by_label("API token")).to_be_focused()
     assert node.name not in page.content()
 
     sign_in(page, node)
@@ -81,11 +103,11 @@ def test_report_at_one_member_shows_in_a_query_at_another(cluster, page):
     sign_in(page, cluster.members[1][0])
     form = page.locator("#report-form")
     fill_identifier(form, "iban", "GB82 WEST 1234 5698 7654 32")
-    form.get_by_label("Report ID").fill("case-1")
-    form.get_by_label("Loss, minor units").fill("125000")
-    form.get_by_label("Currency").fill("GBP")
-    submit_until(form, "Saved|Already saved")
-    submit_until(form, "Already saved")
+    form.get_by_label("Report ID").fill(" case-1 ")
+    form.get_by_label("Loss").fill("1250")
+    form.get_by_label("Currency").fill("gbp")
+    submit_until(form, r"(Saved|Already saved).*loss 1,250\.00 GBP")
+    expect(form.get_by_label("Report ID")).to_have_value("")
     saved = cluster.members[1][1].send_request("GET", "/v1/reports/case-1").json()
     assert (saved["amount_minor"], saved["category"]) == (125000, "mule_account")
 
@@ -95,9 +117,9 @@ def test_report_at_one_member_shows_in_a_query_at_another(cluster, page):
     form.get_by_role("button", name="Add identifier").click()
     fill_identifier(form, "phone", "020 7946 0958", index=1)
     form.get_by_label("Country").nth(1).fill("GB")
-    submit_until(form, r"98765432\s+(suspicious|known fraud)\s+1\s")
+    submit_until(form, r"98765432\s+(suspicious|known fraud)\s+1 member\s")
     expect(form.locator("tbody tr").nth(1).locator("td")).to_have_text(
-        ["020 7946 0958", "clear", "0", "0"]
+        ["phone +442079460958", re.compile("^clear"), "0 members", "0"]
     )
 
     expect(page.locator("#rate .note")).to_have_text(re.compile(r"^[1-9]\d* at this node"))
@@ -109,9 +131,159 @@ def test_invalid_identifier_shows_the_cause_and_no_verdict(cluster, page):
     sign_in(page, cluster.members[0][0])
     form = page.locator("#query-form")
     fill_identifier(form, "card", "4111 1111 1111 1112")
-    submit_until(form, "Luhn")
+    submit_until(form, "^Identifier: .*Luhn")
+    expect(form.get_by_label("Identifier value")).to_be_focused()
     expect(form.get_by_label("Identifier value")).to_have_attribute("aria-invalid", "true")
     expect(form.locator(".badge")).to_have_count(0)
+
+
+def test_clear_that_omits_an_identifier_is_incomplete(cluster, page):
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-1")
+    form.get_by_role("button", name="Add identifier").click()
+    expect(form.get_by_label("Identifier type").nth(1)).to_be_focused()
+    fill_identifier(form, "phone", "020 7946 0958", index=1)
+    submit_until(form, "^clear, incomplete.*not checked.*Identifier 2: ")
+    expect(form.get_by_label("Country").nth(1)).to_be_focused()
+    form.get_by_role("button", name="Remove identifier").nth(1).click()
+    expect(form.locator(".result")).to_be_empty()
+
+
+def test_clear_that_omits_members_is_incomplete(cluster, page):
+    def omit_members(route):
+        counts = {"complete": False, "members_counted": 4, "responders": 4}
+        route.fulfill(json=route.fetch().json() | counts)
+
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-1")
+    submit_until(form, "All 6 members")
+    expect(form.locator(".success")).to_have_count(2)
+    page.route("**/v1/verdicts", omit_members)
+    submit_until(form, "^clear, incomplete.*Only 4 of 6 members")
+    expect(form.locator(".success")).to_have_count(0)
+
+
+def test_input_cannot_change_during_a_slow_request(cluster, page):
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-1")
+    with pause_nodes([cluster.members[0][0]]):
+        form.get_by_label("Identifier value").press("Enter")
+        expect(form.locator(".result")).to_have_text("Querying…")
+        expect(form.get_by_label("Identifier value")).to_be_disabled()
+    expect(form.get_by_label("Identifier value")).to_be_focused()
+    expect(form.locator(".outcome")).to_be_visible()
+    page.keyboard.type("2")
+    expect(form.locator(".result")).to_be_empty()
+
+
+def test_confirmation_time_is_the_first_submission_time(cluster, page):
+    def drop_response(route):
+        wait_until(lambda: route.fetch().ok)
+        route.abort()
+
+    node = cluster.members[1][0]
+    submission_time = datetime.now(UTC).replace(microsecond=0)
+    page.clock.set_fixed_time(submission_time - timedelta(hours=3))
+    sign_in(page, node)
+    form = page.locator("#report-form")
+    fill_identifier(form, "device", "d-2")
+    form.get_by_label("Report ID").fill("case-2")
+    page.clock.set_fixed_time(submission_time)
+    page.route("**/v1/reports", drop_response, times=1)
+    submit_until(form, "The node is unreachable. The outcome is unknown")
+    page.clock.set_fixed_time(submission_time + timedelta(minutes=5))
+    submit_until(form, "Already saved")
+    saved = node.send_request("GET", "/v1/reports/case-2").json()
+    assert datetime.fromisoformat(saved["confirmed_at"]) == submission_time
+
+
+@pytest.mark.parametrize(
+    ("invalid_amount", "amount", "currency", "expected_minor"),
+    [("1,250", "19.99", "EUR", 1999), ("5.5", "500", "JPY", 500), ("-1", "1.5", "IQD", 1500)],
+)
+def test_amount_is_in_major_units(cluster, page, invalid_amount, amount, currency, expected_minor):
+    node = cluster.members[1][0]
+    sign_in(page, node)
+    form = page.locator("#report-form")
+    fill_identifier(form, "device", "d-3")
+    form.get_by_label("Report ID").fill(currency)
+    form.get_by_label("Currency").fill(currency)
+    form.get_by_label("Loss").fill(invalid_amount)
+    submit_until(form, f"^Loss: expected {currency}")
+    form.get_by_label("Loss").fill(amount)
+    submit_until(form, "Saved|Already saved")
+    saved = node.send_request("GET", f"/v1/reports/{currency}").json()
+    assert saved["amount_minor"] == expected_minor
+
+
+def test_report_is_found_and_retracted_after_confirmation(cluster, page):
+    node = cluster.members[2][0]
+    save_report(node, "2027/7#a", "mule@mail.net")
+    sign_in(page, node)
+    form, dialog = page.locator("#search-form"), page.get_by_role("dialog")
+    fill_identifier(form, "email", "Mule@MAIL.net")
+    submit_until(form, "has 1 report on.*2027/7#a")
+    form.get_by_role("button", name="Retract").click()
+    expect(dialog).to_contain_text("mule@mail.net")
+    page.keyboard.press("Enter")
+    expect(dialog).to_be_hidden()
+
+    fill_identifier(form, "report_id", " 2027/7#a ")
+    submit_until(form, "live.*mule@mail.net")
+    form.get_by_role("button", name="Retract").click()
+    dialog.get_by_role("button", name="Retract report").click()
+    expect(form.locator(".result")).to_contain_text("is erased")
+    problem = node.send_request("GET", "/v1/reports/2027%2F7%23a").json()
+    assert problem["code"] == "report_retracted"
+    submit_until(form, "was retracted")
+    fill_identifier(form, "report_id", "unknown")
+    submit_until(form, "Not found")
+
+    form = page.locator("#report-form")
+    fill_identifier(form, "email", "mule@mail.net")
+    form.get_by_label("Report ID").fill("2027/7#a")
+    submit_until(form, "^Report ID: this ID was retracted")
+
+
+def test_search_shows_further_pages(cluster, page):
+    node = cluster.members[2][0]
+    with ThreadPoolExecutor(21) as executor:
+        list(executor.map(lambda index: save_report(node, f"r{index}", "ring@mail.net"), range(21)))
+    sign_in(page, node)
+    form = page.locator("#search-form")
+    fill_identifier(form, "email", "ring@mail.net")
+    submit_until(form, "more than 20 reports")
+    form.get_by_role("button", name="Show more").click()
+    expect(form.locator(".report")).to_have_count(21)
+    expect(form.get_by_role("button", name="Show more")).to_have_count(0)
+
+
+def test_missing_scope_and_revocation_are_explained(cluster, page):
+    node = cluster.members[0][0]
+    created = node.send_request("POST", "/v1/tokens", {"name": "payments", "scopes": ["query"]})
+    sign_in(page, node, token=created.json()["token"])
+    query_form, search_form = page.locator("#query-form"), page.locator("#search-form")
+    fill_identifier(query_form, "device", "d-1")
+    submit_until(query_form, "^clear")
+    fill_identifier(search_form, "device", "d-1")
+    submit_until(search_form, "^Not permitted: the token payments lacks the scope report")
+    assert node.send_request("DELETE", "/v1/tokens/payments").ok
+    expect(page.locator("#sign-in-error")).to_contain_text("revoked")
+
+
+def test_identifiers_are_readable_at_360_pixels(cluster, page):
+    page.set_viewport_size({"width": 360, "height": 740})
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "iban", "DE89 3704 0044 0532 0130 00")
+    form.get_by_role("button", name="Add identifier").click()
+    fill_identifier(form, "phone", "+44 20 7946 0958", index=1)
+    submit_until(form, "^clear")
+    assert form.get_by_label("Identifier value").nth(1).bounding_box()["width"] > 280
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
 
 
 def test_user_text_is_not_interpreted_as_markup(cluster, page):
@@ -125,13 +297,29 @@ def test_user_text_is_not_interpreted_as_markup(cluster, page):
     expect(page.locator("main img")).to_have_count(0)
 
 
+def test_covered_members_flag_survives_its_outage(cluster, page):
+    owner_nodes = cluster.members[3]
+    save_report(owner_nodes[0], "case-4", "covered@mail.net")
+    sign_in(page, owner_nodes[0])
+    expect(page.locator("#coverage")).to_contain_text("Safe for maintenance")
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "email", "covered@mail.net")
+    with pause_nodes(owner_nodes):
+        submit_until(form, r"All 6 members were checked, 1 of them by standby.*\s1 member\s")
+
+
 def test_member_sees_refusals_but_not_who_is_absent(cluster, page):
     node = cluster.members[0][1]
     sign_in(page, node)
     form = page.locator("#query-form")
     fill_identifier(form, "device", "d-17")
-    with pause_nodes(cluster.members[2] + cluster.members[4]):
-        submit_until(form, "no verdict.*too few responders")
+    submit_until(form, "^clear")
+    expect(page.locator("#readiness .success")).to_have_text("ready")
+    with pause_nodes(cluster.members[2] + cluster.members[4] + cluster.members[5]):
+        submit_until(form, "no verdict.*fewer than 4 members")
+        expect(page.locator("#readiness")).to_have_text("queries refused")
+        expect(page.locator("#responders .note")).to_contain_text("No current verdict")
         expect(page.locator("#refusals .note")).to_contain_text("too few responders")
         paths = ["/v1/status", "/v1/traffic", "/metrics"]
         texts = [
@@ -145,16 +333,38 @@ def test_aggregator_shows_member_health_and_no_forms(cluster, page):
     sign_in(page, cluster.aggregators[0])
     expect(page.locator(".member.success")).to_have_count(6)
     expect(page.locator("form")).to_have_count(0)
+    wait_until_covered(cluster.members[5][0])
     with pause_nodes(cluster.members[5]):
-        expect(page.locator(".member.danger")).to_have_text([re.compile("^m05absent")])
-        expect(page.locator(".member.warning")).to_have_text([re.compile("^m04not counted")])
+        expect(page.locator(".member.blue")).to_have_text(
+            [re.compile(r"^m05absent \d+ s, covered")]
+        )
+        expect(page.locator(".member.success")).to_have_count(5)
+    with pause_nodes([node for nodes in cluster.members[1:] for node in nodes]):
+        expect(page.locator("#readiness")).to_have_text("too few members")
+        expect(page.locator(".member.danger")).to_have_count(5)
+        expect(page.locator(".member.warning")).to_have_text([re.compile("^m00.*not counted")])
     expect(page.locator(".member.success")).to_have_count(6)
+
+
+def test_aggregator_outage_is_attributed_to_aggregators(cluster, page):
+    sign_in(page, cluster.members[0][2])
+    form = page.locator("#query-form")
+    fill_identifier(form, "device", "d-17")
+    with pause_nodes(cluster.aggregators[1:]):
+        submit_until(form, "no verdict.*no majority of the aggregators")
+        expect(form.locator(".result")).not_to_contain_text("members")
+        expect(page.locator("#readiness")).to_have_text("not ready")
+        expect(page.locator("#coverage")).to_contain_text(re.compile("Postpone.*aggregators"))
+        sign_in(page, cluster.aggregators[0])
+        expect(page.locator("#banner")).to_have_text("no quorum of voting aggregators is reachable")
+        expect(page.locator(".member.danger")).to_have_count(0)
 
 
 def test_unreachable_node_is_marked_as_stale(cluster, page):
     node = cluster.members[3][0]
     sign_in(page, node)
-    expect(page.locator("#readiness")).to_have_text("ready")
+    expect(page.locator("#readiness")).to_have_text("ready, no recent queries")
     with pause_nodes([node]):
         expect(page.locator("#banner")).to_contain_text("stale")
-    expect(page.locator("#readiness")).to_have_text("ready")
+        expect(page.locator("#coverage")).to_be_hidden()
+    expect(page.locator("#readiness")).to_have_text("ready, no recent queries")
