@@ -167,6 +167,9 @@ pub struct MemberHealth {
     pub connected_nodes: u8,
     /// Whether the coordinator expects the member to answer batches.
     pub answering: bool,
+    /// Whether the coordinator can get standby answers for the member.
+    #[serde(default)]
+    pub covered: bool,
     /// Duration of the ongoing absence, if `answering` is false.
     pub absent_for_ms: Option<u64>,
     /// Queries of the member that this aggregator has counted since it started.

@@ -1,15 +1,17 @@
 //! The operations and schemas for searching, erasure and API tokens.
 
 use nilhaven_api::ProblemCode::*;
-use nilhaven_api::limits::{MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_TOKEN_NAME_BYTES};
+use nilhaven_api::limits::{
+    MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_REPORT_IDENTIFIERS, MAX_TOKEN_NAME_BYTES,
+};
 use nilhaven_api::{Scope, TokenSecret};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
 use super::reference_schema;
 use super::schemas::{
-    allow_null, describe_array, describe_count, describe_enum, describe_object, describe_request,
-    describe_timestamp, describe_type,
+    allow_null, describe_array, describe_count, describe_enum, describe_nonempty_array,
+    describe_object, describe_request, describe_timestamp, describe_type,
 };
 
 pub(super) fn build_paths() -> Value {
@@ -21,6 +23,16 @@ pub(super) fn build_paths() -> Value {
     .with_body("ReportSearchRequest")
     .with_json(200, "One page, in ID order.", "ReportPage")
     .with_problems(&[InvalidIdentifier, NotReady]);
+    let normalize = Operation::new(
+        "normalizeIdentifiers",
+        "Show how the node reads identifiers",
+    )
+    .with_body("NormalizationRequest")
+    .with_json(
+        200,
+        "In request order; null for an invalid identifier.",
+        "NormalizationResponse",
+    );
     let purge = Operation::new("purgeReports", "Retract one page of expired reports")
         .with_scope(Scope::Admin)
         .with_body("PurgeRequest")
@@ -76,6 +88,7 @@ pub(super) fn build_paths() -> Value {
         .with_json(200, "Revoked, now or before.", "TokenInfo")
         .with_problems(&[TokenNotFound, TokenConflict, InvalidRequest, NotSaved]);
     json!({
+        "/v1/normalizations": {"post": normalize.build()},
         "/v1/report-searches": {"post": search.build()},
         "/v1/report-purges": {"post": purge.build()},
         "/v1/compactions": {"post": compact.build()},
@@ -101,6 +114,11 @@ pub(super) fn build_schemas() -> Value {
         },
         "limit": {"type": ["integer", "null"], "minimum": 1, "maximum": MAX_PAGE_REPORTS},
     });
+    let normalization =
+        json!({"identifiers": describe_nonempty_array("Identifier", MAX_REPORT_IDENTIFIERS)});
+    let normalized = json!({
+        "identifiers": {"type": "array", "items": {"oneOf": [reference_schema("Identifier"), {"type": "null"}]}},
+    });
     let purge = json!({
         "expired_before": describe_timestamp("Only reports with an earlier `expires_at` are purged."),
         "after": allow_null(describe_type("string", "The `next_after` of the previous response.")),
@@ -122,6 +140,8 @@ pub(super) fn build_schemas() -> Value {
     let token_request =
         json!({"name": name, "scopes": scopes, "token": allow_null(secret.clone())});
     json!({
+        "NormalizationRequest": describe_request(normalization, &[]),
+        "NormalizationResponse": describe_object(normalized, &[]),
         "ReportSearchRequest": describe_request(search, &["after", "limit"]),
         "PurgeRequest": describe_request(purge, &["after"]),
         "PurgeResponse": describe_object(purged, &[]),

@@ -47,7 +47,7 @@ pub(super) fn describe_array(item_schema: &str) -> Value {
     json!({"type": "array", "items": reference_schema(item_schema)})
 }
 
-fn describe_nonempty_array(item_schema: &str, max_items: usize) -> Value {
+pub(super) fn describe_nonempty_array(item_schema: &str, max_items: usize) -> Value {
     merge_objects([
         describe_array(item_schema),
         json!({"minItems": 1, "maxItems": max_items}),
@@ -323,6 +323,7 @@ fn build_status_schemas() -> Value {
         "cohort": describe_count("Index of the member's cohort."),
         "connected_nodes": describe_count("The member's nodes that are connected here."),
         "answering": describe_type("boolean", "Whether the member is expected to answer."),
+        "covered": describe_type("boolean", "Whether its holders can answer for the member."),
         "absent_for_ms": allow_null(describe_count("Duration of the ongoing absence.")),
         "query_count": describe_count("The member's queries that this node has counted."),
     });

@@ -8,6 +8,7 @@ use nilhaven_api::{NodeRole, Scope};
 
 use super::authorization::Access;
 use super::node::NodeRoutes;
+use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{Request, Router, erasure, manifest_approval, reject_method, rescoring, tokens};
@@ -68,6 +69,11 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .retract_report(caller, decode_report_id(segment)?)
                     .await
             }
+            (&Method::POST, "/v1/normalizations", _) => {
+                authorize(Access::Status).await?;
+                normalize_request(request.into_body()).await
+            }
+            (_, "/v1/normalizations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/report-searches", _) => {
                 let caller = authorize(Access::Read(Scope::Report)).await?;
                 self.reports

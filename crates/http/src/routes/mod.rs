@@ -7,6 +7,7 @@ mod erasure;
 mod manifest_approval;
 mod member;
 mod node;
+mod normalizations;
 mod reports;
 mod rescoring;
 mod tokens;

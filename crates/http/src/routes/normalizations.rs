@@ -26,7 +26,10 @@ pub(super) async fn normalize_request(body: RequestBody) -> Result<Response, Rej
     let identifiers = (request.identifiers.iter().enumerate())
         .map(|(index, identifier)| {
             let normalized = normalize_identifier(identifier, index, Rules::Current).ok()?;
-            Some(Identifier::new(normalized.identifier_type(), normalized.value()))
+            Some(Identifier::new(
+                normalized.identifier_type(),
+                normalized.value(),
+            ))
         })
         .collect();
     Ok(create_json_response(&NormalizationResponse { identifiers }))

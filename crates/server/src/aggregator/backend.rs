@@ -113,6 +113,7 @@ impl Node {
                     cohort: cohort_index as u16,
                     connected_nodes: health.linked_node_count as u8,
                     answering: health.response_time.is_some() && health.outage.is_none(),
+                    covered: health.is_coverable,
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
                     query_count: coordinator
                         .quotas

@@ -45,6 +45,8 @@ pub struct MemberHealth {
     pub response_time: Option<Micros>,
     /// How long the member has had no ready node, if that is longer than a link timeout.
     pub outage: Option<Micros>,
+    /// Whether the cover plan has a valid version of the member.
+    pub is_coverable: bool,
 }
 
 /// The part of an aggregator node that needs no disk.
@@ -206,6 +208,7 @@ impl Coordinator {
                 .get_response_time(member, now)
                 .filter(|_| self.responders.is_responsive(member, now)),
             outage: (absence > LINK_TIMEOUT).then_some(absence),
+            is_coverable: self.is_coverable(member, now),
         }
     }
 
