@@ -38,6 +38,23 @@ Text goes into the page only as text nodes, and the content security policy requ
 allowing no policy, so any later assignment to `innerHTML` throws. The token is sent as a header and not
 as a cookie, so there is no cross-site request forgery to defend against.
 
+## Console forms
+
+A browser trial found three ways to get a wrong result: "Confirmed at" kept the page's load time, a slow response appeared
+beside newer input, and losses had to be typed in minor units. None of the choices below was decided by speed.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| confirmation time | the time of each submission: a retry after a lost response becomes a 409 | the time of the first submission of that report ID |
+| late response | discarding it: the user never learns whether a write happened | disable the form during the request |
+| normalized values | a field in verdicts: it puts card numbers into callers' logs and lengthens the query path; normalizing in JavaScript: a second implementation | `POST /v1/normalizations` |
+| major units | `Intl.NumberFormat`: its digits come from CLDR, which has 0 for IQD where ISO 4217 has 3 | the node serves the table that `import` uses |
+| green "ready" in an outage | sending members the aggregators' count of reachable members: it tells every idle member when others go down | judge by the node's own latest queries, and show grey without any |
+
+Wrong guess: that only the refusal text blamed members for an outage of aggregators. With two of three aggregators paused, the
+third showed all six healthy members as absent, since members without a quorum stop offering to answer. An aggregator that is
+not ready now shows only whether members are connected.
+
 ## OpenAPI
 
 The document is built in code from the limits and enums that the server enforces. The first schemathesis

@@ -357,7 +357,7 @@ def test_aggregator_outage_is_attributed_to_aggregators(cluster, page):
         expect(page.locator("#coverage")).to_contain_text(re.compile("Postpone.*aggregators"))
         sign_in(page, cluster.aggregators[0])
         expect(page.locator("#banner")).to_have_text("no quorum of voting aggregators is reachable")
-        expect(page.locator(".member.danger")).to_have_count(0)
+        expect(page.locator(".member.neutral")).to_have_text([re.compile(r"^m0\dconnected")] * 6)
 
 
 def test_unreachable_node_is_marked_as_stale(cluster, page):

@@ -31,14 +31,18 @@ function recordSample(status) {
   previous = current;
 }
 
-function createMemberTile(member, isCohortWhole) {
+/** Returns the tone and the text of a member's tile. */
+function describeMember(member, isCohortWhole, isNodeReady) {
+  // Healthy members stop answering when the aggregators have no quorum.
+  if (!isNodeReady) return ["neutral", member.connected_nodes > 0 ? "connected" : "not connected"];
   const absence = `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`;
-  let [tone, state] = member.answering ? ["success", "answering"] : ["blue", `${absence}, covered`];
-  if (!member.answering && !member.covered) {
-    [tone, state] = ["danger", `${absence}, not covered`];
-  } else if (!isCohortWhole) {
-    [tone, state] = ["warning", `${state}, not counted`];
-  }
+  if (!member.answering && !member.covered) return ["danger", `${absence}, not covered`];
+  const [tone, state] = member.answering ? ["success", "answering"] : ["blue", `${absence}, covered`];
+  return isCohortWhole ? [tone, state] : ["warning", `${state}, not counted`];
+}
+
+function createMemberTile(member, isCohortWhole, isNodeReady) {
+  const [tone, state] = describeMember(member, isCohortWhole, isNodeReady);
   return createElement(
     "div",
     `member ${tone}`,
@@ -77,7 +81,9 @@ export function renderAggregatorView(status) {
       title: "Members answering",
       value: formatNumber(latest.answering),
       unit: `of ${status.member_count}`,
-      note: `${countedMembers} counted, with standby; a verdict needs ${status.min_responders} answering`,
+      note: status.ready
+        ? `A verdict needs ${status.min_responders}; ${countedMembers} are counted, including covered ones`
+        : "Not meaningful while this node is not ready",
       series: [{ tone: "success", values: getValues("answering") }],
       threshold: status.min_responders,
     },
@@ -92,6 +98,6 @@ export function renderAggregatorView(status) {
   ];
   setChildren("charts", ...charts.map(createChart));
   const createCohort = (cohort) =>
-    createElement("div", "cohort", ...cohort.map((each) => createMemberTile(each, isWhole(cohort))));
+    createElement("div", "cohort", ...cohort.map((each) => createMemberTile(each, isWhole(cohort), status.ready)));
   setChildren("cohorts", ...cohorts.map(createCohort));
 }

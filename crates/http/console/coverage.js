@@ -12,7 +12,8 @@ const UNCOVERED_REASONS = {
   publishing: "Its tables have not reached its holders yet.",
 };
 
-function describeCoverage({ covered, reason, table_holders: tableHolders, key_holders: keyHolders }) {
+function describeCoverage(status) {
+  const { covered, reason, table_holders: tableHolders, key_holders: keyHolders } = status.coverage;
   if (!covered) {
     const text = `Verdicts would omit your organization's reports if all of its nodes stopped. ${UNCOVERED_REASONS[reason]}`;
     return ["warning", "not covered", "Postpone maintenance.", text];
@@ -22,13 +23,16 @@ function describeCoverage({ covered, reason, table_holders: tableHolders, key_ho
     const text = `Only ${holders} can answer for your organization. Covering every query needs ${MIN_SAFE_HOLDERS} of each.`;
     return ["warning", "partly covered", "Postpone maintenance.", text];
   }
-  const text = `If all of your organization's nodes stop, ${holders} keep its reports in verdicts.`;
+  const requirement = `Verdicts need ${status.min_responders} running members`;
+  if (status.member_count <= status.min_responders) {
+    return ["warning", "covered", "Maintenance stops all verdicts.", `${requirement}, which is all of them.`];
+  }
+  const text = `If all your nodes stop, ${holders} keep your reports in verdicts. ${requirement}.`;
   return ["success", "covered", "Safe for maintenance.", text];
 }
 
 export function renderCoverage(status) {
-  const [tone, label, advice, text] = describeCoverage(status.coverage);
-  const condition = tone === "success" ? ` Verdicts still need ${status.min_responders} other members running.` : "";
-  const description = createElement("span", "", createElement("strong", "", advice), ` ${text}${condition}`);
+  const [tone, label, advice, text] = describeCoverage(status);
+  const description = createElement("span", "", createElement("strong", "", advice), ` ${text}`);
   setChildren("coverage", createBadge(tone, label), description);
 }

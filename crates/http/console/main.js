@@ -55,7 +55,7 @@ function renderNode(status, service) {
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
   setChildren("readiness", status.ready ? createBadge(service.tone, service.label) : createBadge("danger", "not ready"));
-  const faults = listFaults(status).concat(service.fault ?? []);
+  const faults = listFaults(status).concat((status.ready && service.fault) || []);
   setChildren("banner", ...(faults.length ? [faults.join("; ")] : []));
   const rows = status.aggregators.map((link) => [
     link.name,
