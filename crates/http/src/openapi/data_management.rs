@@ -4,7 +4,7 @@ use nilhaven_api::ProblemCode::*;
 use nilhaven_api::limits::{
     MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_REPORT_IDENTIFIERS, MAX_TOKEN_NAME_BYTES,
 };
-use nilhaven_api::{Scope, TokenSecret};
+use nilhaven_api::{IdentifierType, Scope, TokenSecret};
 use serde_json::{Value, json};
 
 use super::paths::Operation;
@@ -114,8 +114,12 @@ pub(super) fn build_schemas() -> Value {
         },
         "limit": {"type": ["integer", "null"], "minimum": 1, "maximum": MAX_PAGE_REPORTS},
     });
-    let normalization =
-        json!({"identifiers": describe_nonempty_array("Identifier", MAX_REPORT_IDENTIFIERS)});
+    let unchecked_identifier = json!({
+        "type": describe_enum(&IdentifierType::ALL),
+        "value": describe_type("string", "Any text."),
+        "country": allow_null(describe_type("string", "As in `Identifier`.")),
+    });
+    let normalization = json!({"identifiers": describe_nonempty_array("UncheckedIdentifier", MAX_REPORT_IDENTIFIERS)});
     let normalized = json!({
         "identifiers": {"type": "array", "items": {"oneOf": [reference_schema("Identifier"), {"type": "null"}]}},
     });
@@ -140,6 +144,7 @@ pub(super) fn build_schemas() -> Value {
     let token_request =
         json!({"name": name, "scopes": scopes, "token": allow_null(secret.clone())});
     json!({
+        "UncheckedIdentifier": describe_request(unchecked_identifier, &["country"]),
         "NormalizationRequest": describe_request(normalization, &[]),
         "NormalizationResponse": describe_object(normalized, &[]),
         "ReportSearchRequest": describe_request(search, &["after", "limit"]),
