@@ -29,6 +29,15 @@ pub struct ApprovalReceipt {
     pub version: Option<u32>,
 }
 
+/// Body of `PUT /v1/attestation`: the node holds the disk with which it last voted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attestation {
+    /// The start of the node that is attested, in JSON as 16 hexadecimal digits.
+    #[serde(with = "hex")]
+    pub incarnation: [u8; 8],
+}
+
 /// Body of `PUT /v1/injection`, which replaces all injected faults of a local cluster's node.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -16,7 +16,8 @@ mod status;
 mod token;
 
 pub use admin::{
-    ApprovalReceipt, Cover, DecisionRecord, Injection, ManifestApproval, ManifestReceipt,
+    ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
+    ManifestReceipt,
 };
 pub use coverage::{Coverage, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};

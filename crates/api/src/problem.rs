@@ -50,6 +50,7 @@ define_problem_codes! {
     QueryIdConflict = "query_id_conflict", 409, "The query ID was used with other identifiers";
     ReportIdConflict = "report_id_conflict", 409, "The report ID was used with other content";
     TokenConflict = "token_conflict", 409, "The change conflicts with the existing API tokens";
+    AttestationRefused = "attestation_refused", 409, "The node does not accept the attestation";
     QueryExpired = "query_expired", 410, "The query ID is older than the retention period";
     BodyTooLarge = "body_too_large", 413, "The body exceeds the size limit";
     UnsupportedEncoding = "unsupported_encoding", 415, "The body is compressed";

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nilhaven_api::{
-    ApprovalReceipt, DecisionRecord, Injection, ManifestApproval, ManifestReceipt, QueryRequest,
-    QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
+    ApprovalReceipt, Attestation, DecisionRecord, Injection, ManifestApproval, ManifestReceipt,
+    QueryRequest, QueryResponse, ReportReceipt, ReportRequest, Status, TrafficWindow,
 };
 use reqwest::{
     Method,
@@ -112,6 +112,12 @@ impl NodeClient {
         let mut request = Request::new(Method::PUT, "v1/manifest");
         request.body = Some(Bytes::copy_from_slice(manifest));
         self.fetch_json(request).await
+    }
+
+    /// `PUT /v1/attestation`.
+    pub async fn attest_disk(&self, attestation: Attestation) -> Result<Attestation, ClientError> {
+        let request = Request::new(Method::PUT, "v1/attestation");
+        self.fetch_json(request.with_json(&attestation)).await
     }
 
     /// `PUT /v1/injection`, on a node of a local cluster.

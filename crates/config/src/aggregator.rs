@@ -36,6 +36,9 @@ pub struct AggregatorConfig {
     pub listen: SocketAddr,
     /// The directory of everything that a lost disk loses.
     pub data_dir: PathBuf,
+    /// A memory-backed directory for attestation markers, instead of the default one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runtime_dir: Option<PathBuf>,
     /// The manifest chain. The node writes newer versions to it.
     #[serde(default = "get_default_manifest_dir")]
     pub manifest_dir: PathBuf,
@@ -73,6 +76,7 @@ impl AggregatorConfig {
             committee,
             listen,
             data_dir,
+            runtime_dir: None,
             manifest_dir: get_default_manifest_dir(),
             worker_threads: None,
             local_cluster: false,
@@ -93,6 +97,7 @@ impl AggregatorConfig {
             &mut config.keys.encryption_key,
             &mut config.keys.key_share,
         ];
+        config.runtime_dir = config.runtime_dir.map(|path| directory.join(path));
         resolve_paths(&directory, paths, &mut config.http, &mut config.injection);
         config.validate()?;
         Ok(config)

@@ -34,6 +34,9 @@ pub struct MemberConfig {
     pub node: u8,
     /// The directory of everything that a lost disk loses.
     pub data_dir: PathBuf,
+    /// A memory-backed directory for attestation markers, instead of the default one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runtime_dir: Option<PathBuf>,
     /// The manifest chain. The node writes newer versions to it.
     #[serde(default = "get_default_manifest_dir")]
     pub manifest_dir: PathBuf,
@@ -148,6 +151,7 @@ impl MemberConfig {
             member,
             node,
             data_dir,
+            runtime_dir: None,
             manifest_dir: get_default_manifest_dir(),
             worker_threads: get_default_worker_threads(),
             local_cluster: false,
@@ -170,6 +174,7 @@ impl MemberConfig {
             &mut config.keys.encryption_key,
             &mut config.keys.fingerprint_key,
         ];
+        config.runtime_dir = config.runtime_dir.map(|path| directory.join(path));
         resolve_paths(&directory, paths, &mut config.http, &mut config.injection);
         config.scorer.resolve_paths(&directory);
         config.validate()?;

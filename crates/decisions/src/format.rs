@@ -133,6 +133,12 @@ pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'stat
     Some((Location { offset, length }, record))
 }
 
+/// Returns the length and checksum fields of the valid frame at the start of `bytes`.
+pub(crate) fn get_frame_digest(bytes: &[u8]) -> u64 {
+    let fields = bytes[..FRAME_HEADER_BYTES].last_chunk();
+    u64::from_le_bytes(*fields.expect("a frame header has 12 bytes"))
+}
+
 fn compute_checksum(offset: u64, body: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&offset.to_le_bytes());
@@ -158,6 +164,11 @@ impl FrameParser {
             base_offset,
             dropped_bytes: 0,
         }
+    }
+
+    /// Returns the digest of the frame at `location`, which the parser has just returned.
+    pub(crate) fn get_last_digest(&self, location: Location) -> u64 {
+        get_frame_digest(&self.segment[self.position - location.length as usize..])
     }
 
     /// Returns the number of bytes skipped so far, apart from the zero padding at the end.

@@ -9,6 +9,7 @@ mod error;
 pub mod format;
 mod load;
 mod log;
+mod marker;
 mod range_reader;
 mod version_1;
 mod writer;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, BucketSnapshot, DecisionStore, Marks, Sequence, hash_vote,
+    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, Marks, Sequence, hash_vote,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Proposal};
@@ -33,6 +34,7 @@ use crate::cache::ProposalCache;
 pub use crate::error::DecisionError;
 use crate::format::{Location, Record, encode_frame};
 use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
+use crate::marker::{LogMarker, verify_log};
 pub use crate::range_reader::DecisionReader;
 use crate::range_reader::read_bucket;
 use crate::writer::Writer;
@@ -78,6 +80,7 @@ pub struct DiskStore {
     unsealed_buckets: VecDeque<u64>,
     cache: RefCell<ProposalCache>,
     marks: Marks,
+    evidence: DiskEvidence,
     next_offset: u64,
     last_sequence: Sequence,
     max_queued_bytes: usize,
@@ -95,15 +98,33 @@ impl DiskStore {
         options: DiskOptions,
         on_sync: impl FnMut(io::Result<Sequence>) + Send + 'static,
     ) -> io::Result<Self> {
-        let directory = directory.as_ref();
+        Self::open_with_marker(directory.as_ref(), None, options, on_sync)
+    }
+
+    /// Like [`Self::open`], with an attestation marker in `runtime_directory`.
+    pub fn open_with_marker(
+        directory: &Path,
+        runtime_directory: Option<&Path>,
+        options: DiskOptions,
+        on_sync: impl FnMut(io::Result<Sequence>) + Send + 'static,
+    ) -> io::Result<Self> {
         let locked_directory = load::lock_directory(directory)?;
         let log = Arc::new(Log {
             directory: directory.to_owned(),
+            marker: Mutex::new(LogMarker::open(runtime_directory, directory)?),
             state: Mutex::default(),
             work_available: Condvar::new(),
         });
         let hasher = KeyHasher::default();
         let loaded = load::load_log(&log, &hasher)?;
+        let evidence = {
+            let mut marker = log.marker.lock();
+            verify_log(&mut marker, &loaded)?;
+            DiskEvidence {
+                state: marker.get_state(),
+                manifest_version: marker.get_summary().manifest_version,
+            }
+        };
         let marks = loaded.summary.marks;
         let writer = Writer::new(Arc::clone(&log), locked_directory, options, loaded.summary);
         let sync_thread = thread::Builder::new()
@@ -117,6 +138,7 @@ impl DiskStore {
             unsealed_buckets: VecDeque::new(),
             cache: RefCell::default(),
             marks,
+            evidence,
             next_offset: loaded.next_offset,
             last_sequence: 0,
             max_queued_bytes: options.max_queued_bytes,
@@ -248,6 +270,17 @@ impl DecisionStore for DiskStore {
         let expired_buckets = std::mem::replace(&mut self.buckets, live_buckets);
         self.log.state.lock().expired_buckets.push(expired_buckets);
         Ok(self.last_sequence)
+    }
+
+    fn get_evidence(&self) -> DiskEvidence {
+        self.evidence
+    }
+
+    fn write_evidence(&mut self, evidence: DiskEvidence) -> io::Result<()> {
+        self.evidence = evidence;
+        self.log.marker.lock().update(|state, synced| {
+            (*state, synced.manifest_version) = (evidence.state, evidence.manifest_version);
+        })
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {

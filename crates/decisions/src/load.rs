@@ -17,12 +17,14 @@ use crate::format::{
     parse_segment_name,
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
+use crate::marker::{HEADER_DIGEST, Integrity};
 
 const MAX_LOAD_THREADS: usize = 8;
 
 pub(crate) struct LoadedLog {
     pub buckets: BTreeMap<u64, Bucket>,
     pub summary: Summary,
+    pub integrity: Integrity,
     /// A log offset beyond every existing segment.
     pub next_offset: u64,
 }
@@ -64,15 +66,19 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         let path = get_segment_path(&log.directory, *last);
         sync_and_evict(&path).map_err(DecisionError::with_path(&path))?;
     }
+    let marked_end_offset = log.marker.lock().get_summary().end_offset;
     let scans = map_in_parallel(base_offsets.clone(), |base_offset| {
-        scan_segment(&log.directory, base_offset, hasher)
+        scan_segment(&log.directory, base_offset, marked_end_offset, hasher)
     })?;
 
     let mut summary = Summary::default();
+    let mut integrity = Integrity::default();
     let mut next_offset = 0;
     let mut parts = BTreeMap::<u64, Vec<BucketBuilder>>::new();
-    for (base_offset, (segment, builders)) in base_offsets.into_iter().zip(scans) {
+    for (base_offset, (segment, segment_integrity, builders)) in base_offsets.into_iter().zip(scans)
+    {
         summary.merge(&segment.summary);
+        integrity.merge(segment_integrity);
         next_offset = base_offset + segment.length + 1;
         log.state.lock().segments.insert(base_offset, segment);
         for (number, builder) in builders {
@@ -91,6 +97,7 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
     Ok(LoadedLog {
         buckets: buckets.into_iter().collect(),
         summary,
+        integrity,
         next_offset,
     })
 }
@@ -115,16 +122,21 @@ fn sync_and_evict(path: &Path) -> io::Result<()> {
 fn scan_segment(
     directory: &Path,
     base_offset: u64,
+    marked_end_offset: u64,
     hasher: &KeyHasher,
-) -> Result<(Segment, BTreeMap<u64, BucketBuilder>), DecisionError> {
+) -> Result<(Segment, Integrity, BTreeMap<u64, BucketBuilder>), DecisionError> {
     let path = get_segment_path(directory, base_offset);
     let bytes = fs::read(&path).map_err(DecisionError::with_path(&path))?;
     let mut segment = Segment {
         length: bytes.len().saturating_sub(HEADER_BYTES) as u64,
         ..Segment::default()
     };
-    match decode_header(&bytes) {
-        Some((1..=FORMAT_VERSION, marks)) => segment.summary.marks = marks,
+    let (header, mut integrity) = (decode_header(&bytes), Integrity::default());
+    match header {
+        Some((1..=FORMAT_VERSION, marks)) => {
+            segment.summary.marks = marks;
+            integrity.add_term(HEADER_DIGEST, base_offset < marked_end_offset);
+        }
         Some((version, _)) => return Err(DecisionError::UnsupportedVersion { path, version }),
         None => {
             tracing::warn!(path = %path.display(), "ignoring the corrupt header of a decision segment")
@@ -132,7 +144,12 @@ fn scan_segment(
     }
     let mut builders = BTreeMap::<u64, BucketBuilder>::new();
     let mut parser = FrameParser::new(bytes, base_offset);
-    for (location, record) in &mut parser {
+    while let Some((location, record)) = parser.next() {
+        integrity.add_term(
+            parser.get_last_digest(location),
+            location.offset < marked_end_offset,
+        );
+        integrity.has_interior_damage |= header.is_none() || parser.get_dropped_bytes() > 0;
         segment.summary.merge(&Summary::from_record(&record));
         let Record::Proposal(proposal) = record else {
             continue;
@@ -152,7 +169,8 @@ fn scan_segment(
         metrics::counter!("nilhaven_decision_dropped_bytes_total").increment(dropped_bytes as u64);
         tracing::warn!(path = %path.display(), dropped_bytes, "dropping torn or corrupt decision records; recovery restores them from peers");
     }
-    Ok((segment, builders))
+    segment.digest = integrity.digest;
+    Ok((segment, integrity, builders))
 }
 
 /// Returns the XOR of the hashes of those votes in bucket `number` that a later record replaces.

@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use crate::DecisionError;
 use crate::bucket::Bucket;
 use crate::format::{HEADER_BYTES, Location, Record, decode_frame, get_segment_path};
+use crate::marker::LogMarker;
 
 /// What some records contain, for skipping and deleting segments without reading them.
 #[derive(Clone, Debug, Default)]
@@ -70,6 +71,8 @@ pub(crate) fn get_first_live_bucket(marks: Marks) -> u64 {
 pub(crate) struct Segment {
     /// Bytes after the header.
     pub length: u64,
+    /// See [`crate::marker::HEADER_DIGEST`].
+    pub digest: u64,
     pub summary: Summary,
 }
 
@@ -104,6 +107,7 @@ impl LogState {
 
 pub(crate) struct Log {
     pub directory: PathBuf,
+    pub marker: Mutex<LogMarker>,
     /// Never held during I/O.
     pub state: Mutex<LogState>,
     /// Signalled when a commit is due or the store closes.

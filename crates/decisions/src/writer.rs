@@ -9,8 +9,9 @@ use std::time::Instant;
 
 use nilhaven_protocol::decision_store::Sequence;
 
-use crate::format::{HEADER_BYTES, encode_header, get_segment_path};
-use crate::log::{Log, QueuedRecord, Summary, get_first_live_bucket};
+use crate::format::{HEADER_BYTES, encode_header, get_frame_digest, get_segment_path};
+use crate::log::{Log, QueuedRecord, Segment, Summary, get_first_live_bucket};
+use crate::marker::{HEADER_DIGEST, SyncedLog};
 use crate::{DecisionError, DiskOptions};
 
 /// Files are extended with zeros to a multiple of this. Most commits then overwrite allocated
@@ -82,7 +83,13 @@ impl Writer {
         let byte_count = records.iter().map(|record| record.frame.len()).sum();
         let mut bytes = Vec::with_capacity(byte_count);
         let mut summary = Summary::default();
+        let mut digest = if offset == segment.base_offset {
+            HEADER_DIGEST
+        } else {
+            0
+        };
         for record in records {
+            digest = digest.wrapping_add(get_frame_digest(&record.frame));
             bytes.extend_from_slice(&record.frame);
             summary.merge(&record.summary);
         }
@@ -100,16 +107,26 @@ impl Writer {
             .write_all_at(&bytes, position)
             .and_then(|()| segment.file.sync_data())
             .map_err(DecisionError::with_path(&segment.path))?;
+        self.update_marker(|synced| {
+            synced.end_offset = offset + byte_count as u64;
+            synced.digest = synced.digest.wrapping_add(digest);
+        })
+        .map_err(DecisionError::with_path(&self.log.directory))?;
 
         self.synced.merge(&summary);
         let mut state = self.log.state.lock();
         let published = state.segments.entry(segment.base_offset).or_default();
         published.length += byte_count as u64;
+        published.digest = published.digest.wrapping_add(digest);
         published.summary.merge(&summary);
         state.queue.drain(..records.len());
         state.queued_bytes -= byte_count;
         self.active_segment = Some(segment);
         Ok(())
+    }
+
+    fn update_marker(&self, change: impl FnOnce(&mut SyncedLog)) -> io::Result<()> {
+        self.log.marker.lock().update(|_, synced| change(synced))
     }
 
     fn create_segment(&self, base_offset: u64) -> Result<ActiveSegment, DecisionError> {
@@ -134,9 +151,11 @@ impl Writer {
     fn delete_expired_data(&self) {
         let expired_buckets = std::mem::take(&mut self.log.state.lock().expired_buckets);
         drop(expired_buckets);
-        while let Some(base_offset) = self.take_expired_segment() {
+        while let Some((base_offset, segment)) = self.take_expired_segment() {
             let path = get_segment_path(&self.log.directory, base_offset);
-            if let Err(error) = fs::remove_file(&path) {
+            let result = self
+                .update_marker(|synced| synced.digest = synced.digest.wrapping_sub(segment.digest));
+            if let Err(error) = result.and(fs::remove_file(&path)) {
                 tracing::warn!(path = %path.display(), %error, "cannot delete an expired decision segment");
             }
             if !self.log.state.lock().queue.is_empty() {
@@ -145,7 +164,7 @@ impl Writer {
         }
     }
 
-    fn take_expired_segment(&self) -> Option<u64> {
+    fn take_expired_segment(&self) -> Option<(u64, Segment)> {
         let mut state = self.log.state.lock();
         state.first_retained_bucket = get_first_live_bucket(self.synced.marks);
         let live_from_ms = state.first_retained_bucket * 1000;
@@ -159,7 +178,6 @@ impl Writer {
                 let timestamps_ms = segment.summary.timestamps_ms.as_ref();
                 timestamps_ms.is_none_or(|range| *range.end() < live_from_ms)
             })?;
-        state.segments.remove(&base_offset);
-        Some(base_offset)
+        state.segments.remove_entry(&base_offset)
     }
 }

@@ -16,6 +16,7 @@ use nilhaven_api::{
     ManifestReceipt, NodeStatus, NormalizedIdentifier, RefusalCause, ReportOutcome, ReportState,
     TokenError, TokenFreshness, TokenInfo, TokenName, TokenSecret, ValidReport,
 };
+use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
 
 /// The cause with which the provided methods fail.
@@ -59,6 +60,11 @@ pub trait NodeBackend: Send + Sync + 'static {
         _signed_manifest: Bytes,
     ) -> impl Future<Output = Result<ManifestReceipt, ManifestError>> + Send {
         async { Err(ManifestError::Rejected(UNSUPPORTED.into())) }
+    }
+
+    /// Takes the operator's word that `incarnation` holds the disk with which the node last voted.
+    fn attest_disk(&self, _incarnation: u64) -> Result<(), AttestationError> {
+        Err(AttestationError::NotWaiting)
     }
 
     /// Replaces the injected faults, if the node's configuration allows injection.

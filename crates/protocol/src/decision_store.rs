@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+pub use nilhaven_attestation::DiskState;
 use serde::{Deserialize, Serialize};
 
 use crate::query::QueryKey;
@@ -23,6 +24,15 @@ pub struct Marks {
     /// Query IDs with an earlier timestamp are expired. The store may drop their values, but only
     /// after this watermark is synced.
     pub watermark_ms: u64,
+}
+
+/// What a store records outside its disk, so that it outlives the process but not the machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskEvidence {
+    /// A store that is opened reports `Intact` only if it has verified its contents.
+    pub state: DiskState,
+    /// The newest manifest version that the acceptor has had. Manifests are in another directory.
+    pub manifest_version: u32,
 }
 
 /// A summary of the registers in one time bucket, by which two acceptors find their differences.
@@ -72,6 +82,16 @@ pub trait DecisionStore {
 
     /// Replaces the marks. Neither number decreases.
     fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence>;
+
+    /// Returns the evidence last written, as far as it still holds. By default there is none.
+    fn get_evidence(&self) -> DiskEvidence {
+        DiskEvidence::default()
+    }
+
+    /// Replaces the evidence before it returns.
+    fn write_evidence(&mut self, _evidence: DiskEvidence) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Returns the digests of all non-empty buckets in ascending order. Buckets that end before the
     /// watermark may be omitted.

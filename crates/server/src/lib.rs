@@ -1,6 +1,7 @@
 //! Connects the member and aggregator state machines to sockets, threads and disks.
 
 pub mod aggregator;
+mod attestation;
 pub mod budget_metrics;
 mod clock;
 mod data_owner;

@@ -55,6 +55,8 @@ pub(crate) fn write_node_config(
     let path = node_directory.join(CONFIG_FILE_NAME);
     let local_cluster = spec.hosts.is_none();
     let data_directory = get_data_directory(spec, node);
+    // The markers are then deleted with the cluster.
+    let runtime_dir = local_cluster.then(|| "run".into());
     let http = HttpSection {
         listen: node.http_listen,
         api_token,
@@ -97,6 +99,7 @@ pub(crate) fn write_node_config(
                 local_cluster: injection.is_some(),
                 scorer: spec.get_scorer(member.0.into()),
                 injection,
+                runtime_dir,
                 tuning: spec.tuning.clone(),
                 ..MemberConfig::new(member, node_number, data_directory, http, store)
             }
@@ -108,6 +111,7 @@ pub(crate) fn write_node_config(
         } => AggregatorConfig {
             local_cluster,
             injection: build_injection(None),
+            runtime_dir,
             tuning: spec.tuning.clone(),
             ..AggregatorConfig::new(
                 aggregator,

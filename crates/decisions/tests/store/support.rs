@@ -22,13 +22,22 @@ pub struct TestStore {
 
 impl TestStore {
     pub fn open(directory: &Path, segment_bytes: u64) -> Self {
+        Self::open_with_marker(directory, None, segment_bytes)
+    }
+
+    pub fn open_with_marker(
+        directory: &Path,
+        runtime_directory: Option<&Path>,
+        segment_bytes: u64,
+    ) -> Self {
         let options = DiskOptions {
             segment_bytes,
             ..DiskOptions::default()
         };
         let (sender, sync_results) = mpsc::channel();
+        let on_sync = move |result| drop(sender.send(result));
         let store =
-            DiskStore::open(directory, options, move |result| drop(sender.send(result))).unwrap();
+            DiskStore::open_with_marker(directory, runtime_directory, options, on_sync).unwrap();
         Self {
             store,
             sync_results,

@@ -240,6 +240,18 @@ fn build_node_paths() -> Value {
         .with_body("SignedManifest")
         .with_json(200, "Installed, now or before.", "ManifestReceipt")
         .with_problems(&[InvalidManifest, NotSaved]);
+    let attestation = Operation::new(
+        "attestDisk",
+        "State that the node holds the disk with which it last voted",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("Attestation")
+    .with_json(
+        200,
+        "The node counts as a source of recovery.",
+        "Attestation",
+    )
+    .with_problems(&[AttestationRefused]);
     let injection = Operation::new(
         "setInjection",
         "Replace a local cluster node's injected faults",
@@ -275,6 +287,7 @@ fn build_node_paths() -> Value {
     json!({
         "/v1/status": {"get": status.build()},
         "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
+        "/v1/attestation": {"put": attestation.build()},
         "/v1/injection": {"put": injection.build()},
         "/healthz": {"get": health.build()},
         "/readyz/queries": {"get": query_readiness.build()},

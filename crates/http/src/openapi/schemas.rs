@@ -346,6 +346,8 @@ fn build_status_schemas() -> Value {
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),
         "TrafficWindow": describe_object(window, &[]),
+        "Attestation":
+            describe_request(json!({"incarnation": {"type": "string", "pattern": "^[0-9a-fA-F]{16}$"}}), &[]),
     })
 }
 

@@ -15,8 +15,8 @@ use crate::{NodeBackend, ServerOptions};
 pub(super) enum Access {
     /// Any token, by the node's own disk: operators must be able to diagnose an isolated node.
     Status,
-    /// Like `Status`, with the scope admin. A manifest has its own signatures, and faults can be
-    /// injected only in a local cluster.
+    /// Like `Status`, with the scope admin. A manifest has its own signatures, faults can be
+    /// injected only in a local cluster, and a disk is attested only while the store is down.
     Operation,
     /// Works while the store waits or is stale.
     WithoutStore(Scope),

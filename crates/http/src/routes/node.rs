@@ -6,10 +6,10 @@ use std::time::Instant;
 use hyper::Method;
 use hyper::header::{self, HeaderValue};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
-use nilhaven_api::{Injection, NodeRole, ProblemCode, Status};
+use nilhaven_api::{Attestation, Caller, Injection, NodeRole, ProblemCode, Status};
 
 use super::authorization::{Access, Authorizer};
-use super::{Request, assets, reject_method};
+use super::{AUDIT_TARGET, Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
 use crate::response::{JSON, Rejection, Response, create_json_response, create_response};
@@ -66,6 +66,10 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 authorize(Access::Operation).await?;
                 self.submit_manifest(request).await
             }
+            (&Method::PUT, "/v1/attestation") => {
+                let caller = authorize(Access::Operation).await?;
+                self.attest_disk(caller, request).await
+            }
             (&Method::PUT, "/v1/injection") => {
                 authorize(Access::Operation).await?;
                 self.set_injection(request).await
@@ -74,7 +78,7 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 Ok(reject_method("GET, HEAD"))
             }
             (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
-            (_, "/v1/injection") => Ok(reject_method("PUT")),
+            (_, "/v1/attestation" | "/v1/injection") => Ok(reject_method("PUT")),
             (method, path) => match assets::create_asset_response(path, self.role) {
                 Some(response) if method == Method::GET => Ok(response),
                 Some(_) => Ok(reject_method("GET, HEAD")),
@@ -125,6 +129,16 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 ManifestError::NotSaved(cause) => Rejection::new(ProblemCode::NotSaved, cause),
             })?;
         Ok(create_json_response(&receipt))
+    }
+
+    async fn attest_disk(&self, caller: Caller, request: Request) -> Result<Response, Rejection> {
+        let attestation: Attestation =
+            parse_json(&request.into_body().read_all(MAX_BODY_BYTES).await?)?;
+        self.backend
+            .attest_disk(u64::from_be_bytes(attestation.incarnation))
+            .map_err(|error| Rejection::new(ProblemCode::AttestationRefused, error.to_string()))?;
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "disk attested");
+        Ok(create_json_response(&attestation))
     }
 
     async fn set_injection(&self, request: Request) -> Result<Response, Rejection> {

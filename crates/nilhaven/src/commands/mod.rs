@@ -1,5 +1,6 @@
 //! The subcommands, one module each.
 
+mod attest;
 mod backup;
 #[cfg(feature = "testing")]
 mod bench;
@@ -38,6 +39,8 @@ pub enum Command {
     Aggregator(node::NodeArgs),
     /// Show the state of nodes; fail unless all are ready.
     Status(status::StatusArgs),
+    /// State that a rebooted node holds the disk with which it last voted, so that it recovers without a missing node.
+    Attest(attest::AttestArgs),
     /// Run a workload against a cluster, and check every answer.
     #[cfg(feature = "testing")]
     Bench(bench::Args),
@@ -87,6 +90,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Member(args) => node::run_member(args),
         Command::Aggregator(args) => node::run_aggregator(args),
+        Command::Attest(args) => attest::run_attest(args),
         Command::Status(args) => status::run_status(args),
         #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run_bench(args),

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use nilhaven_attestation::RecoveryWait;
 use nilhaven_manifest::{AggregatorSecrets, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng as _, SeedableRng as _};
 
+use super::attestation::refresh_evidence;
 use super::expiry::Expiry;
 use super::position::Position;
 use super::recovery::Recovery;
@@ -41,6 +43,8 @@ pub struct AcceptorState {
     pub sync_time: Micros,
     /// The watermark, if it is ahead of the committee's clock.
     pub future_watermark_ms: Option<u64>,
+    /// Set while the recovery has too few sources.
+    pub wait: Option<RecoveryWait>,
 }
 
 /// One run of an acceptor over an opened store.
@@ -72,12 +76,13 @@ impl<S: DecisionStore> Acceptor<S> {
         now: Micros,
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let incarnation = rng.next_u64();
         Self {
             position,
-            incarnation: rng.next_u64(),
+            incarnation,
             versions,
             registers: Registers::new(store),
-            recovery: Recovery::new(position, rng, now),
+            recovery: Recovery::new(position, incarnation, rng, now),
             synced_sequence: 0,
             unsynced_replies: BTreeMap::new(),
             sync_timer: SyncTimer::default(),
@@ -97,12 +102,18 @@ impl<S: DecisionStore> Acceptor<S> {
             is_in_handover: self.recovery.is_in_handover(),
             sync_time: self.sync_timer.sync_time,
             future_watermark_ms: self.future_watermark_ms,
+            wait: self.recovery.get_wait(),
         }
     }
 
     /// Returns the store.
     pub fn get_store(&self) -> &S {
         &self.registers.store
+    }
+
+    /// Takes the operator's word that the store is the one with which the node last voted.
+    pub fn attest_disk(&mut self) {
+        self.registers.attestor.is_attested_by_operator = true;
     }
 
     /// Replaces the manifest versions after a new one was installed and synced to disk.
@@ -142,8 +153,14 @@ impl<S: DecisionStore> Acceptor<S> {
             } => {
                 let is_voting = self.recovery.is_complete(self.synced_sequence);
                 let registers = &mut self.registers;
-                let reply = match answer_request(registers, &request, is_voting, manifest.version)?
-                {
+                refresh_evidence(&mut registers.store, is_voting, manifest.version)?;
+                let reply = match answer_request(
+                    registers,
+                    sender.aggregator,
+                    &request,
+                    is_voting,
+                    manifest.version,
+                )? {
                     Answer::Reply(reply) => reply,
                     Answer::Page(snapshot) => {
                         let versions = self.versions.clone();
@@ -266,6 +283,11 @@ impl<S: DecisionStore> Acceptor<S> {
     ) -> io::Result<()> {
         self.recovery
             .poll(self.versions.get_newest().manifest.roster, now, outbox);
+        refresh_evidence(
+            &mut self.registers.store,
+            self.recovery.is_complete(self.synced_sequence),
+            self.versions.get_newest().manifest.version,
+        )?;
         self.sync_timer
             .observe_progress(self.registers.last_sequence, self.synced_sequence, now);
         if let Some(unix_ms) = committee_unix_ms {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_manifest::AggregatorSecrets;
 
 use super::acceptor::{Acceptor, AcceptorState};
@@ -33,6 +34,7 @@ pub(super) struct AcceptorQueue<S> {
     /// `None` while a job has it, or there is no store.
     acceptor: Option<Box<Acceptor<S>>>,
     is_attached: bool,
+    has_new_attestation: bool,
     messages: Vec<(AggregatorAddress, AcceptorMessage)>,
     new_versions: Option<Versions<AggregatorSecrets>>,
     synced_sequence: Sequence,
@@ -47,6 +49,7 @@ impl<S> Default for AcceptorQueue<S> {
         Self {
             acceptor: None,
             is_attached: false,
+            has_new_attestation: false,
             messages: Vec::new(),
             new_versions: None,
             synced_sequence: 0,
@@ -71,6 +74,12 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
 
     pub fn set_versions(&mut self, versions: Versions<AggregatorSecrets>) {
         self.new_versions = Some(versions);
+    }
+
+    pub fn attest_disk(&mut self, incarnation: u64) -> Result<(), AttestationError> {
+        RecoveryWait::check_attestation(self.state.wait, incarnation)?;
+        self.has_new_attestation = true;
+        Ok(())
     }
 
     pub fn push_message(&mut self, sender: AggregatorAddress, message: AcceptorMessage) {
@@ -174,6 +183,9 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             };
         if let Some(versions) = self.new_versions.take() {
             acceptor.set_versions(versions);
+        }
+        if std::mem::take(&mut self.has_new_attestation) {
+            acceptor.attest_disk();
         }
         let messages = std::mem::take(&mut self.messages);
         let count_registers = |(_, message): &(_, AcceptorMessage)| match message {

@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod acceptor_queue;
+mod attestation;
 mod budgets;
 mod collection;
 mod coordinator;

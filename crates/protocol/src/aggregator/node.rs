@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use nilhaven_attestation::AttestationError;
 use nilhaven_crypto::oprf::KeyShare;
 use nilhaven_manifest::{AggregatorSecrets, MemberId, NodeId};
 use nilhaven_standby::CoverPlan;
@@ -93,6 +94,11 @@ impl<S: DecisionStore + Send + 'static> AggregatorNode<S> {
             self.rng.random(),
             now,
         ));
+    }
+
+    /// Takes an operator's attestation for the `incarnation` of [`AcceptorState::wait`].
+    pub fn attest_disk(&mut self, incarnation: u64) -> Result<(), AttestationError> {
+        self.acceptor.attest_disk(incarnation)
     }
 
     /// Takes the sequence number up to which the attached store is synced, or the cause of its failure.

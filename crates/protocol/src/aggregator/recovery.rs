@@ -1,6 +1,7 @@
 //! Brings an acceptor whose disk may be old or empty back to a state in which it may vote.
 //!
-//! The acceptor picks its sources: a quorum of voting peers, or else every node. It moves them to a
+//! The acceptor picks its sources: a quorum of voting peers, or every node, or else a quorum of nodes that
+//! vote or are attested to hold the disk with which they last voted. It moves them to a
 //! new epoch, which voids the promises that it may have forgotten, and merges their accepted values.
 //! Every round needs every source's reply, from the incarnation that answered the first round.
 //!
@@ -11,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_manifest::Manifest;
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -20,13 +22,16 @@ use super::registers::Registers;
 use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
 use crate::message::{
-    AcceptorMessage, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState, list_nodes,
+    AcceptorMessage, Attestation, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState,
+    list_nodes,
 };
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::timing::QUERY_DEADLINE;
 
 /// How often the first round is sent again, while peers start and connect.
 const DISCOVERY_INTERVAL: Micros = 100 * MILLISECOND;
+/// How long the first round waits for sources that need no attestation.
+const ATTESTATION_DELAY: Micros = SECOND;
 /// How often a later round is sent again to the sources that have not replied.
 const RETRANSMIT_INTERVAL: Micros = SECOND;
 /// How long a later round may take before recovery starts over with new sources.
@@ -53,7 +58,11 @@ struct Round {
 
 pub(super) struct Recovery {
     position: Position,
+    incarnation: u64,
     rng: StdRng,
+    /// When attested nodes start to count as sources.
+    uses_attestations_at: Micros,
+    wait: Option<RecoveryWait>,
     /// The committee that the current attempt asks: the local one, or an older one in a handover.
     committee: u8,
     sources: BTreeMap<u8, Source>,
@@ -71,11 +80,14 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(position: Position, mut rng: StdRng, now: Micros) -> Self {
+    pub fn new(position: Position, incarnation: u64, mut rng: StdRng, now: Micros) -> Self {
         Self {
             position,
             round: create_first_round(position, &mut rng, now),
             rng,
+            incarnation,
+            uses_attestations_at: now + ATTESTATION_DELAY,
+            wait: None,
             committee: position.committee,
             sources: BTreeMap::new(),
             epoch: 0,
@@ -96,6 +108,10 @@ impl Recovery {
         self.usable_epoch
     }
 
+    pub fn get_wait(&self) -> Option<RecoveryWait> {
+        self.wait
+    }
+
     pub fn is_in_handover(&self) -> bool {
         self.is_in_handover
     }
@@ -114,10 +130,10 @@ impl Recovery {
 
     /// Sends the current round's request when it is due, and starts over if the round has expired.
     pub fn poll(&mut self, roster: u32, now: Micros, outbox: &mut Outbox) {
-        if self.final_sequence.is_some() {
+        if self.round.awaited == 0 {
             return;
         }
-        if now >= self.round.expires_at {
+        if now >= self.round.expires_at && self.final_sequence.is_none() {
             self.start_over(now);
         }
         let round = &mut self.round;
@@ -142,6 +158,9 @@ impl Recovery {
                     request: round.request.clone(),
                 },
             );
+            if self.final_sequence.is_some() {
+                round.awaited = 0;
+            }
         }
     }
 
@@ -191,7 +210,7 @@ impl Recovery {
             if self.is_asking_older_committee() {
                 return self.select_handover_sources(registers, manifest, now);
             }
-            self.select_sources(manifest, now);
+            self.select_sources(registers, manifest, now);
             return Ok(());
         }
         // A source that has restarted may have lost what its earlier replies vouched for.
@@ -201,7 +220,8 @@ impl Recovery {
             return Ok(());
         };
         match (&mut self.round.request, reply) {
-            (Request::SyncEpoch(_), Reply::Synced) | (Request::Confirm, Reply::Confirmed) => {}
+            (Request::SyncEpoch(_), Reply::Synced)
+            | (Request::Confirm | Request::RevokeMarker, Reply::Confirmed) => {}
             (Request::Fence(_), Reply::Buckets(digests)) => source.digests = digests,
             (Request::ListBuckets, Reply::Buckets(mut digests)) => {
                 let entry_index = self.position.find_routing_entry(manifest);
@@ -249,8 +269,72 @@ impl Recovery {
         epochs.max().unwrap_or_default()
     }
 
-    /// Ends the first round once the local node and a quorum of voting peers, or all nodes, replied.
-    fn select_sources(&mut self, manifest: &Manifest, now: Micros) {
+    fn find_sources(&self, predicate: impl Fn(u8, &SourceState) -> bool) -> NodeBits {
+        let sources = self.sources.iter();
+        sources
+            .map(|(&aggregator, source)| {
+                NodeBits::from(predicate(aggregator, &source.state)) << aggregator
+            })
+            .sum()
+    }
+
+    /// Returns the sources whose marker may predate a recovery of their node on another machine.
+    fn find_superseded_markers(&self) -> NodeBits {
+        self.find_sources(|aggregator, state| {
+            let knows_later_recovery =
+                |other: &SourceState| other.recovery_epochs[usize::from(aggregator)] > state.epoch;
+            !state.is_voting
+                && state.attestation == Some(Attestation::Marker)
+                && self.count_sources(knows_later_recovery) > 0
+        })
+    }
+
+    /// Returns the sources that hold every vote that their node has cast.
+    fn find_intact_sources(&self) -> NodeBits {
+        self.find_sources(|_, state| state.is_voting || state.attestation.is_some())
+            & !self.find_superseded_markers()
+    }
+
+    /// Returns sources of which at least one holds each chosen value, if enough have replied.
+    fn find_sufficient_sources(&self, now: Micros) -> Option<NodeBits> {
+        let is_quorum =
+            |nodes: NodeBits| nodes.count_ones() as usize >= self.position.get_threshold();
+        let voting = self.find_sources(|_, state| state.is_voting);
+        if is_quorum(voting) {
+            Some(voting)
+        } else if self.get_missing_nodes() == 0 {
+            Some(self.get_source_bits())
+        } else {
+            Some(self.find_intact_sources())
+                .filter(|&intact| is_quorum(intact) && now >= self.uses_attestations_at)
+        }
+    }
+
+    fn get_missing_nodes(&self) -> NodeBits {
+        ((1 << self.position.aggregator_count) - 1) & !self.get_source_bits()
+    }
+
+    fn create_wait(&self, store: &impl DecisionStore) -> RecoveryWait {
+        let (local, intact) = (self.position.aggregator, self.find_intact_sources());
+        RecoveryWait {
+            incarnation: self.incarnation,
+            missing_nodes: self.get_missing_nodes(),
+            unattested_nodes: self.get_source_bits() & !intact,
+            refusal: AttestationError::find_refusal(
+                intact & (1 << local) != 0,
+                !self.sources[&local].state.has_recovered,
+                store.get_evidence().state,
+            ),
+        }
+    }
+
+    /// Ends the first round once the local node and sufficient sources have replied.
+    fn select_sources<S: DecisionStore>(
+        &mut self,
+        registers: &mut Registers<S>,
+        manifest: &Manifest,
+        now: Micros,
+    ) {
         let (local, threshold) = (self.position.aggregator, self.position.get_threshold());
         let Some(entry_index) = self.position.find_routing_entry(manifest) else {
             return;
@@ -260,12 +344,23 @@ impl Recovery {
         if is_outdated || !self.sources.contains_key(&local) {
             return;
         }
-        if self.count_sources(|state| state.is_voting) >= threshold {
-            self.sources
-                .retain(|&aggregator, source| source.state.is_voting || aggregator == local);
-        } else if self.sources.len() < usize::from(self.position.aggregator_count) {
+        let Some(selected) = self.find_sufficient_sources(now) else {
+            // Early in a round, replies are still on their way.
+            if now + ROUND_TIMEOUT >= self.round.expires_at + ATTESTATION_DELAY {
+                self.wait = Some(self.create_wait(&registers.store));
+            }
             return;
+        };
+        self.wait = None;
+        for source in self.sources.values() {
+            for (aggregator, epoch) in (0..).zip(source.state.recovery_epochs) {
+                registers.attestor.observe_recovery(aggregator, epoch);
+            }
         }
+        let selected = selected | 1 << local;
+        let superseded = self.find_superseded_markers() & selected;
+        self.sources
+            .retain(|aggregator, _| selected & (1 << aggregator) != 0);
         // Among a quorum of recovered stores, one is intact and holds the result of a handover.
         let older_entry = manifest.routing[..entry_index].last();
         self.is_in_handover = self.count_sources(|state| state.has_recovered) < threshold
@@ -275,8 +370,12 @@ impl Recovery {
             return;
         }
         self.epoch = self.get_highest_epoch().saturating_add(1);
-        let request = RecoveryRequest::SyncEpoch(self.epoch);
-        self.start_round(request, self.get_source_bits(), now);
+        if superseded == 0 {
+            let request = RecoveryRequest::SyncEpoch(self.epoch);
+            self.start_round(request, self.get_source_bits(), now);
+        } else {
+            self.start_round(RecoveryRequest::RevokeMarker, superseded, now);
+        }
     }
 
     /// Ends the first round in an older committee once a quorum votes under `manifest`. That quorum
@@ -304,7 +403,10 @@ impl Recovery {
     ) -> io::Result<()> {
         let sources = self.get_source_bits();
         match self.round.request {
-            RecoveryRequest::ReadEpoch => {}
+            RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
+            RecoveryRequest::RevokeMarker => {
+                self.start_round(RecoveryRequest::SyncEpoch(self.epoch), sources, now);
+            }
             RecoveryRequest::SyncEpoch(_) => {
                 self.start_round(RecoveryRequest::Confirm, sources, now);
             }
@@ -333,6 +435,12 @@ impl Recovery {
             RecoveryRequest::ReadWatermark => {
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
+                // Without queries the others would keep a lower epoch, and their markers would seem superseded.
+                self.start_round(
+                    RecoveryRequest::AnnounceEpoch(self.epoch),
+                    self.get_missing_nodes(),
+                    now,
+                );
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::io;
 
 use nilhaven_manifest::NodeId;
 
+use super::attestation::revoke_marker;
 use super::registers::Registers;
 use crate::decision_store::{BucketSnapshot, DecisionStore};
 use crate::message::{AcceptorMessage, Outbox, RecoveryReply, RecoveryRequest, SourceState};
@@ -46,6 +47,7 @@ pub struct PendingPage {
 /// Applies `request`. The caller holds back [`RecoveryReply::Synced`] until the epoch is on disk.
 pub(super) fn answer_request<S: DecisionStore>(
     registers: &mut Registers<S>,
+    requester: u8,
     request: &RecoveryRequest,
     is_voting: bool,
     manifest_version: u32,
@@ -58,10 +60,27 @@ pub(super) fn answer_request<S: DecisionStore>(
             // The first watermark is written as a recovery's last step.
             has_recovered: is_voting || marks.watermark_ms > 0,
             manifest_version,
+            attestation: registers
+                .attestor
+                .get_attestation(&registers.store, manifest_version),
+            recovery_epochs: registers.attestor.recovery_epochs,
         }),
         RecoveryRequest::SyncEpoch(epoch) => {
             registers.raise_epoch(*epoch)?;
+            registers.attestor.observe_recovery(requester, *epoch);
             RecoveryReply::Synced
+        }
+        RecoveryRequest::RevokeMarker => {
+            if !is_voting {
+                revoke_marker(&mut registers.store)?;
+            }
+            RecoveryReply::Confirmed
+        }
+        RecoveryRequest::AnnounceEpoch(epoch) => {
+            if is_voting {
+                registers.raise_epoch(*epoch)?;
+            }
+            RecoveryReply::Confirmed
         }
         RecoveryRequest::Confirm => RecoveryReply::Confirmed,
         RecoveryRequest::Fence(epoch) => {

@@ -4,6 +4,7 @@ use std::io;
 
 use foldhash::HashMap;
 
+use super::attestation::Attestor;
 use crate::decision_store::{DecisionStore, Marks, Sequence};
 use crate::message::{Prepare, Promise, PromiseException};
 use crate::query::QueryKey;
@@ -25,6 +26,7 @@ struct PromisedBallot {
 /// All registers of one acceptor.
 pub(super) struct Registers<S> {
     pub store: S,
+    pub attestor: Attestor,
     /// Promises that are higher than the register's accepted ballot. They need no disk: after a
     /// restart the acceptor votes only in an epoch that it has never acted in.
     promises: HashMap<QueryKey, PromisedBallot>,
@@ -39,6 +41,7 @@ pub(super) struct Registers<S> {
 impl<S: DecisionStore> Registers<S> {
     pub fn new(store: S) -> Self {
         Self {
+            attestor: Attestor::new(&store),
             store,
             promises: HashMap::default(),
             floor: Ballot::default(),

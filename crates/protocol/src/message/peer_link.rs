@@ -185,7 +185,23 @@ pub enum RecoveryRequest {
     ReadWatermark,
     /// Lists the bucket digests without a fence. It replaces rounds 2 and 3 in a handover.
     ListBuckets,
+    /// Before round 2: discard the marker, which is superseded. The new epoch would conceal that.
+    RevokeMarker,
+    /// After the last round, to the nodes that were no source: write this epoch if voting.
+    AnnounceEpoch(u32),
 }
+
+/// Why an acceptor that does not vote is known to hold the disk with which it last voted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attestation {
+    /// Its marker matches the disk. The node may have voted on another machine since.
+    Marker,
+    /// Its operator says so.
+    Operator,
+}
+
+/// For each aggregator, at least the epoch of its last recovery that an acceptor knows of.
+pub type RecoveryEpochs = [u32; nilhaven_crypto::MAX_AGGREGATORS as usize];
 
 /// An acceptor's answer to the first round of a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +214,10 @@ pub struct SourceState {
     pub has_recovered: bool,
     /// The acceptor's newest manifest version, which is on its disk.
     pub manifest_version: u32,
+    /// With it, an acceptor that does not vote can still be one of a quorum of sources.
+    pub attestation: Option<Attestation>,
+    /// A marker is superseded if its acceptor's epoch is below that acceptor's entry here.
+    pub recovery_epochs: RecoveryEpochs,
 }
 
 /// The answer to a [`RecoveryRequest`].
@@ -310,7 +330,11 @@ impl AcceptorMessage {
             Self::Prepare(_)
             | Self::Accept(_)
             | Self::RecoveryRequest {
-                request: RecoveryRequest::SyncEpoch(_) | RecoveryRequest::Fence(_),
+                request:
+                    RecoveryRequest::SyncEpoch(_)
+                    | RecoveryRequest::Fence(_)
+                    | RecoveryRequest::RevokeMarker
+                    | RecoveryRequest::AnnounceEpoch(_),
                 ..
             } => sender == receiver,
             Self::RecoveryRequest { .. } => sender >= receiver,

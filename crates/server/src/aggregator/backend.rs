@@ -6,6 +6,7 @@ use futures::Stream;
 use nilhaven_api::{
     AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
 };
+use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
     AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable,
 };
@@ -17,6 +18,7 @@ use nilhaven_protocol::value::Proposal;
 use uuid::Uuid;
 
 use crate::aggregator::node::Node;
+use crate::attestation::describe_wait;
 
 /// The most records between the reading thread and the HTTP response.
 const EXPORT_QUEUE_CAPACITY: usize = 256;
@@ -31,6 +33,24 @@ pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
 }
 
 impl Node {
+    pub fn describe_recovery_wait(&self) -> Option<String> {
+        let wait = self
+            .driver
+            .lock_node()
+            .get_coordinator()
+            .get_acceptor_state()
+            .wait?;
+        let versions = self.manifests.get_versions();
+        let aggregators = &versions.get_newest().manifest.aggregators;
+        let get_name = |aggregator| aggregators[usize::from(aggregator)].name.clone();
+        Some(describe_wait(
+            "the acceptor",
+            wait,
+            self.position.get_threshold(),
+            get_name,
+        ))
+    }
+
     fn list_not_ready_reasons(&self) -> Vec<String> {
         let mut reasons = Vec::new();
         let versions = self.manifests.get_versions();
@@ -51,7 +71,10 @@ impl Node {
         } else if acceptor.is_in_handover {
             reasons.push("the acceptor waits for the handover from older committees".to_owned());
         } else if is_routed && !acceptor.is_voting {
-            reasons.push("the acceptor is recovering from its peers".to_owned());
+            let wait = self.describe_recovery_wait();
+            reasons.push(
+                wait.unwrap_or_else(|| "the acceptor is recovering from its peers".to_owned()),
+            );
         }
         if is_routed
             && !self
@@ -154,6 +177,10 @@ impl NodeBackend for Node {
 
     async fn submit_manifest(&self, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
         self.manifests.install(file).await
+    }
+
+    fn attest_disk(&self, incarnation: u64) -> Result<(), AttestationError> {
+        self.driver.lock_node().attest_disk(incarnation)
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {

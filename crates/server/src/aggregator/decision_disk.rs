@@ -34,10 +34,14 @@ impl Node {
             // The sync thread must not lock the state machine, which joins that thread when it drops the store.
             let (sender, mut sync_results) = tokio::sync::mpsc::unbounded_channel();
             let directory = node.decision_directory.clone();
+            let runtime_directory = node.runtime_directory.clone();
             let open = move || {
-                DiskStore::open(directory, DiskOptions::default(), move |result| {
-                    drop(sender.send(result))
-                })
+                DiskStore::open_with_marker(
+                    &directory,
+                    runtime_directory.as_deref(),
+                    DiskOptions::default(),
+                    move |result| drop(sender.send(result)),
+                )
             };
             let store = match tokio::task::spawn_blocking(open)
                 .await

@@ -17,6 +17,7 @@ use super::backend::describe_future_watermark;
 use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
+use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
 use crate::standby::{AggregatorStandby, follow_values};
@@ -33,6 +34,7 @@ pub struct Node {
     pub manifests: Arc<Manifests<AggregatorSecrets>>,
     pub standby: AggregatorStandby,
     pub decision_directory: PathBuf,
+    pub runtime_directory: Option<PathBuf>,
     pub disk: Mutex<DecisionDisk>,
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
     /// for themselves, and do not use a server whose share is wrong.
@@ -99,6 +101,10 @@ impl Node {
             manifests,
             standby,
             decision_directory: config.data_dir.join("decisions"),
+            runtime_directory: prepare_runtime_directory(
+                config.runtime_dir.as_deref(),
+                config.local_cluster,
+            )?,
             disk: Mutex::default(),
             is_key_share_correct: is_key_share_correct.into(),
             next_mismatch_log_at: Mutex::default(),
@@ -131,6 +137,8 @@ impl Node {
             driver.lock_node().set_cover_plan(plan)
         });
         node.open_store(Duration::ZERO);
+        let waiter = Arc::clone(&node);
+        tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(move |event| handler.handle_event(event)));
         Ok(node)

@@ -40,6 +40,7 @@ impl Operators {
         let mut command = build_command(&arguments.split_whitespace().collect::<Vec<_>>());
         command
             .current_dir(&self.root)
+            .env("RUNTIME_DIRECTORY", self.root.join("run"))
             .env("NILHAVEN_EXCHANGE", "exchange");
         command.env(
             "NILHAVEN_ORG",

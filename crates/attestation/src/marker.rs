@@ -1,0 +1,146 @@
+//! A small file that follows every sync of one directory, and is valid until the next reboot.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt as _;
+use std::os::unix::fs::{FileExt as _, MetadataExt as _, OpenOptionsExt as _};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::DiskState;
+
+const FILE_PREFIX: &str = "marker-1-";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// Every write has this length. It is within one page, so a killed process leaves no partial write.
+const FILE_BYTES: usize = 512;
+
+/// What must be unchanged for a disk to be intact. A copy of a directory has another identity.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Identity {
+    boot_id: String,
+    device: u64,
+    inode: u64,
+    created_at: Option<SystemTime>,
+}
+
+/// Records the [`DiskState`] of a directory, and a summary `T` of what is synced in it.
+///
+/// The owner must record each sync before it tells another node of it, and treat an error like one
+/// of the disk.
+pub struct Marker<T> {
+    file: Option<(File, PathBuf)>,
+    identity: Identity,
+    state: DiskState,
+    summary: T,
+}
+
+impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
+    /// Opens the marker of `directory`, which the caller has locked. The caller must then compare
+    /// the disk with the summary. Without `runtime_directory`, the marker ends with the process.
+    pub fn open(runtime_directory: Option<&Path>, directory: &Path) -> io::Result<Self> {
+        let metadata = fs::metadata(directory)?;
+        let mut marker = Self {
+            file: None,
+            identity: Identity {
+                boot_id: String::new(),
+                device: metadata.dev(),
+                inode: metadata.ino(),
+                created_at: metadata.created().ok(),
+            },
+            state: DiskState::Unverified,
+            summary: T::default(),
+        };
+        if let Some(runtime_directory) = runtime_directory {
+            let hash = blake3::hash(directory.canonicalize()?.as_os_str().as_bytes());
+            let path = runtime_directory.join(format!("{FILE_PREFIX}{}", &hash.to_hex()[..32]));
+            marker.identity.boot_id = fs::read_to_string(BOOT_ID_PATH)
+                .map_err(|error| add_path(&error, BOOT_ID_PATH.as_ref()))?;
+            let file = marker
+                .load_file(&path)
+                .map_err(|error| add_path(&error, &path))?;
+            marker.file = Some((file, path));
+        }
+        Ok(marker)
+    }
+
+    fn load_file(&mut self, path: &Path) -> io::Result<File> {
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)?;
+        if let Ok((identity, state, summary)) =
+            postcard::from_bytes::<(Identity, _, _)>(&fs::read(path)?)
+            && identity.boot_id == self.identity.boot_id
+        {
+            self.summary = summary;
+            if identity == self.identity || state == DiskState::Altered {
+                self.state = state;
+            }
+        }
+        Ok(file)
+    }
+
+    /// Returns the state last recorded.
+    pub fn get_state(&self) -> DiskState {
+        self.state
+    }
+
+    /// Returns the summary last recorded since the machine booted, or the default.
+    pub fn get_summary(&self) -> &T {
+        &self.summary
+    }
+
+    /// Changes the state and the summary, and writes them.
+    pub fn update(&mut self, change: impl FnOnce(&mut DiskState, &mut T)) -> io::Result<()> {
+        change(&mut self.state, &mut self.summary);
+        let Some((file, path)) = &self.file else {
+            return Ok(());
+        };
+        let mut bytes = [0; FILE_BYTES];
+        postcard::to_slice(&(&self.identity, self.state, &self.summary), &mut bytes)
+            .map_err(io::Error::other)?;
+        file.write_all_at(&bytes, 0)
+            .map_err(|error| add_path(&error, path))
+    }
+}
+
+/// The kind is dropped, so that no caller takes the error for corruption of its own data.
+fn add_path(error: &io::Error, path: &Path) -> io::Error {
+    io::Error::other(format!("attestation marker: {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_marker(runtime_directory: &Path, directory: &Path) -> (DiskState, u64) {
+        let marker = Marker::open(Some(runtime_directory), directory).unwrap();
+        (marker.get_state(), *marker.get_summary())
+    }
+
+    #[test]
+    fn marker_is_intact_only_for_the_same_directory_and_boot() {
+        let root = tempfile::tempdir().unwrap();
+        let (root, data) = (root.path(), root.path().join("data"));
+        fs::create_dir(&data).unwrap();
+        let mut marker = Marker::<u64>::open(Some(root), &data).unwrap();
+        marker
+            .update(|state, summary| (*state, *summary) = (DiskState::Intact, 7))
+            .unwrap();
+        assert_eq!(read_marker(root, &data), (DiskState::Intact, 7));
+
+        fs::rename(&data, root.join("original")).unwrap();
+        fs::create_dir(&data).unwrap();
+        assert_eq!(read_marker(root, &data), (DiskState::Unverified, 7));
+
+        fs::rename(root.join("original"), &data).unwrap();
+        marker.identity.boot_id = "previous boot".into();
+        marker.update(|_, _| {}).unwrap();
+        assert_eq!(read_marker(root, &data), (DiskState::Unverified, 0));
+    }
+}

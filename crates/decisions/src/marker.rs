@@ -1,0 +1,64 @@
+//! Verifies a loaded log against the marker that followed its syncs.
+
+use std::io;
+
+use nilhaven_attestation::{DiskState, Marker};
+use serde::{Deserialize, Serialize};
+
+use crate::load::LoadedLog;
+
+pub(crate) type LogMarker = Marker<SyncedLog>;
+
+/// What the log held at its last sync.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SyncedLog {
+    /// Frames from this log offset on were never reported as synced. It is 0 without a marker.
+    pub end_offset: u64,
+    /// The wrapping sum of the segments' digests.
+    pub digest: u64,
+    pub manifest_version: u32,
+}
+
+/// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.
+pub(crate) const HEADER_DIGEST: u64 = 1;
+
+/// Marks the disk as altered if `loaded` lacks synced data, and makes `marker` follow `loaded`.
+pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Result<()> {
+    marker.update(|state, synced| {
+        let is_altered = match synced.end_offset {
+            0 => loaded.integrity.has_interior_damage,
+            _ => loaded.integrity.marked_digest != synced.digest,
+        };
+        if is_altered {
+            tracing::warn!("the decision log lacks data that this node had synced; recovery restores it from peers");
+            *state = DiskState::Altered;
+        }
+        (synced.end_offset, synced.digest) = (loaded.next_offset, loaded.integrity.digest);
+    })
+}
+
+/// What a scan of some segments has found.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Integrity {
+    pub digest: u64,
+    /// The digest of what precedes the marker's `end_offset`.
+    pub marked_digest: u64,
+    /// Whether valid frames follow invalid bytes, which a torn tail does not explain.
+    pub has_interior_damage: bool,
+}
+
+impl Integrity {
+    pub fn add_term(&mut self, digest: u64, is_marked: bool) {
+        self.merge(Self {
+            digest,
+            marked_digest: if is_marked { digest } else { 0 },
+            has_interior_damage: false,
+        });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.digest = self.digest.wrapping_add(other.digest);
+        self.marked_digest = self.marked_digest.wrapping_add(other.marked_digest);
+        self.has_interior_damage |= other.has_interior_damage;
+    }
+}

@@ -1,0 +1,128 @@
+//! The marker attests a log exactly while it holds every synced record.
+
+use std::fs;
+use std::path::PathBuf;
+
+use nilhaven_decisions::format::HEADER_BYTES;
+use nilhaven_protocol::decision_store::{DecisionStore, DiskEvidence, DiskState, Marks};
+use tempfile::{TempDir, tempdir};
+
+use crate::support::{TestStore, create_key, create_proposal, list_segments};
+
+const INTACT: DiskEvidence = DiskEvidence {
+    state: DiskState::Intact,
+    manifest_version: 4,
+};
+
+struct Machine {
+    data: TempDir,
+    runtime: TempDir,
+}
+
+impl Machine {
+    /// Returns a stopped node that has written several segments and deleted some.
+    fn create() -> Self {
+        let machine = Self {
+            data: tempdir().unwrap(),
+            runtime: tempdir().unwrap(),
+        };
+        let mut disk = machine.open_store();
+        assert_eq!(disk.store.get_evidence(), DiskEvidence::default());
+        disk.store.write_evidence(INTACT).unwrap();
+        for second in 0..20 {
+            if second == 15 {
+                let marks = Marks {
+                    epoch: 1,
+                    watermark_ms: 9000,
+                };
+                disk.store.write_marks(marks).unwrap();
+            }
+            disk.append_synced(&create_proposal(1, [create_key(second * 1000, 0)]));
+        }
+        machine
+    }
+
+    fn open_store(&self) -> TestStore {
+        TestStore::open_with_marker(self.data.path(), Some(self.runtime.path()), 300)
+    }
+
+    fn read_state(&self) -> DiskState {
+        self.open_store().store.get_evidence().state
+    }
+
+    fn list_segments(&self) -> Vec<PathBuf> {
+        list_segments(self.data.path())
+    }
+}
+
+fn edit_file(path: &PathBuf, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn log_stays_intact_over_restarts_expiry_and_a_torn_tail() {
+    let machine = Machine::create();
+    for second in 20..23 {
+        edit_file(machine.list_segments().last().unwrap(), |bytes| {
+            bytes.extend([0xd3, 0xc1, 0x5e])
+        });
+        assert_eq!(machine.read_state(), DiskState::Intact);
+        let mut disk = machine.open_store();
+        assert_eq!(disk.store.get_evidence(), INTACT);
+        disk.append_synced(&create_proposal(1, [create_key(second * 1000, 0)]));
+    }
+    assert!(
+        !machine
+            .data
+            .path()
+            .join("00000000000000000000.segment")
+            .exists()
+    );
+}
+
+#[test]
+fn sync_that_the_marker_missed_keeps_the_log_intact() {
+    let machine = Machine::create();
+    let mut disk = machine.open_store();
+    let marker = &list_segments(machine.runtime.path())[0];
+    let contents = fs::read(marker).unwrap();
+    disk.append_synced(&create_proposal(1, [create_key(30_000, 0)]));
+    drop(disk);
+    fs::write(marker, contents).unwrap();
+    assert_eq!(machine.read_state(), DiskState::Intact);
+}
+
+#[test]
+fn any_loss_of_synced_data_marks_the_log_as_altered() {
+    let faults: [fn(&[PathBuf]); 5] = [
+        |segments| fs::remove_file(&segments[1]).unwrap(),
+        |segments| fs::remove_file(segments.last().unwrap()).unwrap(),
+        |segments| edit_file(&segments[1], |bytes| bytes[14] ^= 1),
+        |segments| edit_file(&segments[1], |bytes| bytes[HEADER_BYTES + 20] ^= 1),
+        |segments| {
+            edit_file(segments.last().unwrap(), |bytes| {
+                bytes.truncate(HEADER_BYTES + 20)
+            })
+        },
+    ];
+    for (index, inject_fault) in faults.iter().enumerate() {
+        let machine = Machine::create();
+        inject_fault(&machine.list_segments());
+        let states = [machine.read_state(), machine.read_state()];
+        assert_eq!(states, [DiskState::Altered; 2], "fault {index}");
+    }
+}
+
+#[test]
+fn log_without_a_marker_is_unverified_unless_it_is_visibly_damaged() {
+    let mut machine = Machine::create();
+    machine.runtime = tempdir().unwrap();
+    assert_eq!(machine.read_state(), DiskState::Unverified);
+    machine.runtime = tempdir().unwrap();
+    edit_file(&machine.list_segments()[1], |bytes| {
+        bytes[HEADER_BYTES + 20] ^= 1
+    });
+    assert_eq!(machine.read_state(), DiskState::Altered);
+}

@@ -1,0 +1,57 @@
+//! `nilhaven attest`: states that a rebooted node holds the disk with which it last voted.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use futures::future::join_all;
+use nilhaven_client::Client;
+use nilhaven_client::api::Attestation;
+
+use crate::connection::{ConnectionArgs, block_on};
+use crate::output::format_error;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Never attest a disk that was restored from a backup or a snapshot: \
+    an aggregator could then answer one query ID twice, and a member could lose saved reports."
+)]
+pub struct AttestArgs {
+    /// The start of the node that is attested, as `nilhaven status` and the node's log print it.
+    #[arg(long, value_parser = parse_incarnation)]
+    incarnation: Attestation,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+fn parse_incarnation(text: &str) -> Result<Attestation, &'static str> {
+    let incarnation = hex::FromHex::from_hex(text).map_err(|_| "expected 16 hexadecimal digits")?;
+    Ok(Attestation { incarnation })
+}
+
+/// Offers the attestation to every given node. Only the one with that incarnation accepts it.
+pub fn run_attest(args: AttestArgs) -> anyhow::Result<()> {
+    let mut nodes = Vec::new();
+    for config in args.connection.load_node_configs()? {
+        nodes.extend_from_slice(Client::new(config)?.nodes());
+    }
+    let requests = nodes.into_iter().map(async |node| {
+        let node = node.with_timeout(REQUEST_TIMEOUT);
+        (node.attest_disk(args.incarnation).await, node)
+    });
+    let mut errors = Vec::new();
+    for (result, node) in block_on(async { Ok(join_all(requests).await) })? {
+        match result {
+            Ok(_) => {
+                println!("{} is attested until it restarts", node.url());
+                return Ok(());
+            }
+            Err(error) => errors.push(format!("{}: {}", node.url(), format_error(&error.into()))),
+        }
+    }
+    Err(anyhow!(
+        "no node accepted the attestation: {}",
+        errors.join("; ")
+    ))
+}
