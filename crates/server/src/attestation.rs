@@ -15,7 +15,10 @@ const WAIT_REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Creates the directory for markers: `configured`, or systemd's, or one in `/dev/shm`. A node
 /// runs without markers if only the last is unusable.
-pub fn prepare_runtime_directory(configured: Option<&Path>, is_local_cluster: bool) -> anyhow::Result<Option<PathBuf>> {
+pub fn prepare_runtime_directory(
+    configured: Option<&Path>,
+    is_local_cluster: bool,
+) -> anyhow::Result<Option<PathBuf>> {
     if let Some(directory) = configured {
         prepare_directory(directory, !is_local_cluster).context("cannot use runtime_dir")?;
         return Ok(Some(directory.to_owned()));
@@ -28,7 +31,9 @@ pub fn prepare_runtime_directory(configured: Option<&Path>, is_local_cluster: bo
     }
     let directory = PathBuf::from(format!("/dev/shm/nilhaven-{}", geteuid().as_raw()));
     let result = prepare_directory(&directory, true).inspect_err(|error| {
-        tracing::warn!("restarts are not attested automatically until runtime_dir is set: {error:#}");
+        tracing::warn!(
+            "restarts are not attested automatically until runtime_dir is set: {error:#}"
+        );
     });
     Ok(result.is_ok().then_some(directory))
 }
@@ -42,7 +47,8 @@ fn prepare_directory(directory: &Path, requires_tmpfs: bool) -> anyhow::Result<(
         directory.display()
     );
     ensure!(
-        !requires_tmpfs || rustix::fs::statfs(directory)?.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord,
+        !requires_tmpfs
+            || rustix::fs::statfs(directory)?.f_type == libc::TMPFS_MAGIC as rustix::fs::FsWord,
         "{} is not on a tmpfs, so it could be restored together with data_dir",
         directory.display()
     );
@@ -50,7 +56,12 @@ fn prepare_directory(directory: &Path, requires_tmpfs: bool) -> anyhow::Result<(
 }
 
 /// Names the nodes that `subject` waits for, and the remedies. It needs `required_count` attested nodes.
-pub fn describe_wait(subject: &str, wait: RecoveryWait, required_count: usize, get_name: impl Fn(u8) -> String) -> String {
+pub fn describe_wait(
+    subject: &str,
+    wait: RecoveryWait,
+    required_count: usize,
+    get_name: impl Fn(u8) -> String,
+) -> String {
     let join_names = |nodes| Vec::from_iter(list_nodes(nodes).map(&get_name)).join(", ");
     let mut text = format!(
         "{subject} cannot recover without {}: start each missing node, or a replacement with an empty disk",

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, BucketSnapshot, DecisionStore, Marks, MemoryStore, Sequence,
+    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, DiskState, Marks, MemoryStore,
+    Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Ballot, Proposal};
@@ -19,6 +20,8 @@ pub(crate) const INJECTED_ERROR_KIND: io::ErrorKind = io::ErrorKind::StorageFull
 /// What a crash does to an aggregator node's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
+    /// Like `TailLost` without a reboot, so the attestation marker survives.
+    ProcessKilled,
     /// Every unsynced write is lost.
     UnsyncedLost,
     /// The unsynced writes from a random one on are lost.
@@ -29,12 +32,17 @@ pub enum DiskFault {
     Damaged,
     /// Bad disk: it is replaced by one that holds only the first manifest.
     Replaced,
+    /// Bad disk: the node moves to the other of two machines, with the disk and the marker that it left there.
+    Moved,
 }
 
 impl DiskFault {
     /// Returns whether the fault can lose synced writes.
     pub fn is_bad_disk(self) -> bool {
-        !matches!(self, Self::UnsyncedLost | Self::TailLost)
+        !matches!(
+            self,
+            Self::ProcessKilled | Self::UnsyncedLost | Self::TailLost
+        )
     }
 }
 
@@ -51,6 +59,9 @@ pub(crate) struct Disk {
     writes: Vec<Write>,
     /// The contents at each earlier crash.
     backups: Vec<Vec<Write>>,
+    /// What the marker says when `store` is opened.
+    evidence: DiskEvidence,
+    other_machine: (Vec<Write>, DiskEvidence),
     pub store: Option<SimulatedStore>,
     pub open_count: u32,
     /// The last write for which a sync has been scheduled.
@@ -66,6 +77,7 @@ pub(crate) struct Disk {
 impl Disk {
     pub fn open_store(&mut self) -> SimulatedStore {
         let store = SimulatedStore::default();
+        store.lock_state().evidence = self.evidence;
         for write in &self.writes {
             let memory = &mut store.lock_state().memory;
             let result = match write {
@@ -124,8 +136,14 @@ impl Disk {
         self.writes
             .extend_from_slice(&store.lock_state().writes[..kept_count as usize]);
         self.backups.push(self.writes.clone());
+        self.evidence = DiskEvidence::default();
         match fault {
             DiskFault::UnsyncedLost | DiskFault::TailLost => {}
+            DiskFault::ProcessKilled => self.evidence = store.get_evidence(),
+            DiskFault::Moved => {
+                let machine = (std::mem::take(&mut self.writes), store.get_evidence());
+                (self.writes, self.evidence) = std::mem::replace(&mut self.other_machine, machine);
+            }
             DiskFault::Restored => {
                 let backup = self.backups.choose(rng).expect("one was just added");
                 self.writes = backup[..rng.random_range(0..=backup.len())].to_vec();
@@ -142,6 +160,7 @@ impl Disk {
 #[derive(Default)]
 struct StoreState {
     memory: MemoryStore,
+    evidence: DiskEvidence,
     writes: Vec<Write>,
 }
 
@@ -196,6 +215,15 @@ impl DecisionStore for SimulatedStore {
         self.lock_state().memory.write_marks(marks)?;
         self.lock_state().writes.push(Write::Marks(marks));
         Ok(self.get_last_sequence())
+    }
+
+    fn get_evidence(&self) -> DiskEvidence {
+        self.lock_state().evidence
+    }
+
+    fn write_evidence(&mut self, evidence: DiskEvidence) -> io::Result<()> {
+        self.lock_state().evidence = evidence;
+        Ok(())
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {

@@ -36,11 +36,11 @@ pub(crate) fn draw_tuning(rng: &mut SimulationRng) -> Tuning {
 }
 
 pub(crate) fn draw_disk_fault(tolerates_bad_disk: bool, rng: &mut SimulationRng) -> DiskFault {
-    use DiskFault::{Damaged, Replaced, Restored, TailLost, UnsyncedLost};
+    use DiskFault::{Damaged, Moved, ProcessKilled, Replaced, Restored, TailLost, UnsyncedLost};
     if tolerates_bad_disk && rng.random_bool(0.7) {
-        pick_one(&[Replaced, Replaced, Restored, Damaged], rng)
+        pick_one(&[Replaced, Replaced, Restored, Damaged, Moved, Moved], rng)
     } else {
-        pick_one(&[UnsyncedLost, TailLost], rng)
+        pick_one(&[UnsyncedLost, TailLost, ProcessKilled, ProcessKilled], rng)
     }
 }
 
@@ -89,7 +89,9 @@ pub(crate) fn get_step(frame: &Frame) -> Steps {
         Message::Acceptor(AcceptorMessage::Accept(_)) => 2,
         Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match request {
             RecoveryRequest::ReadEpoch => 3,
-            RecoveryRequest::SyncEpoch(_) => 4,
+            RecoveryRequest::SyncEpoch(_)
+            | RecoveryRequest::RevokeMarker
+            | RecoveryRequest::AnnounceEpoch(_) => 4,
             RecoveryRequest::Confirm => 5,
             RecoveryRequest::Fence(_) | RecoveryRequest::ListBuckets => 6,
             RecoveryRequest::ReadValues { .. } => 7,

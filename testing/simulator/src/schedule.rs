@@ -11,7 +11,8 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
 use crate::{
-    Answer, Cluster, Conditions, Mode, Request, Scenario, SimulationRng, Statistics, Violation,
+    Answer, Cluster, Conditions, DiskFault, Mode, Request, Scenario, SimulationRng, Statistics,
+    Violation,
 };
 
 /// How long each stage of the fault-free phase may take. A recovery round expires after 4 s, and a
@@ -29,6 +30,8 @@ enum Action {
     CrashAtStep,
     /// Crashes several nodes of one committee, so that their recoveries overlap.
     CrashGroup,
+    /// Stops a minority of one committee, and lets the others recover from attested sources.
+    CrashWithoutMinority,
     /// Crashes every node of some members.
     CrashMembers,
     ReopenStore,
@@ -44,12 +47,13 @@ enum Action {
 }
 
 /// Each action with its mean weight. A schedule scales each weight, and switches some actions off.
-const WEIGHTS: [(Action, u32); 16] = [
+const WEIGHTS: [(Action, u32); 17] = [
     (Action::StartQuery, 14),
     (Action::RetryQuery, 24),
     (Action::Crash, 3),
     (Action::CrashAtStep, 4),
     (Action::CrashGroup, 1),
+    (Action::CrashWithoutMinority, 1),
     (Action::CrashMembers, 2),
     (Action::ReopenStore, 1),
     (Action::AddPartition, 8),
@@ -189,6 +193,7 @@ impl Schedule {
                     self.crash_node(node);
                 }
             }
+            Action::CrashWithoutMinority => self.crash_without_minority(committee),
             Action::ReopenStore => self.cluster.reopen_store(node),
             Action::AddPartition => {
                 self.partitions.truncate(2);
@@ -249,6 +254,18 @@ impl Schedule {
                 }
             }
             Action::ResetLinks => self.cluster.reset_links(node),
+        }
+    }
+
+    fn crash_without_minority(&mut self, committee: u8) {
+        for _ in 0..self.scenario.aggregator_count / 2 {
+            let [missing, crashed] = [(); 2].map(|()| self.pick_aggregator(committee));
+            self.crash_node(crashed);
+            self.cluster.crash_node(missing, DiskFault::ProcessKilled);
+        }
+        self.cluster.run_for(6 * SECOND / 5);
+        for &node in &self.nodes {
+            self.cluster.attest_disk(node);
         }
     }
 

@@ -46,13 +46,16 @@ pub(super) fn refresh_evidence(
     manifest_version: u32,
 ) -> io::Result<()> {
     let previous = store.get_evidence();
-    let evidence = DiskEvidence {
-        state: if has_recovered {
-            DiskState::Intact
-        } else {
-            previous.state
-        },
-        manifest_version: manifest_version.max(previous.manifest_version),
+    let evidence = if has_recovered {
+        DiskEvidence {
+            state: DiskState::Intact,
+            manifest_version,
+        }
+    } else {
+        DiskEvidence {
+            manifest_version: manifest_version.max(previous.manifest_version),
+            ..previous
+        }
     };
     if evidence != previous {
         store.write_evidence(evidence)?;

@@ -87,7 +87,10 @@ fn each_message_is_permitted_only_between_its_roles() {
                 Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => {
                     let is_write = matches!(
                         request,
-                        RecoveryRequest::SyncEpoch(_) | RecoveryRequest::Fence(_)
+                        RecoveryRequest::SyncEpoch(_)
+                            | RecoveryRequest::Fence(_)
+                            | RecoveryRequest::RevokeMarker
+                            | RecoveryRequest::AnnounceEpoch(_)
                     );
                     !is_write && link == (SECOND_COMMITTEE, FIRST_COMMITTEE)
                 }

@@ -316,12 +316,16 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         },
         RecoveryRequest::ReadWatermark,
         RecoveryRequest::ListBuckets,
+        RecoveryRequest::RevokeMarker,
+        RecoveryRequest::AnnounceEpoch(2),
     ];
     let replies = [
         RecoveryReply::Epoch(SourceState {
             epoch: 2,
             is_voting: false,
             has_recovered: true,
+            attestation: Some(Attestation::Marker),
+            recovery_epochs: [1, 2, 0, 0, 0, 0, 0, 0, 0],
             manifest_version: 3,
         }),
         RecoveryReply::Synced,

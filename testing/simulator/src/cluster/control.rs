@@ -76,6 +76,28 @@ impl Cluster {
         other_bad_disks.count() + 1 < self.fixture.get_threshold()
     }
 
+    /// Attests the disk of a waiting aggregator node, as an operator who knows that it is not bad.
+    /// Returns whether the node accepts that.
+    pub fn attest_disk(&mut self, node: NodeId) -> bool {
+        let machine = self.get_machine(node);
+        match &mut machine.process {
+            _ if machine.disk.is_bad => false,
+            Some(Process::Registers(process)) => {
+                let wait = process.acceptor.get_state().wait;
+                let is_accepted = wait.is_some_and(|wait| wait.refusal.is_none());
+                if is_accepted {
+                    process.acceptor.attest_disk();
+                }
+                is_accepted
+            }
+            Some(Process::Aggregator(driver)) => {
+                let wait = driver.node.get_coordinator().get_acceptor_state().wait;
+                wait.is_some_and(|wait| driver.node.attest_disk(wait.incarnation).is_ok())
+            }
+            _ => false,
+        }
+    }
+
     /// Delays every event of `node` until `duration` has passed.
     pub fn pause_node(&mut self, node: NodeId, duration: Micros) {
         let resume_at = self.network.now + duration;

@@ -1,0 +1,109 @@
+//! Recoveries from attested sources while other nodes are missing.
+
+use nilhaven_simulator::DiskFault::{Moved, ProcessKilled, Replaced, UnsyncedLost};
+
+use crate::*;
+
+/// Enough for a recovery that first waits for voting sources.
+const ATTESTED_RECOVERY_TIME: Micros = 2 * SECOND;
+
+fn kill_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
+    for &node in nodes {
+        cluster.crash_node(node, ProcessKilled);
+    }
+}
+
+/// Asserts that a0 waits for a1 and a2, the only other nodes with the value of `request`.
+fn assert_a0_waits(cluster: &mut Cluster, request: Request) {
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert!(!cluster.is_voting(A[0]));
+    cluster.start_node(A[1]);
+    cluster.run_for(2 * ATTESTED_RECOVERY_TIME);
+    run_ballot_on(cluster, A[3], request, &[A[0], A[3], A[4]]);
+    assert_quorums(cluster, request, 2);
+}
+
+#[test]
+fn marker_and_operator_attestations_complete_a_quorum_of_sources() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = create_request(&cluster, 0);
+    run_ballot_on(&mut cluster, A[0], request, &A[..3]);
+    kill_nodes(&mut cluster, &A[..2]);
+    cluster.restart_node(A[2], ProcessKilled);
+    cluster.restart_node(A[3], UnsyncedLost);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert!(!cluster.is_voting(A[2]));
+
+    assert!(cluster.attest_disk(A[3]));
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert_voting(&cluster, &A[2..]);
+    assert!(cluster.holds_value(A[3], &request.key));
+    run_ballot_on(&mut cluster, A[4], request, &A[2..]);
+    assert_quorums(&cluster, request, 2);
+}
+
+#[test]
+fn idle_nodes_that_were_no_source_of_the_last_recovery_stay_attested() {
+    let mut cluster = start_cluster(1, 3600);
+    cluster.hold_frames(|frame| frame.sender == A[4]);
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(RECOVERY_TIME);
+    cluster.hold_frames(|_| false);
+    kill_nodes(&mut cluster, &A);
+    A[2..].iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert_voting(&cluster, &A[2..]);
+}
+
+#[test]
+fn restart_during_the_recovery_of_a_bad_disk_does_not_attest_it() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = create_request(&cluster, 0);
+    run_ballot_on(&mut cluster, A[0], request, &A[..3]);
+    kill_nodes(&mut cluster, &A[1..3]);
+    cluster.restart_node(A[0], Replaced);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    cluster.restart_node(A[0], ProcessKilled);
+    assert_a0_waits(&mut cluster, request);
+}
+
+/// Has a0 vote with a1 and a2 on a second machine, and stops it there.
+fn vote_on_second_machine(cluster: &mut Cluster) -> Request {
+    cluster.restart_node(A[0], Moved);
+    cluster.run_for(RECOVERY_TIME);
+    let request = create_request(cluster, 0);
+    run_ballot_on(cluster, A[0], request, &A[..3]);
+    assert_quorums(cluster, request, 1);
+    cluster.crash_node(A[0], Moved);
+    request
+}
+
+#[test]
+fn marker_that_was_left_on_another_machine_does_not_count() {
+    for restarted_nodes in [&[][..], &A[3..]] {
+        let mut cluster = start_cluster(1, 3600);
+        let request = vote_on_second_machine(&mut cluster);
+        kill_nodes(&mut cluster, &A[1..3]);
+        for &node in restarted_nodes {
+            cluster.restart_node(node, ProcessKilled);
+        }
+        cluster.start_node(A[0]);
+        assert_a0_waits(&mut cluster, request);
+    }
+}
+
+#[test]
+fn unfinished_recovery_does_not_renew_a_superseded_marker() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = vote_on_second_machine(&mut cluster);
+    cluster.hold_frames(|frame| {
+        matches!(get_recovery_request(frame), Some(RecoveryRequest::Fence(_)))
+    });
+    cluster.start_node(A[0]);
+    cluster.run_for(RECOVERY_TIME);
+    kill_nodes(&mut cluster, &A[..3]);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    cluster.start_node(A[0]);
+    assert_a0_waits(&mut cluster, request);
+}
