@@ -4,8 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, DiskState, Marks, MemoryStore,
-    Sequence,
+    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, Marks, MemoryStore, Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Ballot, Proposal};

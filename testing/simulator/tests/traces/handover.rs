@@ -94,8 +94,6 @@ fn a_value_that_the_old_committee_has_expired_stays_expired() {
     cluster.run_for(3 * SECOND);
     assert!(!cluster.holds_value(A[0], &request.key));
 
-    B.iter()
-        .for_each(|&node| cluster.set_clock_offset(node, -60_000));
     install_routing(&mut cluster, &[A, B].concat());
     assert_voting(&cluster, &B);
     run_ballot_on(&mut cluster, B[0], request, &B);

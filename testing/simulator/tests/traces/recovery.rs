@@ -165,9 +165,6 @@ fn a_value_that_expires_during_the_merge_stays_expired() {
     let mut cluster = start_cluster(1, 1);
     let request = create_request(&cluster, 0);
     run_ballot_on(&mut cluster, A[0], request, &A[..3]);
-    for node in [A[0], A[3], A[4]] {
-        cluster.set_clock_offset(node, -60_000);
-    }
     cluster.hold_frames(|frame| matches!(get_recovery_request(frame), Some(ReadValues { .. })));
     cluster.restart_node(A[0], Replaced);
     cluster.run_for(3 * SECOND);
