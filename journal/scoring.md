@@ -1,5 +1,7 @@
 # Scorers and the scoring service
 
+This is the design of 0.2.0 (d6730d8), in which queries called the scorer. [replicated-levels.md](replicated-levels.md) replaces it.
+
 Figures come from `cargo run --release -p nilhaven-scoring --example scoring_bench`, on a 32-core AMD
 EPYC virtual machine at load average 120.
 

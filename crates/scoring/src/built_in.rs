@@ -85,18 +85,10 @@ impl BuiltInScorer {
 
     /// Scores every element, with level 0 for `None`. A miss does the same work as a match.
     pub fn score_all(&self, features: &[Option<Features>], today_unix_day: u32) -> Vec<Level> {
-        self.iter_levels(features, today_unix_day).collect()
-    }
-
-    /// Like [`Self::score_all`], without an allocation.
-    pub fn iter_levels(
-        &self,
-        features: &[Option<Features>],
-        today_unix_day: u32,
-    ) -> impl Iterator<Item = Level> {
-        features.iter().map(move |features| {
+        let score_one = |features: &Option<Features>| {
             score_in_constant_time(*features, |features| self.score(&features, today_unix_day))
-        })
+        };
+        features.iter().map(score_one).collect()
     }
 }
 

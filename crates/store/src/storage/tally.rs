@@ -20,9 +20,12 @@ impl Histogram {
         }
     }
 
-    /// Removes one report from the first bucket at or above `value`.
+    /// Removes one report with `value`.
     fn remove_value(&mut self, value: u32) -> Option<()> {
-        let position = self.0.partition_point(|&(bucket, _)| bucket < value);
+        let position = self
+            .0
+            .binary_search_by_key(&value, |&(value, _)| value)
+            .ok()?;
         let (_, count) = self.0.get_mut(position)?;
         *count = count.checked_sub(1)?;
         if *count == 0 {

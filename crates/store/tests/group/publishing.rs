@@ -36,7 +36,7 @@ async fn write_randomly(store: &Store, round: u64) {
     let numbers = round * 100..(round + 1) * 100;
     let reports = numbers.clone().map(|number| {
         create_report(
-            &format!("case-{number}"),
+            format!("case-{number}"),
             &[rand::random_range(0..TOKEN_COUNT)],
         )
     });
