@@ -55,6 +55,6 @@ members whose outages coincide would help, but nothing is known about real outag
 
 ## Checks
 
-`crates/privacy-model/tests/cohort_rule.rs` runs the production rule over every set of 3 to 11 members, for every querier and
+`testing/privacy-model/tests/cohort_rule.rs` runs the production rule over every set of 3 to 11 members, for every querier and
 sizes 2 to 4, odd leftovers included. An end-to-end test gives each of 7 members a device of its own, so that a verdict shows
 who was really added. It kills or pauses each member in turn: nobody is isolated by default, and everybody with size 1.

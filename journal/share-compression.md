@@ -8,7 +8,7 @@ at each acceptor. The plain alternative derives nothing: one Shamir share per ag
 
 ## Options
 
-Both are in `crates/privacy-model/examples/share_compression`, with the production cohort rule and encoding. Each run checks
+Both are in `testing/privacy-model/examples/share_compression`, with the production cohort rule and encoding. Each run checks
 that three different triples of aggregators open every sum to the plaintext result.
 
 - **seeds**: the production functions.

@@ -37,7 +37,7 @@ impl Rule {
         let own = answered.iter().filter(|&member| member == querier);
         match self {
             Self::Production(consortium) => {
-                list_contributors(consortium, answered, querier, |_| false).unwrap_or_default()
+                list_contributors(consortium, answered, &[], querier).unwrap_or_default()
             }
             Self::TiedPairs => {
                 let tied = [querier, (querier + 2) % MEMBER_COUNT];

@@ -8,19 +8,19 @@ use std::error::Error;
 use std::hint::black_box;
 use std::time::Instant;
 
-use nilhaven_crypto::sharing::{Lanes, MemberSeeds, Nonce};
+use nilhaven_crypto::sharing::{MemberSeeds, Nonce};
 use nilhaven_crypto::{Label, Token};
 use nilhaven_index::{Features, Index};
 use nilhaven_protocol::tally::encode_level;
-use nilhaven_scoring::{Scorer, ScorerConfig};
+use nilhaven_scoring::{ScorerConfig, ScorerSettings};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 const INDEX_SIZE: usize = 4_000_000;
 const UNIX_S: i64 = 1_800_000_000;
+const UNIX_DAY: u32 = (UNIX_S / 86_400) as u32;
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<(), Box<dyn Error>> {
+fn main() -> Result<(), Box<dyn Error>> {
     let rng = &mut StdRng::seed_from_u64(1);
     let reported: Vec<Token> = (0..INDEX_SIZE).map(|_| Token(rng.random())).collect();
     let directory = tempfile::tempdir()?;
@@ -29,14 +29,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let amount = Some(rng.random_range(1..10_000_000));
         (
             token,
-            Features::from_report(rng.random_range(0..7), confirmed_unix_s, amount, 0),
+            Features::from_report(rng.random_range(0..7), confirmed_unix_s, amount),
         )
     });
     Index::build(&directory, entries, Vec::new())?;
     let index = Index::open(&directory)?;
     let scorers = (0..4)
-        .map(|member_index| Scorer::new(&ScorerConfig::create_for_member(member_index), None));
-    let scorers: Vec<Scorer> = scorers.collect::<Result<_, _>>()?;
+        .map(|member_index| ScorerSettings::new(&ScorerConfig::create_for_member(member_index)));
+    let scorers: Vec<ScorerSettings> = scorers.collect::<Result<_, _>>()?;
     let seeds = MemberSeeds::generate(5, rng);
 
     println!(
@@ -58,12 +58,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
             let start = Instant::now();
             let mut features = vec![None; token_count];
             index.lookup_all(&tokens, &mut features);
-            let levels = scorer
-                .score_batch(&tokens, &features, UNIX_S as u64 * 1000)
-                .await?;
-            let mut values: Vec<Lanes> = levels
+            let levels = Vec::from_iter(
+                features
+                    .iter()
+                    .map(|&features| scorer.compute_level(features, UNIX_DAY)),
+            );
+            let mut values: Vec<_> = levels
                 .iter()
-                .map(|level| [encode_level(level.value()); 2])
+                .map(|level| encode_level(level.value()))
                 .collect();
             seeds.add_masks(&[0; 32], Nonce::generate(rng), &labels, &mut values);
             black_box(values);

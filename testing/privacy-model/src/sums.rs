@@ -1,8 +1,8 @@
 //! The terms of a sum, as the production cohort rule selects them.
 
-use nilhaven_crypto::sharing::{FieldElement, Lanes};
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::testing::generate_consortium;
-use nilhaven_protocol::cohort_rule::{FRESH_LANE, HISTORY_LANE, WholeCohorts};
+use nilhaven_protocol::cohort_rule::WholeCohorts;
 use nilhaven_protocol::consortium::Consortium;
 use nilhaven_protocol::member_set::MemberSet;
 use rand::SeedableRng as _;
@@ -17,23 +17,26 @@ pub fn create_consortium(member_count: u16, cohort_size: u16, min_responders: u1
     Consortium::new(generate_consortium(member_count, 3, cohort_size, min_responders, rng).manifest)
 }
 
-/// Lists the members whose level is in the sum that `querier_index` gets from a batch, or returns
-/// `None` for a refusal. `is_fresh` says whether a member has the identifier in its fresh lane.
+/// Lists, in ascending order, the members whose level is in the sum that `querier_index` gets from a
+/// batch, or returns `None` for a refusal. `live` and `covered` must be disjoint.
 pub fn list_contributors(
     consortium: &Consortium,
-    answered: &MemberSet,
+    live: &MemberSet,
+    covered: &[usize],
     querier_index: usize,
-    is_fresh: impl Fn(usize) -> bool,
 ) -> Option<Vec<usize>> {
-    let cohorts = WholeCohorts::new(consortium, answered);
+    let cohorts = WholeCohorts::new(consortium, live, covered.iter().copied());
     let set = cohorts.select_set(querier_index)?;
     let is_added = |&member_index: &usize| {
-        let mut lanes = Lanes::default();
-        lanes[HISTORY_LANE] = FieldElement::ONE;
-        lanes[FRESH_LANE] = FieldElement::new(is_fresh(member_index).into());
         let mut sum = [FieldElement::ZERO];
-        cohorts.add_member(member_index, std::iter::once(lanes), &[set], &mut sum);
+        cohorts.add_member(
+            member_index,
+            std::iter::once(FieldElement::ONE),
+            &[set],
+            &mut sum,
+        );
         sum == [FieldElement::ONE]
     };
-    Some(answered.iter().filter(is_added).collect())
+    let present: MemberSet = live.iter().chain(covered.iter().copied()).collect();
+    Some(present.iter().filter(is_added).collect())
 }

@@ -1,9 +1,10 @@
 //! The production cohort rule, over every set of answering members of small consortia.
 
 use nilhaven_privacy_model::{QuerierView, create_consortium, list_contributors};
-use nilhaven_protocol::cohort_rule::{WholeCohorts, list_neighbours, select_usable_responses};
+use nilhaven_protocol::cohort_rule::WholeCohorts;
 use nilhaven_protocol::consortium::Consortium;
 use nilhaven_protocol::member_set::MemberSet;
+use nilhaven_protocol::value::MemberCounts;
 
 const MAX_MEMBER_COUNT: u16 = 11;
 
@@ -23,7 +24,7 @@ fn build_complete_view(consortium: &Consortium, queriers: &[usize]) -> QuerierVi
     for &querier in queriers {
         view.add_sum(&[querier]);
         for answered in list_subsets(consortium) {
-            let members = list_contributors(consortium, &answered, querier, |_| false);
+            let members = list_contributors(consortium, &answered, &[], querier);
             view.add_sum(&members.unwrap_or_default());
         }
     }
@@ -69,54 +70,38 @@ fn two_colluding_members_need_cohorts_of_four() {
     }
 }
 
+/// The sums with covered members are thus among those that the tests above give to a querier.
 #[test]
-fn stated_count_is_the_set_size_and_only_a_neighbour_leaves_a_member_out() {
+fn covered_members_count_like_live_ones_except_towards_k() {
+    const MIN_RESPONDERS: u16 = 2;
     for (member_count, cohort_size) in [(2, 2), (3, 2), (4, 2), (7, 2), (8, 2), (8, 3), (5, 1)] {
-        let consortium = create_consortium(member_count, cohort_size, 2);
-        for answered in list_subsets(&consortium) {
-            for querier in 0..member_count.into() {
-                let Some(set) = WholeCohorts::new(&consortium, &answered).select_set(querier)
-                else {
-                    continue;
+        let consortium = create_consortium(member_count, cohort_size, MIN_RESPONDERS);
+        for present in list_subsets(&consortium) {
+            let is_subset = |live: &MemberSet| live.iter().all(|member| present.contains(member));
+            for live in list_subsets(&consortium).filter(is_subset) {
+                let covered =
+                    Vec::from_iter(present.iter().filter(|&member| !live.contains(member)));
+                let count_members = |members: &Vec<usize>| MemberCounts {
+                    live: members
+                        .iter()
+                        .filter(|&&member| live.contains(member))
+                        .count() as u16,
+                    counted: members.len() as u16,
                 };
-                let counted =
-                    list_contributors(&consortium, &answered, querier, |_| false).unwrap();
-                assert!(set.responder_count == counted.len() && counted.len() >= 2);
-                assert_eq!(counted.contains(&querier), answered.contains(querier));
-                for left_out in answered.iter().filter(|member| !counted.contains(member)) {
-                    let mut neighbours = list_neighbours(&consortium, left_out);
-                    assert!(neighbours.any(|neighbour| !answered.contains(neighbour)));
+                let cohorts = WholeCohorts::new(&consortium, &live, covered.iter().copied());
+                for querier in 0..member_count.into() {
+                    let expected = list_contributors(&consortium, &present, &[], querier)
+                        .filter(|members| count_members(members).live >= MIN_RESPONDERS);
+                    assert_eq!(
+                        list_contributors(&consortium, &live, &covered, querier),
+                        expected
+                    );
+                    assert_eq!(
+                        cohorts.select_set(querier).map(|set| set.counts),
+                        expected.as_ref().map(count_members)
+                    );
                 }
             }
-        }
-    }
-}
-
-#[test]
-fn fresh_lane_opened_by_another_cohort_exposes_a_mate_unless_responses_are_filtered() {
-    // Member 3 is in an outage, which opens the fresh lane of member 0. Member 6 watches.
-    let consortium = create_consortium(10, 2, 1);
-    for (is_filtered, expected) in [(false, &[0, 1][..]), (true, &[])] {
-        let mut view = QuerierView::new(10, 6);
-        for mut answered in list_subsets(&consortium).filter(|set| !set.contains(3)) {
-            if is_filtered {
-                answered = select_usable_responses(&consortium, &answered, |member| member == 3);
-            }
-            let members = list_contributors(&consortium, &answered, 6, |member| member == 0);
-            view.add_sum(&members.unwrap_or_default());
-        }
-        assert_eq!(view.list_isolated(), expected);
-    }
-}
-
-#[test]
-fn filter_keeps_every_response_when_the_missing_members_are_all_in_an_outage_or_none_is() {
-    let consortium = create_consortium(9, 2, 1);
-    for responded in list_subsets(&consortium) {
-        for is_outage in [false, true] {
-            let is_in_outage = |member| is_outage && !responded.contains(member);
-            let usable = select_usable_responses(&consortium, &responded, is_in_outage);
-            assert_eq!(usable, responded);
         }
     }
 }

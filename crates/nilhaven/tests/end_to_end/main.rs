@@ -14,6 +14,7 @@ mod disk_faults;
 mod harness;
 mod key_share;
 mod launcher;
+mod privacy;
 mod publishing;
 mod quotas;
 mod retokenization;

@@ -1,17 +1,15 @@
 //! Publishing of standby tables: covered answers include every acknowledged write.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, build_query, wait_until};
+use crate::harness::{TestCluster, VISIBILITY_DELAY, build_query, wait_until};
 
 const OWNER: &str = "m02";
 const OWNER_NODE: &str = "m02-0";
 const OWNER_INDEX: usize = 2;
-/// An acknowledged write is in every verdict that starts this much later and counts its member.
-const VISIBILITY_DELAY: Duration = Duration::from_secs(5);
 
 fn wait_for_uncovered(cluster: &TestCluster, node: &str, expected_reason: &str) {
     wait_until(expected_reason, || {

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::{AggregatorSeeds, FieldElement, MemberSeeds, Nonce};
+use nilhaven_crypto::sharing::{AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce};
 use nilhaven_decisions::format::{Record, encode_frame};
-use nilhaven_protocol::message::{NodeBits, Scores};
+use nilhaven_protocol::message::{MaskedValues, NodeBits};
 use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal, Scoring};
 use rand::rngs::StdRng;
 
@@ -58,11 +58,13 @@ impl Seeds {
                     &batch.labels,
                     &mut masked_values,
                 );
-                postcard::to_vec(&Scores {
-                    batch_id: BATCH_ID,
-                    nonce,
-                    masked_values,
-                })
+                postcard::to_vec(&(
+                    BATCH_ID,
+                    MaskedValues {
+                        nonce,
+                        values: masked_values,
+                    },
+                ))
                 .unwrap()
             };
             batch.answered.iter().map(encode_response).collect()
@@ -79,6 +81,7 @@ impl Seeds {
                         &batch.digest,
                         nonces[position],
                         &batch.labels,
+                        MaskHalf::First,
                         masks,
                     );
                 });
@@ -99,15 +102,17 @@ impl Seeds {
 
 fn encode_accept(batch: &Batch<'_>, responses: &[Vec<u8>]) -> Vec<u8> {
     let mut nonces = Vec::with_capacity(responses.len());
-    let sums = batch.add_members(|position, _, lanes| {
-        let scores: Scores = postcard::from_bytes(&responses[position]).unwrap();
-        lanes.copy_from_slice(&scores.masked_values);
+    let sums = batch.add_members(|position, _, values| {
+        let (_, scores): (u64, MaskedValues) = postcard::from_bytes(&responses[position]).unwrap();
+        values.copy_from_slice(&scores.values);
         nonces.push(scores.nonce);
     });
     let scoring = Scoring {
         digest: batch.digest,
         answered: batch.answered.clone(),
         nonces,
+        covers: Vec::new(),
+        is_version_1: false,
     };
     let entries = (batch.queries.iter().zip(sums.chunks(IDENTIFIERS_PER_QUERY))).map(
         |(&(key, fingerprint), sums)| Entry {

@@ -97,7 +97,7 @@ impl Keys {
     }
 
     fn encode_response(&self, batch: &Batch<'_>, member: usize, rng: &mut StdRng) -> Vec<u8> {
-        let values = batch.values[member].as_flattened();
+        let values = &batch.values[member];
         let polynomials: Vec<[FieldElement; THRESHOLD as usize - 1]> = (values.iter())
             .map(|_| std::array::from_fn(|_| FieldElement::new(rng.random::<u32>() >> 1)))
             .collect();
@@ -135,7 +135,7 @@ impl Keys {
             Routing::OwnShare => 0,
         };
         let mut buffer = Vec::new();
-        batch.add_members(|position, member, lanes| {
+        batch.add_members(|position, member, shares| {
             let Response { nonce, ciphertexts } = &responses[position];
             ciphertexts[ciphertext_index][..].clone_into(&mut buffer);
             let (key, nonce) = (
@@ -145,11 +145,7 @@ impl Keys {
             let plaintext = key
                 .open_in_place(nonce, Aad::from(batch.digest), &mut buffer)
                 .unwrap();
-            for (share, &bytes) in lanes
-                .as_flattened_mut()
-                .iter_mut()
-                .zip(plaintext.as_chunks().0)
-            {
+            for (share, &bytes) in shares.iter_mut().zip(plaintext.as_chunks().0) {
                 *share = FieldElement::from_bytes(bytes).unwrap();
             }
         })

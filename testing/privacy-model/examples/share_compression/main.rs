@@ -10,7 +10,7 @@ mod explicit;
 use std::time::{Duration, Instant};
 
 use nilhaven_crypto::Label;
-use nilhaven_crypto::sharing::{FieldElement, Lanes, derive_zero_share, reconstruct};
+use nilhaven_crypto::sharing::{FieldElement, derive_zero_share, reconstruct};
 use nilhaven_manifest::MemberId;
 use nilhaven_privacy_model::{create_consortium, list_contributors};
 use nilhaven_protocol::cohort_rule::{ResponderSet, WholeCohorts};
@@ -35,7 +35,7 @@ struct Batch<'a> {
     labels: Vec<Label>,
     answered: MemberSet,
     /// Each member's plaintext contributions.
-    values: Vec<Vec<Lanes>>,
+    values: Vec<Vec<FieldElement>>,
 }
 
 impl<'a> Batch<'a> {
@@ -53,11 +53,11 @@ impl<'a> Batch<'a> {
             )
         };
         let queries = (0..query_count).map(generate_query).collect();
-        let mut generate_lanes = || [encode_level(rng.random_range(0..=4)), FieldElement::ZERO];
+        let mut generate_value = || encode_level(rng.random_range(0..=4));
         Self {
             consortium,
             values: (0..member_count)
-                .map(|_| (0..token_count).map(|_| generate_lanes()).collect())
+                .map(|_| (0..token_count).map(|_| generate_value()).collect())
                 .collect(),
             digest: rng.random(),
             zero_seed: rng.random(),
@@ -75,23 +75,23 @@ impl<'a> Batch<'a> {
             .flat_map(|(key, _)| [usize::from(key.member.0); IDENTIFIERS_PER_QUERY])
     }
 
-    /// Adds, by the cohort rule, the lanes that `read_member` writes for each answering member. It
+    /// Adds, by the cohort rule, the values that `read_member` writes for each answering member. It
     /// is given the member's position among them, and its index.
     fn add_members(
         &self,
-        mut read_member: impl FnMut(usize, usize, &mut [Lanes]),
+        mut read_member: impl FnMut(usize, usize, &mut [FieldElement]),
     ) -> Vec<FieldElement> {
-        let cohorts = WholeCohorts::new(self.consortium, &self.answered);
+        let cohorts = WholeCohorts::new(self.consortium, &self.answered, []);
         let sets: Option<Vec<ResponderSet>> = self
             .list_queriers()
             .map(|querier| cohorts.select_set(querier))
             .collect();
         let sets = sets.expect("19 of 20 members answer");
-        let mut lanes = vec![Lanes::default(); sets.len()];
+        let mut values = vec![FieldElement::ZERO; sets.len()];
         let mut sums = vec![FieldElement::ZERO; sets.len()];
         for (position, member) in self.answered.iter().enumerate() {
-            read_member(position, member, &mut lanes);
-            cohorts.add_member(member, lanes.iter().copied(), &sets, &mut sums);
+            read_member(position, member, &mut values);
+            cohorts.add_member(member, values.iter().copied(), &sets, &mut sums);
         }
         sums
     }
@@ -105,11 +105,10 @@ impl<'a> Batch<'a> {
     /// Panics unless each `THRESHOLD` consecutive aggregators' `shares` open the plaintext sums.
     fn assert_opens(&self, shares: &[Vec<FieldElement>]) {
         for (slot, querier) in self.list_queriers().enumerate() {
-            let members =
-                list_contributors(self.consortium, &self.answered, querier, |_| false).unwrap();
+            let members = list_contributors(self.consortium, &self.answered, &[], querier).unwrap();
             let expected: FieldElement = members
                 .iter()
-                .map(|&member| self.values[member][slot][0])
+                .map(|&member| self.values[member][slot])
                 .sum();
             let points: Vec<_> = (0..)
                 .zip(shares.iter().map(|shares| shares[slot]))

@@ -18,6 +18,8 @@ pub use slots::ClusterSlot;
 
 /// The limit of every wait. It only has to end a hung test, so it allows for a very busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// An acknowledged write is in every verdict that starts this much later and counts its member.
+pub const VISIBILITY_DELAY: Duration = Duration::from_secs(5);
 
 /// Calls `attempt` until it returns `Ok`. On timeout it panics with the last error.
 #[track_caller]

@@ -1,76 +1,113 @@
-//! What a querier can compute from the sums that it gets while members fail.
+//! What a querier can compute from the sums that it gets while members stop, stall and restart.
 
-use nilhaven_cluster::LocalCluster;
+use std::collections::BTreeSet;
+
 use nilhaven_privacy_model::QuerierView;
+use serde_json::Value;
 
-use crate::fresh_lane::wait_until_reports_are_old;
-use crate::harness::{TestCluster, build_query, wait_until};
+use super::{DEVICES, get_holders, get_member_node, list_flagged_indices, start_with_own_devices};
+use crate::harness::{TIMEOUT, TestCluster, build_query, wait_until};
 
-/// Kills or pauses each of 7 members in turn while the others query, and returns each one's view.
-///
-/// Every member flags a device of its own, so a verdict on all 7 devices shows exactly whose levels
-/// the cluster added, without relying on the cohort rule or on the aggregators' records.
-fn observe_fault_run(cohort_size: u16) -> Vec<QuerierView> {
-    const DEVICES: [&str; 7] = ["d-0", "d-1", "d-2", "d-3", "d-4", "d-5", "d-6"];
-    let cluster = TestCluster::start_with(|spec| {
-        (spec.members, spec.nodes_per_member) = (7, 1);
-        (spec.cohort_size, spec.min_responders) = (cohort_size, 2);
-    });
-    let nodes: Vec<&str> = cluster
-        .file
-        .members
-        .iter()
-        .map(|member| member.nodes[0].name.as_str())
-        .collect();
-    for (node, device) in nodes.iter().zip(DEVICES) {
-        cluster.save_report(node, "case-1", &[device]);
-    }
-    wait_until_reports_are_old(&cluster);
+const MEMBER_COUNT: usize = DEVICES.len();
+const OWNER_INDEX: usize = 2;
 
-    let mut views: Vec<_> = (0..7).map(|querier| QuerierView::new(7, querier)).collect();
-    let mut observe_until = |querier: usize, min_count: usize| {
-        wait_until("a verdict with enough responders", || {
-            let body = cluster
-                .query_once(nodes[querier], &build_query(&DEVICES))
-                .json;
-            let is_added = |&index: &usize| body["identifiers"][index]["flagged_by"] == 1;
-            let added: Vec<usize> = (0..7).filter(is_added).collect();
-            assert_eq!(
-                body["responders"].as_u64().unwrap_or(0),
-                added.len() as u64,
-                "{body}"
-            );
-            views[querier].add_sum(&added);
-            (added.len() >= min_count).then_some(()).ok_or(body)
+/// Queries from every running member, and keeps each one's sums.
+struct Poller<'a> {
+    cluster: &'a TestCluster,
+    running: BTreeSet<usize>,
+    views: Vec<QuerierView>,
+}
+
+impl Poller<'_> {
+    /// Polls until every running member has had a verdict for which `is_expected` returns true.
+    #[track_caller]
+    fn poll_until(&mut self, description: &str, is_expected: impl Fn(&Value) -> bool) {
+        let mut pending = self.running.clone();
+        wait_until(description, || {
+            for &querier in &self.running {
+                let node = &get_member_node(self.cluster, querier).name;
+                let response = self.cluster.query_once(node, &build_query(&DEVICES));
+                if response.status == 200 {
+                    let counted = list_flagged_indices(&response.json);
+                    assert_eq!(
+                        response.json["members_counted"],
+                        counted.len(),
+                        "{response:?}"
+                    );
+                    self.views[querier].add_sum(&counted);
+                    if is_expected(&response.json) {
+                        pending.remove(&querier);
+                    }
+                }
+            }
+            pending.is_empty().then_some(()).ok_or(pending.clone())
         });
-    };
-    (0..7).for_each(|querier| observe_until(querier, 7));
-    for (absent, &node) in nodes.iter().enumerate() {
-        let is_killed = absent % 2 == 0;
-        let stop_node = if is_killed {
-            LocalCluster::kill_node
-        } else {
-            LocalCluster::pause_node
-        };
-        stop_node(&cluster.processes, node).unwrap();
-        for querier in (0..7).filter(|&querier| querier != absent) {
-            // An absence leaves out at most a querier's mate and the cohort of three.
-            observe_until(querier, if cohort_size == 1 { 6 } else { 3 });
-        }
-        if is_killed {
-            cluster.restart_nodes(&[node]);
-        } else {
-            cluster.processes.resume_node(node).unwrap();
-        }
-        observe_until(absent, 7);
     }
-    views
+}
+
+/// Returns each member's view of a run with covered and with uncovered outages.
+fn observe_fault_run(cohort_size: u16) -> Vec<QuerierView> {
+    let cluster = start_with_own_devices(MEMBER_COUNT, cohort_size);
+    let (processes, holders) = (&cluster.processes, get_holders(&cluster, OWNER_INDEX));
+    let get_name = |index| get_member_node(&cluster, index).name.as_str();
+    let mut poller = Poller {
+        cluster: &cluster,
+        running: (0..MEMBER_COUNT).collect(),
+        views: (0..MEMBER_COUNT)
+            .map(|querier| QuerierView::new(MEMBER_COUNT, querier))
+            .collect(),
+    };
+    let is_all_live = |verdict: &Value| verdict["responders"] == MEMBER_COUNT;
+    let is_covered = |verdict: &Value| verdict["complete"] == true && !is_all_live(verdict);
+    poller.poll_until("all members to be live", is_all_live);
+
+    let stalled = holders.key[0];
+    processes.pause_node(get_name(stalled)).unwrap();
+    poller.running.remove(&stalled);
+    poller.poll_until("the stalled member to be covered", is_covered);
+    processes.resume_node(get_name(stalled)).unwrap();
+    poller.running.insert(stalled);
+    poller.poll_until("the stalled member to be live", is_all_live);
+
+    // With the table holders, the owner becomes uncovered: first for the last of them, then for all.
+    for killed in [
+        vec![OWNER_INDEX],
+        [vec![OWNER_INDEX], holders.table].concat(),
+    ] {
+        for (position, &member) in killed.iter().enumerate() {
+            processes.kill_node(get_name(member)).unwrap();
+            poller.running.remove(&member);
+            match position {
+                0 | 1 => poller.poll_until("the killed members to be covered", is_covered),
+                2 => poller.poll_until("any verdict", |_| true),
+                _ => poller.poll_until("an incomplete verdict", |verdict| {
+                    verdict["complete"] == false
+                }),
+            }
+        }
+        for &member in &killed {
+            processes.start_node(get_name(member)).unwrap();
+        }
+        poller.poll_until("the restarted members to be live", is_all_live);
+        for &member in &killed {
+            processes
+                .wait_until_node_ready(get_name(member), TIMEOUT)
+                .unwrap();
+        }
+        poller.running.extend(killed);
+    }
+    poller.views
 }
 
 #[test]
-fn differencing_isolates_nobody_with_default_cohorts() {
-    for view in observe_fault_run(2) {
-        assert!(view.get_rank() >= 3, "the sets did not vary: {view:?}");
+fn polling_across_outages_stalls_and_restarts_isolates_nobody() {
+    let views = observe_fault_run(2);
+    // A rank of 2 is the querier's own level and the complete sum.
+    assert!(
+        views.iter().any(|view| view.get_rank() > 2),
+        "the sets did not vary: {views:?}"
+    );
+    for view in views {
         assert_eq!(
             (view.list_isolated(), view.list_identifiable()),
             (vec![], vec![])
@@ -78,9 +115,13 @@ fn differencing_isolates_nobody_with_default_cohorts() {
     }
 }
 
+/// The positive control.
 #[test]
-fn differencing_isolates_every_member_with_cohort_size_one() {
-    for view in observe_fault_run(1) {
-        assert_eq!(view.list_isolated().len(), 6);
-    }
+fn polling_isolates_an_uncovered_member_with_cohort_size_one() {
+    let views = observe_fault_run(1);
+    assert!(
+        views
+            .iter()
+            .any(|view| view.list_isolated().contains(&OWNER_INDEX))
+    );
 }

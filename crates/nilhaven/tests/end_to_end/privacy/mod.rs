@@ -3,43 +3,85 @@
 mod differencing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use aho_corasick::AhoCorasick;
 use nilhaven_cluster::NodeInfo;
 use nilhaven_config::{AggregatorConfig, MemberConfig};
 use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{FieldElement, Lanes, reconstruct};
+use nilhaven_crypto::sharing::{FieldElement, MaskHalf, reconstruct};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
-use nilhaven_manifest::NodeId;
-use nilhaven_protocol::cohort_rule::HISTORY_LANE;
+use nilhaven_manifest::{Holders, NodeId};
 use nilhaven_protocol::message::{
-    AggregatorMessage, Batch, MemberMessage, Message, Scores, WIRE_PROTOCOL,
+    AggregatorMessage, Batch, BatchReply, MaskedValues, MemberMessage, Message, WIRE_PROTOCOL,
 };
 use nilhaven_protocol::tally::{Tally, encode_level};
 use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
 use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256, Sha512};
 
-use crate::harness::{TestCluster, build_query, build_report, list_files, wait_until};
+use crate::harness::{
+    TestCluster, VISIBILITY_DELAY, build_query, build_report, list_files, wait_until,
+};
+
+/// The device that each member flags in [`start_with_own_devices`].
+const DEVICES: [&str; 7] = ["d-0", "d-1", "d-2", "d-3", "d-4", "d-5", "d-6"];
+
+fn get_member_node(cluster: &TestCluster, member_index: usize) -> &NodeInfo {
+    &cluster.file.members[member_index].nodes[0]
+}
+
+fn get_holders(cluster: &TestCluster, owner_index: usize) -> Holders {
+    let manifest = cluster.processes.get_prepared().manifest.manifest();
+    manifest.assign_holders().swap_remove(owner_index)
+}
+
+/// Starts members of one node, with k = 1. Each flags a device of its own, so a verdict on all devices
+/// shows whose levels were added, without relying on the cohort rule or on the aggregators' records.
+fn start_with_own_devices(member_count: usize, cohort_size: u16) -> TestCluster {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member) = (member_count as u16, 1);
+        (spec.cohort_size, spec.min_responders) = (cohort_size, 1);
+    });
+    std::thread::scope(|scope| {
+        for (member, device) in cluster.file.members.iter().zip(DEVICES) {
+            let (api, node) = (&*cluster, &member.nodes[0].name);
+            scope.spawn(move || {
+                api.save_report(node, "case-1", &[device]);
+                api.wait_for_coverage(node);
+            });
+        }
+    });
+    std::thread::sleep(VISIBILITY_DELAY);
+    cluster
+}
+
+/// Returns the indices of the identifiers that are flagged in `verdict`.
+fn list_flagged_indices(verdict: &Value) -> Vec<usize> {
+    let identifiers = verdict["identifiers"].as_array().unwrap();
+    (0..identifiers.len())
+        .filter(|&index| identifiers[index]["flagged_by"] != 0)
+        .collect()
+}
 
 fn read_frames(node: &NodeInfo) -> Vec<CapturedFrame> {
     read_capture(node.capture_file.as_ref().unwrap()).unwrap()
 }
 
-/// Returns the peer, the content and the size of each message between organizations.
-fn read_messages(node: &NodeInfo) -> Vec<(NodeId, Message, usize)> {
+/// Returns the peer and the content of each message of the query protocol.
+fn read_messages(node: &NodeInfo) -> Vec<(NodeId, Message)> {
     let decode_frame = |frame: CapturedFrame| {
         let (sender, receiver) = match frame.direction {
             Direction::Sent => (node.node_id, frame.peer),
             Direction::Received => (frame.peer, node.node_id),
         };
-        let message = Message::decode(sender, receiver, &frame.payload).unwrap();
-        (frame.peer, message, frame.payload.len())
+        let messages = Message::decode_frame(sender, receiver, &frame.payload);
+        Vec::from_iter(messages.map(|message| (frame.peer, message.unwrap())))
     };
     let frames = read_frames(node).into_iter();
     frames
         .filter(|frame| frame.protocol == WIRE_PROTOCOL)
-        .map(decode_frame)
+        .flat_map(decode_frame)
         .collect()
 }
 
@@ -198,7 +240,7 @@ fn aggregators_see_no_repeated_value_when_one_identifier_is_queried_again() {
     }
     // The requests in which each blinded element, and each sealed token, was seen.
     let (mut elements, mut sealed_tokens) = (BTreeMap::new(), BTreeMap::new());
-    for (_, message, _) in cluster
+    for (_, message) in cluster
         .file
         .aggregators
         .iter()
@@ -224,9 +266,9 @@ fn aggregators_see_no_repeated_value_when_one_identifier_is_queried_again() {
 /// A batch of one token, and a member's response to it.
 struct ScoredBatch {
     coordinator: NodeId,
-    batch: Batch,
+    batch: Arc<Batch>,
     is_match: bool,
-    scores: Scores,
+    scores: MaskedValues,
     response_size: usize,
 }
 
@@ -249,13 +291,17 @@ fn read_scored_batches(
     );
 
     let (mut batches, mut scored) = (BTreeMap::new(), Vec::new());
-    for (coordinator, message, response_size) in nodes.iter().flat_map(read_messages) {
+    for (coordinator, message) in nodes.iter().flat_map(read_messages) {
+        let response_size = message.encode().len();
         match message {
-            Message::Aggregator(AggregatorMessage::Batch(batch)) => {
-                drop(batches.insert(batch.batch_id, batch))
+            Message::Aggregator(AggregatorMessage::Batch(request)) => {
+                drop(batches.insert(request.batch.batch_id, request.batch))
             }
-            Message::Member(MemberMessage::Scores(scores)) if scores.masked_values.len() == 1 => {
-                let batch = batches[&scores.batch_id].clone();
+            Message::Member(MemberMessage::BatchReply {
+                batch_id,
+                reply: BatchReply::Scores(scores),
+            }) if scores.values.len() == 1 => {
+                let batch = batches[&batch_id].clone();
                 let is_match = secrets
                     .sealing_key
                     .unseal_all(&batch.labels, &batch.sealed_tokens)
@@ -312,19 +358,15 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
     let shares = wait_until("two ballots with at least three shares each", || {
         assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
         let mut ballots = BTreeMap::<_, BTreeMap<u8, FieldElement>>::new();
-        for (peer, message, _) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
-            if let Message::Aggregator(AggregatorMessage::Shares(votes)) = message
+        for (peer, message) in read_messages(cluster.file.find_node("m00-0").unwrap()) {
+            if let Message::Aggregator(AggregatorMessage::Shares(vote)) = message
+                && vote.query_id.0 == query_id.into_bytes()
                 && let NodeId::Aggregator { aggregator, .. } = peer
             {
-                for vote in votes
-                    .iter()
-                    .filter(|vote| vote.query_id.0 == query_id.into_bytes())
-                {
-                    ballots
-                        .entry(vote.ballot)
-                        .or_default()
-                        .insert(aggregator, vote.shares[0]);
-                }
+                ballots
+                    .entry(vote.ballot)
+                    .or_default()
+                    .insert(aggregator, vote.shares[0]);
             }
         }
         ballots.retain(|_, shares| shares.len() >= 3);
@@ -367,9 +409,15 @@ fn seeds_of_two_aggregators_do_not_unmask_a_response() {
             .manifest()
             .open_aggregator_secrets(config.aggregator, &key)
             .unwrap();
-        let (digest, mut masks) = (batch.compute_digest(&manifest.hash()), [Lanes::default()]);
-        secrets.seeds[2].derive_mask_shares(&digest, scores.nonce, &batch.labels, &mut masks);
-        (config.aggregator, masks[0][HISTORY_LANE])
+        let (digest, mut masks) = (batch.compute_digest(&manifest.hash()), [FieldElement::ZERO]);
+        secrets.seeds[2].derive_mask_shares(
+            &digest,
+            scores.nonce,
+            &batch.labels,
+            MaskHalf::First,
+            &mut masks,
+        );
+        (config.aggregator, masks[0])
     };
     let mask_shares: Vec<_> = cluster
         .file
@@ -378,7 +426,7 @@ fn seeds_of_two_aggregators_do_not_unmask_a_response() {
         .map(|entry| derive_share(&entry.node))
         .collect();
     for subset in (0..=3).flat_map(|size| list_subsets(&mask_shares, size)) {
-        let unmasked = scores.masked_values[0][HISTORY_LANE] - reconstruct(&subset);
+        let unmasked = scores.values[0] - reconstruct(&subset);
         let level = (0..=4).find(|&level| encode_level(level) == unmasked);
         assert_eq!(level, (subset.len() == 3).then_some(2));
     }
