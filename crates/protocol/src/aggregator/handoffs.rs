@@ -1,22 +1,14 @@
 //! The queries of other coordinators that this node takes over if they fail.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 
-use crate::message::{Handoff, MemberQuery, NodeBits};
+use crate::message::{Accept, Handoff, MemberQuery, NodeBits};
 use crate::query::QueryKey;
 use crate::time::Micros;
 use crate::timing::{MAX_SLACK, QUERY_DEADLINE};
-use crate::value::Proposal;
-
-/// A query whose coordinator has failed.
-pub(super) struct Orphan {
-    /// Its times are on the local clock, and its `failed_coordinators` include that coordinator.
-    pub query: MemberQuery,
-    /// Whether the coordinator has proposed a value, so that no member needs to answer.
-    pub is_proposed: bool,
-}
 
 /// What one peer has sent within the last [`QUERY_DEADLINE`], oldest first. It is only appended to
 /// until the peer fails, so it costs no lookup for each query.
@@ -25,8 +17,11 @@ struct PeerLog {
     /// Each handoff with the local time at which it was sent.
     handoffs: VecDeque<(Micros, Handoff)>,
     query_count: usize,
-    /// The keys of the peer's accepts, each with the time of its arrival.
-    proposed: VecDeque<(Micros, QueryKey)>,
+    /// The peer's accepts, each with the time of its arrival.
+    accepts: VecDeque<(Micros, Arc<Accept>)>,
+    entry_count: usize,
+    /// The accepts that arrived before this time need no forwarding.
+    forwarded_until: Micros,
 }
 
 pub(super) struct Handoffs {
@@ -56,14 +51,31 @@ impl Handoffs {
         }
     }
 
-    pub fn observe_proposal(&mut self, sender: u8, proposal: &Proposal, now: Micros) {
+    pub fn add_accept(&mut self, sender: u8, accept: &Arc<Accept>, now: Micros) {
         if let Some(log) = self.logs.get_mut(usize::from(sender))
             && log.query_count > 0
-            && log.proposed.len() < self.query_limit
+            && log.entry_count + log.accepts.len() < self.query_limit
         {
-            let keys = proposal.entries.iter().map(|entry| (now, entry.key));
-            log.proposed.extend(keys);
+            log.entry_count += accept.proposal.entries.len();
+            log.accepts.push_back((now, Arc::clone(accept)));
         }
+    }
+
+    /// Returns, once, the accepts that `peer` sent around its failure at `working_at`. They may not have
+    /// reached the farther acceptors.
+    pub fn take_unconfirmed_accepts(
+        &mut self,
+        peer: u8,
+        working_at: Micros,
+        now: Micros,
+    ) -> impl Iterator<Item = &Accept> {
+        let log = &mut self.logs[usize::from(peer)];
+        let start = std::mem::replace(&mut log.forwarded_until, now + 1)
+            .max(working_at.saturating_sub(MAX_SLACK));
+        log.accepts
+            .iter()
+            .filter(move |(time, _)| *time >= start)
+            .map(|(_, accept)| &**accept)
     }
 
     /// Drops what is too old to be of use to a gateway.
@@ -73,13 +85,15 @@ impl Handoffs {
             while let Some((_, handoff)) = log.handoffs.pop_front_if(|entry| is_expired(entry.0)) {
                 log.query_count -= handoff.queries.len();
             }
-            while (log.proposed.pop_front_if(|entry| is_expired(entry.0))).is_some() {}
+            while let Some((_, accept)) = log.accepts.pop_front_if(|entry| is_expired(entry.0)) {
+                log.entry_count -= accept.proposal.entries.len();
+            }
         }
     }
 
-    /// Removes and returns the possibly unfinished queries of `peer` for which this node is the first
-    /// successor outside `failed`. `peer` last showed that it works at `working_at`.
-    pub fn take_orphans(&mut self, peer: u8, failed: NodeBits, working_at: Micros) -> Vec<Orphan> {
+    /// Removes and returns the unproposed queries of `peer` for which this node is the first successor
+    /// outside `failed`. Their times are on the local clock, and their `failed_coordinators` include `peer`.
+    pub fn take_orphans(&mut self, peer: u8, failed: NodeBits) -> Vec<MemberQuery> {
         let log = &mut self.logs[usize::from(peer)];
         let is_next_successor = |query: &mut MemberQuery| {
             let mut successors = query.submit.successors.iter();
@@ -95,29 +109,19 @@ impl Handoffs {
                 submit.failed_coordinators |= 1 << peer;
                 (submit.successors)
                     .retain(|node| *node != self.local && failed & (1 << *node) == 0);
-                orphans.push(Orphan {
-                    query,
-                    is_proposed: false,
-                });
+                orphans.push(query);
             }
         }
         if orphans.is_empty() {
             return orphans;
         }
         log.query_count -= orphans.len();
-        // An accept that left just before the failure may not have reached the farther acceptors.
-        let collect_keys = |is_finished: bool| -> HashSet<QueryKey> {
-            let proposed = log.proposed.iter();
-            proposed
-                .filter(|(time, _)| (time + MAX_SLACK <= working_at) == is_finished)
-                .map(|(_, key)| *key)
-                .collect()
-        };
-        let (finished, unconfirmed) = (collect_keys(true), collect_keys(false));
-        orphans.retain_mut(|orphan| {
-            orphan.is_proposed = unconfirmed.contains(&orphan.query.get_key());
-            !finished.contains(&orphan.query.get_key())
-        });
+        let entries = log
+            .accepts
+            .iter()
+            .flat_map(|(_, accept)| &accept.proposal.entries);
+        let proposed: HashSet<QueryKey> = entries.map(|entry| entry.key).collect();
+        orphans.retain(|orphan| !proposed.contains(&orphan.get_key()));
         orphans
     }
 }

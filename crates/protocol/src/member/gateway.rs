@@ -17,7 +17,7 @@ use super::tokenizer::{Identifier, Purpose, Tokenizer, Tokens};
 use crate::message::{QueryShares, Rejection, SiblingMessage};
 use crate::query::{Fingerprint, MAX_FUTURE_MS, PerIdentifier, QueryId, QueryKey};
 use crate::time::{Micros, Now};
-use crate::timing::{MAX_MARGIN, QUERY_LIFETIME};
+use crate::timing::QUERY_LIFETIME;
 
 /// Names one query or one tokenization of a member node.
 pub type Ticket = u64;
@@ -295,10 +295,10 @@ impl Gateway {
                 if time < timeout_at {
                     break;
                 }
-                // Some shares have arrived, so the cut-off left the opening too little time.
-                if matches!(&state.stage, Stage::Submitted(submission) if submission.has_shares() && time >= state.deadline)
+                if let Stage::Submitted(submission) = &state.stage
+                    && time >= state.deadline
                 {
-                    context.links.opening_margin.add_sample(MAX_MARGIN);
+                    submission.observe_missed_deadline(&mut context.links, time);
                 }
                 self.finish_query(ticket, Outcome::Rejected(Rejection::Unavailable), context);
             }

@@ -15,7 +15,7 @@ use crate::message::{
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::Tally;
 use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
-use crate::timing::GATEWAY_TIMEOUT;
+use crate::timing::{GATEWAY_TIMEOUT, MAX_MARGIN, STALL_TIMEOUT};
 use crate::value::MemberCounts;
 
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
@@ -101,8 +101,14 @@ impl Submission {
         }
     }
 
-    pub fn has_shares(&self) -> bool {
-        !self.shares.is_empty()
+    /// Lets later queries avoid the cause of this one's timeout.
+    pub fn observe_missed_deadline(&self, links: &mut Links, now: Micros) {
+        if !self.shares.is_empty() {
+            // The cut-off left the opening too little time.
+            links.opening_margin.add_sample(MAX_MARGIN);
+        } else if let Some(coordinator) = self.coordinator {
+            links.observe_overdue_reply(coordinator, STALL_TIMEOUT, now);
+        }
     }
 
     /// Sends the query to a coordinator if it has none, or if its coordinator has become suspect and

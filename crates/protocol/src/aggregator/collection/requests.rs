@@ -24,8 +24,25 @@ impl Collection {
     pub(super) fn update_requests(&mut self, context: &mut Context<'_>) -> bool {
         let mut requests = Requests::new();
         let mut is_waiting = false;
+        // Only live members count towards k, and each uncovered one can take its mates out of a set.
+        let manifest = &self.version.consortium.manifest;
+        let uncovered = self.missing.iter().filter(|&&index| {
+            !self.members[index]
+                .cover
+                .as_ref()
+                .is_some_and(|cover| cover.is_confirmed())
+        });
+        let lacks_live_members = manifest.members.len()
+            < usize::from(manifest.min_responders)
+                + self.missing.len()
+                + uncovered.count() * usize::from(manifest.cohort_size);
         for position in 0..self.missing.len() {
-            is_waiting |= self.update_member(self.missing[position], &mut requests, context);
+            is_waiting |= self.update_member(
+                self.missing[position],
+                lacks_live_members,
+                &mut requests,
+                context,
+            );
         }
         for ((member, node), (needs_scores, standby_requests)) in requests {
             context
@@ -48,6 +65,7 @@ impl Collection {
     fn update_member(
         &mut self,
         member_index: usize,
+        lacks_live_members: bool,
         requests: &mut Requests,
         context: &mut Context<'_>,
     ) -> bool {
@@ -109,10 +127,7 @@ impl Collection {
             return may_answer;
         };
         if cover.is_confirmed() {
-            // Only live members count towards k, and each absent one can take its mates out of a set.
-            let live_count = manifest.members.len() - self.missing.len();
-            return may_answer
-                && live_count < usize::from(manifest.min_responders) + self.missing.len();
+            return may_answer && lacks_live_members;
         }
         cover.update_requests(responders, manifest.version, requests, now) || may_answer
     }

@@ -62,7 +62,11 @@ impl Coordinator {
             return Ok(());
         }
         self.queue_handoffs(&query);
-        // The queries of a failed coordinator have no time to spare.
+        // A query waits for the next batch only while it can still have all members by its cut-off.
+        let latest = submit.cut_off.saturating_sub(self.scoring_times.usual);
+        self.next_batch_at = self
+            .next_batch_at
+            .min(latest.max(self.last_batch_at + HEARTBEAT_INTERVAL));
         if submit.failed_coordinators & self.proposer.failed_peers != 0 && !self.is_isolated() {
             self.next_batch_at = self
                 .next_batch_at

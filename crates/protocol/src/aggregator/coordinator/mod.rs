@@ -332,8 +332,7 @@ impl Coordinator {
             }
             AcceptorMessage::Accept(accept) => {
                 self.peers.observe_frame(sender, now);
-                self.received_handoffs
-                    .observe_proposal(sender, &accept.proposal, now);
+                self.received_handoffs.add_accept(sender, accept, now);
             }
             _ => {}
         }

@@ -1,10 +1,11 @@
 //! Hands queries to their successors, and takes over those of failed peers.
 //!
-//! A takeover is an ordinary second attempt under a higher ballot, so safety does not depend on it.
+//! A takeover is an ordinary second ballot or a repeated accept, so safety does not depend on it.
 
 use super::Coordinator;
-use crate::aggregator::handoffs::Orphan;
-use crate::message::{CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes};
+use crate::message::{
+    Accept, AcceptorMessage, CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes,
+};
 use crate::time::{Micros, Now};
 use crate::timing::MIN_MARGIN;
 
@@ -48,21 +49,26 @@ impl Coordinator {
         let earlier_count = self.takeover_count;
         for peer in list_nodes(failed) {
             let working_at = self.peers.get_working_time(peer);
-            for Orphan { query, is_proposed } in self
+            for accept in self
                 .received_handoffs
-                .take_orphans(peer, failed, working_at)
+                .take_unconfirmed_accepts(peer, working_at, time)
             {
-                // Preempting a query that cannot be saved would only lose it if the peer resumes.
-                let needed_time = if is_proposed {
-                    self.peers.get_quorum_round_trip(time)
-                } else {
-                    self.scoring_times.quorum
+                let accept = Accept {
+                    share_slacks: vec![Default::default(); accept.gateways.len()],
+                    ..accept.clone()
                 };
-                let is_in_time =
-                    time + needed_time < query.submit.cut_off.saturating_add(2 * MIN_MARGIN);
+                outbox.send_to_all(
+                    self.position.list_nodes(),
+                    AcceptorMessage::Accept(accept.into()),
+                );
+            }
+            for query in self.received_handoffs.take_orphans(peer, failed) {
+                // Preempting a query that cannot be saved would only lose it if the peer resumes.
+                let is_in_time = time + self.scoring_times.quorum
+                    < query.submit.cut_off.saturating_add(2 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // If the query is refused, its gateway's hedge remains.
-                    let result = self.admit_query(query, Origin::Takeover { is_proposed }, now);
+                    let result = self.admit_query(query, Origin::Takeover, now);
                     self.takeover_count += u64::from(result.is_ok());
                 }
             }
@@ -86,9 +92,7 @@ impl Coordinator {
         }
         query.submit.share_slacks = Default::default();
         let mut failed = list_nodes(query.submit.failed_coordinators);
-        if origin != (Origin::Takeover { is_proposed: false })
-            || failed.all(|peer| self.peers.is_disconnected(peer))
-        {
+        if origin == Origin::Gateway || failed.all(|peer| self.peers.is_disconnected(peer)) {
             return now;
         }
         let prepare_time = self.peers.get_quorum_round_trip(now) + MIN_MARGIN;
@@ -100,8 +104,5 @@ impl Coordinator {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
     Gateway,
-    /// See [`Orphan`].
-    Takeover {
-        is_proposed: bool,
-    },
+    Takeover,
 }
