@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Removes one safety rule at a time from a temporary copy of the protocol, and runs the simulator.
 
-Prints a Markdown table. Fails if a mutation no longer applies, or if neither a scripted trace nor a
+Prints a Markdown table. Fails if a mutation no longer applies, or if neither a scripted test nor a
 random schedule detects it.
 """
 
@@ -19,6 +19,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 MUTATIONS_FILE = ROOT / "testing/simulator/mutations.toml"
 TARGET_DIRECTORY = ROOT / "target/mutations"
+PACKAGE_OPTIONS = [f"--package=nilhaven-{name}" for name in ["simulator", "protocol", "publishing"]]
+# The simulator's traces, the wire format's tests, and the publishing crate's own simulation.
+TEST_TARGETS = ["traces", "wire", "simulation"]
 
 
 @dataclass
@@ -44,9 +47,9 @@ def apply_edits(source: str, mutation: Mutation) -> str:
 def run_cargo(workspace: Path, command: str, *arguments: str) -> str:
     """Returns the standard output of a cargo command. Only a failed build ends the script."""
     result = subprocess.run(
-        ["cargo", command, "--quiet", "--package", "nilhaven-simulator", *arguments],
+        ["cargo", command, "--quiet", *PACKAGE_OPTIONS, *arguments],
         cwd=workspace,
-        env={**os.environ, "CARGO_TARGET_DIR": str(TARGET_DIRECTORY)},
+        env={"CARGO_TARGET_DIR": str(TARGET_DIRECTORY), **os.environ},
         capture_output=True,
         text=True,
         check=False,
@@ -56,12 +59,14 @@ def run_cargo(workspace: Path, command: str, *arguments: str) -> str:
     return result.stdout
 
 
-def run_traces(workspace: Path) -> str:
-    """Returns the number of scripted traces that fail, or an empty string."""
-    # The paging trace is slow, and no mutation concerns it.
-    output = run_cargo(workspace, "test", "--test", "traces", "--", "--skip", "page")
-    failure_count = len(re.findall(r"^---- ", output, re.MULTILINE))
-    return f"{failure_count} failed" if failure_count else ""
+def run_tests(workspace: Path, targets: list[str]) -> str:
+    """Returns the name of a test that fails, or an empty string."""
+    for target in targets:
+        # The paging trace is slow, and no mutation concerns it.
+        output = run_cargo(workspace, "test", "--test", target, "--", "--skip", "every_page")
+        if names := re.findall(r"^---- (\S+)", output, re.MULTILINE):
+            return f"{target}: `{min(names)}`"
+    return ""
 
 
 def run_schedules(workspace: Path, schedule_count: int, thread_count: int) -> str:
@@ -99,21 +104,24 @@ def main() -> int:
             shutil.copytree(ROOT / name, workspace / name, copy_function=shutil.copy)
         for name in ["Cargo.toml", "Cargo.lock"]:
             shutil.copy(ROOT / name, workspace / name)
-        source_directory = workspace / "crates/protocol/src"
+        source_directory = workspace / "crates"
         for mutation in mutations:
             apply_edits((source_directory / mutation.file).read_text(), mutation)
-        if run_traces(workspace):
-            sys.exit("the traces fail without a mutation")
-        print("| rule removed | scripted traces | random schedules |\n|---|---|---|")
+        if run_tests(workspace, TEST_TARGETS):
+            sys.exit("the tests fail without a mutation")
+        print("| rule removed | detected by |\n|---|---|")
         for mutation in mutations:
             path = source_directory / mutation.file
             source = path.read_text()
             path.write_text(apply_edits(source, mutation))
-            traces = run_traces(workspace)
-            schedules = run_schedules(workspace, arguments.schedules, arguments.threads)
+            detection = (
+                run_tests(workspace, TEST_TARGETS[:1])
+                or run_schedules(workspace, arguments.schedules, arguments.threads)
+                or run_tests(workspace, TEST_TARGETS[1:])
+            )
             path.write_text(source)
-            undetected_count += not (traces or schedules or mutation.redundant)
-            print(f"| {mutation.name} | {traces or '-'} | {schedules or '-'} |", flush=True)
+            undetected_count += not (detection or mutation.redundant)
+            print(f"| {mutation.name} | {detection or '-'} |", flush=True)
     return int(undetected_count > 0)
 
 

@@ -24,8 +24,6 @@ pub(super) enum Timeliness {
 /// How long a coordinator's batches usually take.
 #[derive(Clone, Copy, Default)]
 pub(super) struct BatchTimes {
-    /// Until every member that is on time has answered.
-    pub usual: Micros,
     /// Until k members count.
     pub quorum: Micros,
     /// The budget of the median member's queries.
@@ -357,7 +355,6 @@ impl Responders {
             self.service_time.median + self.service_time.spread,
         );
         BatchTimes {
-            usual: longest + service_time,
             quorum: quorum.unwrap_or(longest) + service_time,
             budget: Budget {
                 quorum_round_trip: get_percentile(&min_round_trips, 50),

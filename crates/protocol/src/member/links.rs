@@ -419,7 +419,6 @@ mod tests {
                 is_coordinating: true,
                 suspected: 0,
                 peer_round_trips: vec![Some(10_000); 5],
-                scoring_time: 0,
                 member_round_trip: 0,
                 quorum_scoring_time: 0,
                 queue_time: 0,

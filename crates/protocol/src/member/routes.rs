@@ -14,10 +14,6 @@ pub(super) struct Route {
     reaches_fewer_members: bool,
     /// The coordinator's newest manifest version.
     pub manifest_version: u32,
-    /// Hop 3.
-    pub submission_time: Micros,
-    /// Hops 4 and 5.
-    pub scoring_time: Micros,
     /// Hops 3 to 5, until k members count.
     pub quorum_scoring_time: Micros,
     /// Hops 6 and 7.
@@ -65,8 +61,6 @@ pub(super) fn rank_routes(links: &[Link], threshold: usize, now: Micros) -> Vec<
             is_suspect: link.is_suspect(now),
             manifest_version: status.manifest_version,
             reaches_fewer_members: status.reaches_fewer_members,
-            submission_time: link.round_trip / 2,
-            scoring_time: status.scoring_time.into(),
             quorum_scoring_time: link.round_trip / 2 + Micros::from(status.quorum_scoring_time),
             successors: Successors::new(),
             opening_time: quorum_time + link.queue_time,
@@ -102,7 +96,7 @@ pub(super) fn rank_routes(links: &[Link], threshold: usize, now: Micros) -> Vec<
         route.successors = successors.iter().map(|successor| successor.1).collect();
     }
     routes.sort_by_key(|route| {
-        let time = route.submission_time + route.scoring_time + route.opening_time;
+        let time = route.quorum_scoring_time + route.opening_time;
         (route.is_suspect, route.reaches_fewer_members, time)
     });
     routes

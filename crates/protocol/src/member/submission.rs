@@ -10,7 +10,8 @@ use super::links::{AggregatorAddress, Links};
 
 use crate::consortium::Versions;
 use crate::message::{
-    MemberMessage, NodeBits, Outbox, QueryShares, Rejection, ShareSlacks, Submit, Successors,
+    MAX_SUCCESSORS, MemberMessage, NodeBits, Outbox, QueryShares, Rejection, ShareSlacks, Submit,
+    Successors,
 };
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::Tally;
@@ -149,15 +150,21 @@ impl Submission {
         self.message.cut_off = link.convert_time(cut_off);
         self.message.expires_at = link.convert_time(self.deadline);
         self.message.failed_coordinators = self.tried;
-        self.message.successors = route.successors.clone();
-        self.message
-            .successors
-            .retain(|successor| self.tried & (1 << *successor) == 0);
+        self.tried |= 1 << route.coordinator.aggregator;
+        // An earlier coordinator's successors stay first: they may already be taking the query over.
+        let mut excluded = self.tried;
+        let successors = &mut self.message.successors;
+        successors.extend_from_slice(&route.successors);
+        successors.retain(|successor| {
+            let is_new = excluded & (1 << *successor) == 0;
+            excluded |= 1 << *successor;
+            is_new
+        });
+        successors.truncate(MAX_SUCCESSORS);
         outbox.send(
             route.coordinator.into(),
             MemberMessage::Submit(self.message.clone()),
         );
-        self.tried |= 1 << route.coordinator.aggregator;
         self.coordinator = Some(route.coordinator);
         true
     }

@@ -136,8 +136,6 @@ pub struct Status {
     pub suspected: NodeBits,
     /// The sender's round-trip time to each aggregator of its committee.
     pub peer_round_trips: Vec<Option<u32>>,
-    /// How long the sender expects to wait for a batch's responses.
-    pub scoring_time: u32,
     /// The round trip, without queues, within which nearly all members are from the sender.
     pub member_round_trip: u32,
     /// How long the sender expects to wait until k members count.

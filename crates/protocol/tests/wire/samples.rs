@@ -240,7 +240,6 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         is_coordinating: false,
         suspected: 0b100,
         peer_round_trips: vec![Some(0), Some(20_000), None],
-        scoring_time: 40_000,
         quorum_scoring_time: 30_000,
         queue_time: 500,
         budget_use: Some(Default::default()),

@@ -108,7 +108,6 @@ impl Coordinator {
             peer_round_trips: round_trips
                 .map(|round_trip| round_trip.map(narrow))
                 .collect(),
-            scoring_time: narrow(self.scoring_times.usual),
             member_round_trip: narrow(self.scoring_times.budget.member_round_trip),
             quorum_scoring_time: narrow(self.scoring_times.quorum),
             queue_time: narrow(self.pacer.get_local_queue_time()),

@@ -8,7 +8,7 @@ use crate::aggregator::quotas::Resource;
 use crate::message::{MAX_BATCH_TOKENS, MemberQuery, Outbox, Rejection};
 use crate::query::MAX_FUTURE_MS;
 use crate::time::{Micros, Now};
-use crate::timing::{HEARTBEAT_INTERVAL, QUERY_LIFETIME};
+use crate::timing::QUERY_LIFETIME;
 
 impl Coordinator {
     pub(super) fn admit_query(
@@ -62,16 +62,10 @@ impl Coordinator {
             return Ok(());
         }
         self.queue_handoffs(&query);
-        // A query waits for the next batch only while it can still have all members by its cut-off.
-        let latest = submit.cut_off.saturating_sub(self.scoring_times.usual);
+        // A query waits for the next batch only while k members can still answer by its cut-off.
         self.next_batch_at = self
             .next_batch_at
-            .min(latest.max(self.last_batch_at + HEARTBEAT_INTERVAL));
-        if submit.failed_coordinators & self.proposer.failed_peers != 0 && !self.is_isolated() {
-            self.next_batch_at = self
-                .next_batch_at
-                .min(self.last_batch_at + HEARTBEAT_INTERVAL);
-        }
+            .min(submit.cut_off.saturating_sub(self.scoring_times.quorum));
         let prepare_at = (submit.failed_coordinators != 0)
             .then(|| self.plan_rescue(&mut query, origin, now.monotonic));
         self.proposer

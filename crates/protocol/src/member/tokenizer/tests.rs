@@ -45,7 +45,6 @@ fn create_status(ping_time: Micros) -> Status {
         reaches_fewer_members: false,
         suspected: 0,
         peer_round_trips: vec![Some(0); 5],
-        scoring_time: 0,
         quorum_scoring_time: 0,
         queue_time: 0,
         sync_time: 0,
