@@ -48,6 +48,7 @@ class Builder:
         level,
         counted=ALL_MEMBERS,
         answered=None,
+        covered=(),
         key=None,
         subject="subject",
         **edits,
@@ -69,17 +70,23 @@ class Builder:
             "status": "verdict",
             "final": True,
             "verdict": max((result["verdict"] for result in results), key=VERDICTS.index),
-            "responders": len(counted),
+            "responders": len(counted) - len(covered),
+            "members_counted": len(counted),
+            "member_count": len(ALL_MEMBERS),
+            "complete": len(counted) == len(ALL_MEMBERS),
             "identifiers": results,
         }
         exchange = self.add_query(time_s, 200, document | edits, key, subject)
-        self.add_decision(exchange.key, answered or counted)
+        live = [member for member in counted if member not in covered]
+        self.add_decision(exchange.key, answered or live, covered)
         return exchange
 
-    def add_decision(self, key, answered, ballot=1, voter_count=3):
+    def add_decision(self, key, answered, covered=(), ballot=1, voter_count=3):
         for index in range(voter_count):
             self.history.decisions.append(
-                Decision(f"a{index}", [1, ballot, 0], "digest", list(answered), [key])
+                Decision(
+                    f"a{index}", [1, ballot, 0], "digest", list(answered), [key], list(covered)
+                )
             )
 
     def list_broken_rules(self):

@@ -16,12 +16,14 @@ def test_history_file_round_trips(builder, tmp_path):
     assert load_history(tmp_path / "history.jsonl.gz") == builder.history
 
 
-def test_version_1_history_opens(tmp_path):
-    fixture = Path(__file__).parent / "fixtures/history-v1.jsonl"
+@pytest.mark.parametrize(("version", "covered"), [(1, []), (2, [1])])
+def test_history_fixture_opens(tmp_path, version, covered):
+    fixture = Path(__file__).parent / f"fixtures/history-v{version}.jsonl"
     (tmp_path / "history.jsonl.gz").write_bytes(gzip.compress(fixture.read_bytes()))
     history = load_history(tmp_path / "history.jsonl.gz")
     assert history.setup.member_count == 4
     assert history.exchanges[0].get_outcome() == "created"
+    assert history.decisions[0].covered == covered
     assert all(len(getattr(history, name)) == 1 for name in RECORD_TYPES)
 
 

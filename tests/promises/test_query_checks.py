@@ -10,7 +10,30 @@ REFUSAL = {"status": "not_enough_members", "final": True, "cause": "too_few_resp
 def test_valid_history_passes(builder):
     builder.add_verdict(20, 0, counted=[0, 1, 4, 5, 6, 7])
     builder.add_query(21, 200, REFUSAL)
+    builder.add_verdict(22, 0, covered=[2, 5])
     assert builder.list_broken_rules() == set()
+
+
+def test_verdict_after_provisional_refusal_passes(builder):
+    builder.add_query(20, 200, REFUSAL | {"final": False}, key="id")
+    builder.add_verdict(30, 0, key="id")
+    assert builder.list_broken_rules() == set()
+
+
+@pytest.mark.parametrize(
+    ("edits", "expected"),
+    [({"covered": [2]}, set()), ({"counted": [0, 1, 4, 5, 6, 7]}, {"verdict_changed"})],
+)
+def test_absent_member_must_not_change_verdict(builder, edits, expected):
+    builder.history.phases = [Phase("outage", 15, expects_consistency=True)]
+    builder.add_verdict(20, 0, **edits)
+    assert builder.list_broken_rules() == expected
+
+
+def test_values_that_differ_in_covered_members_conflict(builder):
+    builder.add_verdict(20, 0, covered=[7])
+    builder.add_decision("query-20", range(7), ballot=0)
+    assert builder.list_broken_rules() == {"two_values_chosen"}
 
 
 def test_history_without_verdicts_fails(builder):
@@ -22,7 +45,14 @@ def test_history_without_verdicts_fails(builder):
     ("edits", "rule"),
     [
         ({"counted": [2, 3]}, "responders_out_of_range"),
-        ({"responders": 6}, "wrong_responder_count"),
+        ({"covered": [0, 1, 2, 3, 4]}, "responders_out_of_range"),
+        ({"responders": 6}, "decision_differs"),
+        ({"counted": [0, 1, 4, 5, 6, 7], "complete": True}, "wrong_completeness"),
+        ({"member_count": 9}, "wrong_completeness"),
+        (
+            {"counted": [0, 1, 6, 7], "members_counted": 8, "complete": True},
+            "wrong_members_counted",
+        ),
         ({"verdict": "clear"}, "wrong_classification"),
         ({"final": False}, "malformed_verdict"),
         ({"min_responders": 2}, "wrong_min_responders"),

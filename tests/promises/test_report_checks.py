@@ -46,21 +46,17 @@ def test_member_that_did_not_answer_must_not_count(builder):
     assert builder.list_broken_rules() == {"sum_too_high"}
 
 
-@pytest.mark.parametrize(
-    ("saved_s", "level", "mate_returns", "expected"),
-    [
-        (22, 1, False, set()),
-        (22, 0, False, {"fresh_report_missing"}),
-        (22, 0, True, set()),
-        (12, 0, False, set()),
-    ],
-)
-def test_report_in_mate_outage_must_show(builder, saved_s, level, mate_returns, expected):
-    builder.add_verdict(20, 0, WITHOUT_COHORT, WITHOUT_MATE, subject="other")
-    builder.add_write(saved_s, "created")
-    if mate_returns:
-        builder.add_verdict(25, 0, subject="other")
+@pytest.mark.parametrize(("level", "expected"), [(0, set()), (1, {"sum_too_high"})])
+def test_mate_of_uncovered_member_must_not_count(builder, level, expected):
+    builder.add_write(22, "created")
     builder.add_verdict(40, level, WITHOUT_COHORT, WITHOUT_MATE)
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(("level", "expected"), [(1, set()), (0, {"report_missing"})])
+def test_report_of_covered_member_must_count(builder, level, expected):
+    builder.add_write(22, "created")
+    builder.add_verdict(40, level, covered=[2])
     assert builder.list_broken_rules() == expected
 
 
@@ -74,6 +70,7 @@ def test_report_in_mate_outage_must_show(builder, saved_s, level, mate_returns, 
         ([("duplicate", "a"), ("created", "a")], "report_lost"),
         ([("created", "a"), ("report_not_found", None)], "report_lost"),
         ([("report_not_found", None), ("created", "a")], "retraction_lost"),
+        ([("created", "a"), ("retracted", None), ("conflict", "b")], "retraction_lost"),
         ([("retracted", "a")], "false_retraction"),
         ([("conflict", "a")], "false_report_conflict"),
     ],

@@ -49,8 +49,10 @@ def parse_options() -> argparse.Namespace:
 def add_faults(history: History, path: Path) -> None:
     for fault in json.loads(path.read_text()):
         if "name" in fault:
-            has_wrong_clocks = fault.get("has_wrong_clocks", False)
-            history.phases.append(Phase(fault["name"], fault["start_s"], has_wrong_clocks))
+            flags = {
+                key: fault.get(key, False) for key in ("has_wrong_clocks", "expects_consistency")
+            }
+            history.phases.append(Phase(fault["name"], fault["start_s"], **flags))
         for node in fault.get("stopped", []):
             history.downtimes.append(Downtime(node, fault["start_s"], fault["end_s"]))
 

@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from typing import Any
 from urllib.parse import quote
 
 from .client import read_clock
@@ -14,6 +15,7 @@ from .report_model import VISIBILITY_S
 from .workload import Workload
 
 TIMEOUT_S = 20.0
+STATUS_TIMEOUT_S = 60.0
 DECISION_PAGE_MS = 20_000
 
 
@@ -25,6 +27,18 @@ async def run_concurrently(jobs: Iterable[Callable[[], Awaitable[None]]], limit:
             await job()
 
     await asyncio.gather(*(run_worker() for _ in range(limit)))
+
+
+async def wait_for_status(
+    recorder: Recorder, node: Node, is_expected: Callable[[dict[str, Any]], bool]
+) -> None:
+    deadline_s = read_clock() + STATUS_TIMEOUT_S
+    while not is_expected(status := json.loads(await recorder.client.get_text(node, "/v1/status"))):
+        if read_clock() > deadline_s:
+            raise TimeoutError(
+                f"{node.name} still has coverage={status['coverage']} and store={status['store']}"
+            )
+        await asyncio.sleep(0.2)
 
 
 async def repeat_query(recorder: Recorder, workload: Workload, first: Exchange) -> None:
@@ -53,6 +67,12 @@ async def query_all_members(recorder: Recorder, workload: Workload, subjects: li
     raise TimeoutError(f"no verdict counts all {member_count} members: {exchange.body}")
 
 
+async def wait_until_covered(recorder: Recorder) -> None:
+    """Waits until every member's holders have its tables."""
+    for nodes in recorder.cluster.members:
+        await wait_for_status(recorder, nodes[0], lambda status: status["coverage"]["covered"])
+
+
 async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
     export = Export(member, node.name, {}, [])
     prefix = after = recorder.history.setup.run_id
@@ -64,8 +84,8 @@ async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
                 continue
             if report["state"] == "live":
                 export.live[report["report_id"]] = [item["value"] for item in report["identifiers"]]
-            elif report["state"] == "retracted":
-                export.retracted.append(report["report_id"])
+            else:
+                recorder.record_failure("API", f"{node.name} exports {report}")
         after = page["next_after"]
     recorder.history.exports.append(export)
 
@@ -78,17 +98,31 @@ async def fetch_decisions(recorder: Recorder, query_ids: set[str], start_s: floa
                 entry = json.loads(line)
                 own_ids = [query_id for _, query_id in entry["queries"] if query_id in query_ids]
                 if own_ids:
-                    recorder.history.decisions.append(
-                        Decision(
-                            node.name, entry["ballot"], entry["digest"], entry["answered"], own_ids
-                        )
-                    )
+                    proposal = entry["ballot"], entry["digest"], entry["answered"]
+                    covered = [cover["owner"] for cover in entry["covered"]]
+                    decision = Decision(node.name, *proposal, own_ids, covered)
+                    recorder.history.decisions.append(decision)
+
+
+async def compact_store(recorder: Recorder, nodes: list[Node]) -> None:
+    """Has one member's `nodes` remove retracted reports from their files, for the scan."""
+    client = recorder.client
+    response = await client.send_request(nodes[0], "POST", "/v1/compactions", {})
+    if response.status != 202:
+        raise TimeoutError(f"POST /v1/compactions at {nodes[0].name} gave {response.status}")
+    log_index = json.loads(response.body)["log_index"]
+    for node in nodes:
+        await wait_for_status(
+            recorder, node, lambda status: (status["store"]["compacted_index"] or 0) >= log_index
+        )
 
 
 async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int) -> None:
     """Raises TimeoutError if the cluster does not recover completely."""
     history = recorder.history
     await recorder.client.wait_until_ready(recorder.cluster.list_nodes())
+    for member, report_id in workload.pending_retractions:
+        await recorder.retract_report(workload.select_node(member), report_id)
     await asyncio.sleep(VISIBILITY_S)
     for member, nodes in enumerate(recorder.cluster.members):
         for node in nodes:
@@ -106,3 +140,4 @@ async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int
     jobs = [partial(query_all_members, recorder, workload, chunk) for chunk in chunks]
     jobs += [partial(repeat_query, recorder, workload, first) for first in first_finals.values()]
     await run_concurrently(jobs, concurrency)
+    await asyncio.gather(*(compact_store(recorder, nodes) for nodes in recorder.cluster.members))

@@ -63,8 +63,15 @@ def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
         has_sums = "identifiers" in document or "verdict" in document
         return "malformed_refusal" if has_sums or is_wrongly_final else None
     results = document["identifiers"]
-    if not setup.min_responders <= document["responders"] <= setup.member_count:
+    members_counted = document.get("members_counted", 0)
+    if not setup.min_responders <= document["responders"] <= members_counted <= setup.member_count:
         return "responders_out_of_range"
+    is_complete = members_counted == setup.member_count
+    if (document.get("member_count"), document.get("complete")) != (
+        setup.member_count,
+        is_complete,
+    ):
+        return "wrong_completeness"
     if not document["final"] or len(results) != len(exchange.identifiers):
         return "malformed_verdict"
     for result in results:

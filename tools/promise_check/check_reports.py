@@ -28,7 +28,7 @@ def is_state_allowed(
 def find_broken_rule(report: Report, exchange: Exchange) -> str | None:
     outcome, content = exchange.get_outcome(), tuple(exchange.identifiers)
     if exchange.operation == "save":
-        if outcome in SAVED_OUTCOMES and report.retracted_s < exchange.sent_s:
+        if outcome in (*SAVED_OUTCOMES, "conflict") and report.retracted_s < exchange.sent_s:
             return "retraction_lost"
         if outcome == "created" and report.saved_s[content] < exchange.sent_s:
             return "report_lost"

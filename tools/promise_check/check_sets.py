@@ -74,7 +74,7 @@ def find_chosen_decisions(
         findings.counts["decisions_compared"] += 1
         highest = chosen[query_id] = max(decisions, key=lambda decision: decision.ballot)
         for decision in decisions:
-            if (decision.digest, decision.answered) == (highest.digest, highest.answered):
+            if decision.get_value() == highest.get_value():
                 continue
             voters = {other.aggregator for other in decisions if other.ballot == decision.ballot}
             if len(voters) >= majority:

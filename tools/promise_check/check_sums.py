@@ -1,6 +1,5 @@
-"""Recomputes each verdict's sums from the client's own reports (P4, P6)."""
+"""Recomputes each verdict's sums from the client's own reports (P4, P6, consistency)."""
 
-from bisect import bisect_left, bisect_right
 from collections import Counter
 
 from .check_queries import Answer
@@ -11,89 +10,44 @@ from .history import Decision, History, Setup
 from .probes import decode_counted_members, list_probes
 from .report_model import Content, Report
 
-# Only an answer that is final this soon after its first request dates an observation.
-MAX_OBSERVATION_S = 0.3
-
-
-class Presence:
-    """When each member answered, according to the decisions of this run's verdicts."""
-
-    def __init__(self, answers: list[Answer], chosen: dict[str, Decision]) -> None:
-        self._observed_s: list[float] = []
-        self._answered_s: dict[int, list[float]] = {}
-        for answer in sorted(answers, key=lambda answer: answer.start_s):
-            decision = chosen.get(answer.document["query_id"])
-            if decision and decision.digest and answer.end_s - answer.start_s < MAX_OBSERVATION_S:
-                self._observed_s.append(answer.start_s)
-                for member in decision.answered:
-                    self._answered_s.setdefault(member, []).append(answer.start_s)
-
-    def is_absent(self, member: int, start_s: float, end_s: float) -> bool:
-        """Whether `member` is in no verdict from the last one before `start_s` until `end_s`."""
-        previous = bisect_right(self._observed_s, start_s - MAX_OBSERVATION_S) - 1
-        if previous < 0:
-            return False
-        answered_s = self._answered_s.get(member, [])
-        index = bisect_left(answered_s, self._observed_s[previous])
-        return index == len(answered_s) or answered_s[index] > end_s
-
 
 class SumChecker:
-    def __init__(
-        self, setup: Setup, reports: list[Report], presence: Presence, findings: Findings
-    ) -> None:
+    def __init__(self, setup: Setup, reports: list[Report], findings: Findings) -> None:
         self._probes = set(list_probes(setup))
-        self._presence = presence
         self._findings = findings
-        self._mates = {
-            member: set(cohort) - {member} for cohort in setup.cohorts for member in cohort
-        }
         self._reports: dict[str, list[tuple[Report, Content]]] = {}
         for report in reports:
             for content in report.sent_s:
                 for identifier in content:
                     self._reports.setdefault(identifier, []).append((report, content))
 
-    def _is_filed_in_outage(self, report: Report, content: Content, end_s: float) -> bool:
-        mates = self._mates[report.member]
-        return any(self._presence.is_absent(mate, report.sent_s[content], end_s) for mate in mates)
-
-    def check_answer(
-        self, answer: Answer, counted: frozenset[int], answered: list[int] | None
-    ) -> None:
-        """`answered` comes from the decision, and is None if no aggregator lists one."""
+    def check_answer(self, answer: Answer, counted: frozenset[int], covered: list[int]) -> None:
+        """`covered` only labels the counts and the evidence: covered members get no exception."""
         results = answer.document["identifiers"]
         for identifier, result in zip(answer.identifiers, results, strict=False):
             required: Counter[int] = Counter()
             allowed: Counter[int] = Counter()
-            is_fresh = False
+            is_covered = False
             for report, content in self._reports.get(identifier, []):
-                is_counted = report.member in counted
-                is_excluded = answered is not None and report.member not in answered
-                if not is_counted and (is_excluded or identifier in self._probes):
-                    continue
-                allowed[report.member] += report.may_be_live(content, answer.start_s, answer.end_s)
-                if not report.must_be_live(content, answer.start_s, answer.end_s):
-                    continue
-                if is_counted:
-                    required[report.member] += 1
-                elif answered and self._is_filed_in_outage(report, content, answer.end_s):
-                    required[report.member] += 1
-                    is_fresh = True
+                if report.member in counted:
+                    interval_s = answer.start_s, answer.end_s
+                    allowed[report.member] += report.may_be_live(content, *interval_s)
+                    required[report.member] += report.must_be_live(content, *interval_s)
+                    is_covered |= report.member in covered and identifier not in self._probes
             low, high = compute_sums(required), compute_sums(allowed)
             actual = result["score_sum"], result["flagged_by"]
             self._findings.counts["sums_checked"] += 1
             self._findings.counts["sums_with_one_allowed_value"] += low == high
-            self._findings.counts["sums_requiring_fresh_lane"] += is_fresh
+            self._findings.counts["sums_of_covered_subjects"] += is_covered
             if actual[0] < low[0] or actual[1] < low[1]:
-                rule = "fresh_report_missing" if is_fresh else "report_missing"
+                rule = "report_missing"
             elif actual[0] > high[0] or actual[1] > high[1]:
                 rule = "sum_too_high"
             else:
                 continue
             evidence = (
                 f"{identifier} has (score_sum, flagged_by) {actual}, expected {low} to {high}, in "
-                f"{answer.document['query_id']} with counted={sorted(counted)} {answered=}"
+                f"{answer.document['query_id']} with counted={sorted(counted)} {covered=}"
             )
             self._findings.add_violation("P4", rule, answer.start_s, evidence)
 
@@ -103,28 +57,51 @@ def compute_sums(report_counts: Counter[int]) -> tuple[int, int]:
     return sum(levels), sum(map(bool, levels))
 
 
+def check_counted_members(
+    history: History, answer: Answer, counted: frozenset[int], findings: Findings
+) -> None:
+    setup = history.setup
+    if len(counted) != answer.document.get("members_counted"):
+        findings.add_violation("P4", "wrong_members_counted", answer.start_s, answer)
+    if counted != apply_cohort_rule(setup, answer.member, counted):
+        findings.add_violation("P5", "cohort_rule_broken", answer.start_s, answer)
+    # Every member flags a probe, so a probe's result changes whenever a member is left out.
+    phases = map(history.find_phase, (answer.start_s, answer.end_s))
+    if all(phase.expects_consistency for phase in phases):
+        findings.counts["consistency_verdicts"] += 1
+        if len(counted) < setup.member_count:
+            evidence = (
+                f"{answer.document['query_id']} of member {answer.member} counts {sorted(counted)}"
+            )
+            findings.add_violation("consistency", "verdict_changed", answer.start_s, evidence)
+
+
+def matches_decision(
+    setup: Setup, answer: Answer, counted: frozenset[int], decision: Decision
+) -> bool:
+    present = decision.answered + decision.covered if decision.digest else []
+    expected = apply_cohort_rule(setup, answer.member, present)
+    live_count = len(expected.intersection(decision.answered))
+    if live_count < setup.min_responders:
+        return not counted
+    return counted == expected and answer.document["responders"] == live_count
+
+
 def check_sums(
     history: History, answers: list[Answer], reports: list[Report], findings: Findings
 ) -> None:
     setup = history.setup
     chosen = find_chosen_decisions(history, answers, findings)
-    checker = SumChecker(setup, reports, Presence(answers, chosen), findings)
+    checker = SumChecker(setup, reports, findings)
     sets_by_querier: dict[int, set[frozenset[int]]] = {}
     for answer in answers:
         decision = chosen.get(answer.document["query_id"])
-        is_verdict = answer.document["status"] == "verdict"
         counted: frozenset[int] = frozenset()
-        if is_verdict:
+        if answer.document["status"] == "verdict":
             counted = decode_counted_members(setup, answer.document["identifiers"])
             sets_by_querier.setdefault(answer.member, set()).add(counted)
-            if len(counted) != answer.document["responders"]:
-                findings.add_violation("P1", "wrong_responder_count", answer.start_s, answer)
-            if counted != apply_cohort_rule(setup, answer.member, counted):
-                findings.add_violation("P5", "cohort_rule_broken", answer.start_s, answer)
-            checker.check_answer(answer, counted, decision.answered if decision else None)
-        if decision:
-            answered = decision.answered if decision.digest else []
-            expected = apply_cohort_rule(setup, answer.member, answered)
-            if counted != (expected if len(expected) >= setup.min_responders else frozenset()):
-                findings.add_violation("P2", "decision_differs", answer.start_s, [answer, decision])
+            check_counted_members(history, answer, counted, findings)
+            checker.check_answer(answer, counted, decision.covered if decision else [])
+        if decision and not matches_decision(setup, answer, counted, decision):
+            findings.add_violation("P2", "decision_differs", answer.start_s, [answer, decision])
     check_differencing(setup, sets_by_querier, findings)

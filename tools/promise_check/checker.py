@@ -41,6 +41,9 @@ def print_phases(history: History) -> None:
         counts = outcomes.setdefault(history.find_phase(exchange.sent_s).name, Counter())
         if exchange.operation == "query":
             counts[exchange.get_outcome()] += 1
+            if "members_counted" in (document := exchange.parse_body()):
+                counts["verdict_covered"] += document["members_counted"] > document["responders"]
+                counts["verdict_incomplete"] += not document["complete"]
         elif exchange.operation == "save" and exchange.status == 503:
             counts["failed_saves"] += 1
         elif exchange.operation == "save" and exchange.status in (200, 201):

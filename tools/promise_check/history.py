@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 NO_RESPONSE = 0
 NOT_CONNECTED = -1
 PAYMENT_PREFIX = "payment@"
@@ -85,6 +85,10 @@ class Decision:
     digest: str | None
     answered: list[int]
     query_ids: list[str]
+    covered: list[int] = field(default_factory=list)
+
+    def get_value(self) -> tuple[str | None, list[int], list[int]]:
+        return self.digest, self.answered, self.covered
 
 
 @dataclass
@@ -111,6 +115,7 @@ class Phase:
     name: str
     start_s: float
     has_wrong_clocks: bool = False
+    expects_consistency: bool = False  # every verdict must count every member
 
 
 @dataclass
@@ -175,8 +180,8 @@ def save_history(history: History, path: Path) -> None:
 def load_history(path: Path) -> History:
     with gzip.open(path, "rt") as file:
         version, setup = json.loads(next(file))
-        if version != FORMAT_VERSION:
-            raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+        if not 1 <= version <= FORMAT_VERSION:
+            raise ValueError(f"{path} has format version {version}, expected 1 to {FORMAT_VERSION}")
         history = History(Setup(**setup))
         for line in file:
             name, fields = json.loads(line)

@@ -1,7 +1,6 @@
 """Probe identifiers, whose sums tell the client which members a verdict counts.
 
-Three members share a probe, and hold 1, 2 and 4 reports on it, so each is one bit of its sum. The
-reports are saved before any fault, which keeps them out of the fresh lane.
+Three members share a probe, and hold 1, 2 and 4 reports on it, so each is one bit of its sum.
 """
 
 from typing import Any

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import secrets
 from typing import Any
 
@@ -56,9 +57,10 @@ class Recorder:
         self.history.exchanges.append(exchange)
         return exchange
 
-    def record_phase(self, name: str) -> None:
-        self.history.phases.append(Phase(name, read_clock()))
-        print(f"{read_clock():.1f} {name}", flush=True)
+    def record_phase(self, name: str, expects_consistency: bool = False) -> None:
+        phase = Phase(name, read_clock(), expects_consistency=expects_consistency)
+        self.history.phases.append(phase)
+        print(f"{phase.start_s:.1f} {name} (load average {os.getloadavg()[0]:.0f})", flush=True)
 
     def record_failure(self, promise: str, message: str) -> None:
         self.history.failures.append(Failure(promise, message, read_clock()))

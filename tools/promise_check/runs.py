@@ -7,13 +7,13 @@ import subprocess
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
-from .audit import audit_cluster
+from .audit import audit_cluster, wait_until_covered
 from .cluster import Cluster, configure_scorers, load_cluster
 from .history import History
 from .processes import Processes
 from .recorder import Recorder, create_recorder
 from .scan import scan_node
-from .scenarios import Scenarios
+from .scenarios import CONSISTENCY_SCENARIO_NAMES, Scenarios
 from .workload import Workload
 
 
@@ -71,7 +71,8 @@ async def run_local(options: argparse.Namespace) -> History:
         async def run_faults() -> None:
             for name in options.scenarios:
                 await asyncio.sleep(3)
-                recorder.record_phase(name)
+                await wait_until_covered(recorder)
+                recorder.record_phase(name, name in CONSISTENCY_SCENARIO_NAMES)
                 await getattr(scenarios, name)()
                 await recorder.client.wait_until_ready(cluster.list_nodes())
 

@@ -1,4 +1,4 @@
-"""Searches nodes' files for other organizations' plaintext identifiers (P3)."""
+"""Searches nodes' files for other organizations' plaintext identifiers (P3) and erased ones."""
 
 import hashlib
 from pathlib import Path
@@ -6,6 +6,8 @@ from pathlib import Path
 from .cluster import Cluster, Node
 
 MAX_MEMBER_COUNT = 18
+# Part of every identifier whose only report is retracted.
+ERASED_MARKER = "QZJXWKVYHGNM"
 
 
 def compute_marker(member: int) -> str:
@@ -18,11 +20,15 @@ def compute_marker(member: int) -> str:
     return "".join(chr(ord("G") + byte % 20) for byte in digest[:12])
 
 
-def find_owners(path: Path) -> set[int]:
+def read_file(path: Path) -> bytes:
     try:
-        data = path.read_bytes()
+        return path.read_bytes()
     except FileNotFoundError:  # A running node deletes files when it compacts them.
-        return set()
+        return b""
+
+
+def find_owners(path: Path) -> set[int]:
+    data = read_file(path)
     return {member for member in range(MAX_MEMBER_COUNT) if compute_marker(member).encode() in data}
 
 
@@ -39,4 +45,9 @@ def scan_node(cluster: Cluster, node: Node) -> list[str]:
         messages.append(f"{node.data_directory} holds identifiers of members {others}")
     if node.member is not None and node.member not in owners:
         messages.append(f"the scan is inconclusive: {node.name} lacks its own identifiers")
+    messages += [
+        f"{path} holds a retracted identifier after the compaction"
+        for path in paths
+        if ERASED_MARKER.encode() in read_file(path)
+    ]
     return messages

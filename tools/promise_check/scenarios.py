@@ -5,14 +5,20 @@ import json
 import random
 import re
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from .cluster import Node
 from .padding import pad_log
 from .processes import Processes
 from .recorder import Recorder
+from .report_model import VISIBILITY_S
 
 SNAPSHOT_PATTERN = re.compile(r"^nilhaven_store_snapshots_received_total [1-9]", re.MULTILINE)
+# Long enough that the writes just before a fault must count during it.
+OUTAGE_S = VISIBILITY_S + 3
+DIRECTIONS = ("partition_inbound", "partition_outbound")
+# Scenarios that leave every member enough holders, so that no verdict may change.
+CONSISTENCY_SCENARIO_NAMES = ("stall_members", "stop_members", "partition_member_links")
 
 
 class Scenarios:
@@ -61,20 +67,69 @@ class Scenarios:
                 await asyncio.sleep(0.15)
                 self._processes.start_nodes([node])
 
-    async def _set_injection(self, nodes: list[Node], injection: dict[str, bool]) -> None:
+    async def _set_injection(self, nodes: list[Node], injection: dict[str, object]) -> None:
         for node in nodes:
             client = self._recorder.client
             response = await client.send_request(node, "PUT", "/v1/injection", injection)
             if not 200 <= response.status < 300:
                 raise RuntimeError(f"PUT /v1/injection at {node.name} gave {response.status}")
 
-    async def _stop_mate_during(self, run_fault: Callable[[], Awaitable[None]]) -> None:
-        """Keeps member 1 down, and runs the fault once member 0 has reports in the fresh lane."""
+    async def _stop_member_during(self, run_fault: Callable[[], Awaitable[None]]) -> None:
+        """Keeps member 1 down, and runs the fault once its last reports must count."""
         await self._processes.kill_nodes(self._members[1])
-        await asyncio.sleep(12)
+        await asyncio.sleep(OUTAGE_S)
         await run_fault()
         await asyncio.sleep(8)
         self._processes.start_nodes(self._members[1])
+
+    async def _partition_from_member(
+        self, nodes: list[Node], member: int, directions: Sequence[str] = DIRECTIONS
+    ) -> None:
+        injection: dict[str, object] = dict.fromkeys(directions, True)
+        await self._set_injection(nodes, injection | {"partition_members": [member]})
+
+    async def stall_members(self) -> None:
+        """Pauses all nodes of one member at a time, for less and more than the deadline."""
+        for pause_s in (0.03, 0.08, 0.15, 0.3, 1, 2.5) * 2:
+            nodes = self._random.choice(self._members)
+            self._processes.pause_nodes(nodes)
+            await asyncio.sleep(pause_s)
+            self._processes.resume_nodes(nodes)
+            await asyncio.sleep(0.7)
+
+    async def stop_members(self) -> None:
+        """Kills one member, and after its return shuts another one down."""
+        members = self._random.sample(self._members, 2)
+        for nodes, number in zip(members, (signal.SIGKILL, signal.SIGTERM), strict=True):
+            await self._processes.kill_nodes(nodes, number)
+            await asyncio.sleep(OUTAGE_S)
+            self._processes.start_nodes(nodes)
+            await self._recorder.client.wait_until_ready(nodes)
+
+    async def partition_member_links(self) -> None:
+        """Partitions each aggregator from another member: in each direction, then in both."""
+        for directions in (DIRECTIONS[:1], DIRECTIONS[1:], DIRECTIONS):
+            for index, node in enumerate(self._aggregators):
+                await self._partition_from_member([node], index % len(self._members), directions)
+            await asyncio.sleep(OUTAGE_S)
+            await self._set_injection(self._aggregators, {})
+            await asyncio.sleep(2)
+
+    async def partition_member_from_majority(self) -> None:
+        """Leaves one member a minority of the aggregators, and another one the rest."""
+        minority_count = len(self._aggregators) // 2
+        await self._partition_from_member(self._aggregators[minority_count:], 0)
+        await self._partition_from_member(self._aggregators[:minority_count], 2)
+        await asyncio.sleep(OUTAGE_S + 2)
+        await self._set_injection(self._aggregators, {})
+
+    async def partition_leaders_from_siblings(self) -> None:
+        """Every deposed store leader still reaches the aggregators, with stale levels."""
+        leaders = [group[0] for group in (await self._shuffle_groups())[1:]]
+        for member, leader in enumerate(leaders):
+            await self._partition_from_member([leader], member)
+        await asyncio.sleep(OUTAGE_S + 4)
+        await self._set_injection(leaders, {})
 
     async def kill_minorities(self) -> None:
         await self._restart_nodes(await self._select_minorities(), 4)
@@ -113,7 +168,7 @@ class Scenarios:
         await self._restart_nodes(others[: len(self._members[0]) // 2], 6)
 
     async def partition_minorities(self) -> None:
-        for direction in ("partition_inbound", "partition_outbound"):
+        for direction in DIRECTIONS:
             nodes = await self._select_minorities()
             await self._set_injection(nodes, {direction: True})
             await asyncio.sleep(7)
@@ -127,7 +182,19 @@ class Scenarios:
         await self._restart_with_bad_disks(restarts_whole_groups=True)
 
     async def stop_too_many_members(self) -> None:
-        await self._restart_nodes([node for nodes in self._members[2::2] for node in nodes], 4)
+        members = self._members[self._recorder.history.setup.min_responders - 1 :]
+        await self._restart_nodes([node for nodes in members for node in nodes], 4)
+
+    async def stop_holders_in_outage(self) -> None:
+        """Restarts the other members two at a time, so that they lose member 1's tables."""
+
+        async def restart_holders() -> None:
+            for index in range(2, len(self._members), 2):
+                nodes = [node for nodes in self._members[index : index + 2] for node in nodes]
+                await self._restart_nodes(nodes, 2)
+                await self._recorder.client.wait_until_ready(nodes)
+
+        await self._stop_member_during(restart_holders)
 
     async def roll_committee_in_outage(self) -> None:
         async def roll_committee() -> None:
@@ -136,14 +203,14 @@ class Scenarios:
                 self._processes.start_nodes([node])
                 await self._recorder.client.wait_until_ready([node])
 
-        await self._stop_mate_during(roll_committee)
+        await self._stop_member_during(roll_committee)
 
     async def restart_committee_in_outage(self) -> None:
-        await self._stop_mate_during(lambda: self._restart_nodes(self._aggregators, 1))
+        await self._stop_member_during(lambda: self._restart_nodes(self._aggregators, 1))
 
     async def restart_all_in_outage(self) -> None:
         nodes = [node for node in self._recorder.cluster.list_nodes() if node.member != 1]
-        await self._stop_mate_during(lambda: self._restart_nodes(nodes, 1))
+        await self._stop_member_during(lambda: self._restart_nodes(nodes, 1))
 
     async def interrupt_recoveries(self) -> None:
         """Kills random nodes faster than they recover."""

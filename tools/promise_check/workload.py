@@ -21,11 +21,9 @@ from .history import NO_RESPONSE, PAYMENT_PREFIX, Exchange
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
-from .scan import compute_marker
+from .scan import ERASED_MARKER, compute_marker
 
 MAX_QUERY_IDENTIFIERS = 8
-# The fresh lane covers reports from up to 7 s before an outage.
-PROBE_AGE_S = 9.0
 RETRY_DELAY_S = 1.0
 RECENT_SUBJECT_COUNT = 300
 
@@ -44,6 +42,7 @@ class Workload:
         self._sent_queries: list[tuple[int, str, list[str]]] = []
         self.probes = list_probes(self._setup)
         self.subjects: list[str] = []
+        self.pending_retractions: list[tuple[int, str]] = []
         self.subjects_per_query = MAX_QUERY_IDENTIFIERS - len(self.probes)
         if self.subjects_per_query < 2:
             raise ValueError(f"member_count is {self._setup.member_count}, but the limit is 18")
@@ -59,8 +58,8 @@ class Workload:
     def _create_name(self, kind: str) -> str:
         return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
 
-    def _create_subject(self, member: int) -> str:
-        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}"))
+    def _create_subject(self, member: int, suffix: str = "") -> str:
+        self.subjects.append(self._create_name(f"m{member:02}-{compute_marker(member)}{suffix}"))
         return self.subjects[-1]
 
     def _spawn_task(self, coroutine: Coroutine[Any, Any, Any]) -> None:
@@ -77,16 +76,19 @@ class Workload:
         with suppress(asyncio.TimeoutError):
             await asyncio.wait_for(self._stop_event.wait(), self._random.uniform(0, max_delay_s))
 
-    async def _retry_write(self, member: int, subject: str, operation: Operation) -> None:
-        """Repeats a write at random nodes, reads it at once, and has `subject` queried when due."""
+    async def _retry_write(self, member: int, subject: str, operation: Operation) -> bool:
+        """Repeats a write at random nodes, reads it at once, and has `subject` queried when due.
+
+        Returns False if the traffic stopped before the write was acknowledged.
+        """
         while True:
             exchange = await operation(self.select_node(member))
             if 200 <= exchange.status < 500 and exchange.status != 429:
                 self._changed_subjects.append((exchange.received_s + VISIBILITY_S, subject))
                 await self._recorder.read_report(self.select_node(member), exchange.key)
-                return
+                return True
             if self._stop_event.is_set():
-                return
+                return False
             await self._sleep_randomly(2 * RETRY_DELAY_S)
 
     async def _save_report(self, member: int, report_id: str, subject: str) -> None:
@@ -95,14 +97,16 @@ class Workload:
 
     async def _retract_report(self, member: int, report_id: str, subject: str) -> None:
         operation = partial(self._recorder.retract_report, report_id=report_id)
-        await self._retry_write(member, subject, operation)
+        if not await self._retry_write(member, subject, operation):
+            self.pending_retractions.append((member, report_id))
 
     async def _run_report_case(self) -> None:
         member = self._random.randrange(self._setup.member_count)
-        subject, report_id = self._create_subject(member), self._create_name("r")
+        case = self._random.choice(["plain", "race", "conflict", "retract", "overtake", "batch"])
+        suffix = ERASED_MARKER if case in ("retract", "overtake") else ""
+        subject, report_id = self._create_subject(member, suffix), self._create_name("r")
         save = partial(self._save_report, member, report_id, subject)
         retract = partial(self._retract_report, member, report_id, subject)
-        case = self._random.choice(["plain", "race", "conflict", "retract", "overtake", "batch"])
         if case == "race":
             await asyncio.gather(save(), save(), save())
         elif case == "conflict":
@@ -175,7 +179,7 @@ class Workload:
             await asyncio.sleep(due_s - read_clock())
 
     async def start_traffic(self, query_rate: float, report_rate: float) -> None:
-        """Saves the probes, waits until they are old, and starts the traffic in the background."""
+        """Saves the probes, waits until they must count, and starts the background traffic."""
         await asyncio.gather(
             *(
                 self._save_report(
@@ -186,7 +190,7 @@ class Workload:
             )
         )
         self._changed_subjects.clear()
-        await asyncio.sleep(PROBE_AGE_S)
+        await asyncio.sleep(VISIBILITY_S)
         self._spawn_task(self._start_cases(self._run_report_case, report_rate))
         self._spawn_task(self._start_cases(self._run_query_case, query_rate))
 
