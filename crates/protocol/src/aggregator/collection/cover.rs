@@ -202,6 +202,9 @@ impl CoverProgress {
     }
 
     /// Keeps the reply of `member`, if a request to it is pending. A malformed reply counts as none.
+    ///
+    /// So do words that were not requested. Their sender could be asked again, and could then attach
+    /// another holder's vote to them by replying with the correct hash.
     pub fn add_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
         let groups = self
             .groups
@@ -223,7 +226,8 @@ impl CoverProgress {
                 }
             }
             StandbyReply::Words(words)
-                if words.bytes.len() == token_count * kind.get_word_bytes()
+                if holder.asked == Some(Part::Words)
+                    && words.bytes.len() == token_count * kind.get_word_bytes()
                     && words
                         .negated_blinds
                         .as_ref()
