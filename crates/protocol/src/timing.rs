@@ -14,7 +14,7 @@ use crate::tuning::Tuning;
 /// The time within which a client gets its response.
 pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
 /// The part of the deadline that is left for the client's own network and scheduling.
-const CLIENT_MARGIN: Micros = QUERY_DEADLINE / 40;
+const CLIENT_MARGIN: Micros = QUERY_DEADLINE / 50;
 /// The longest that a gateway works on a query.
 pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - CLIENT_MARGIN;
 /// How long a coordinator works on a query. A value that is chosen late still serves a retry.
@@ -170,11 +170,10 @@ impl Pacer {
         (excess as f64 / self.queue_target as f64).min(0.95)
     }
 
-    /// Returns how long a gateway may work on a query that it reads now. The request has waited for
-    /// this step, and its timeout will wait for another.
+    /// Returns how long a gateway may work on a query that it reads now. The request may have waited for
+    /// this step, and both it and the answer wait for a processor.
     pub fn get_gateway_timeout(&self) -> Micros {
-        let step_wait = self.get_member_interval() + 2 * self.local_queue_time;
-        GATEWAY_TIMEOUT - (2 * step_wait).min(MAX_MARGIN)
+        GATEWAY_TIMEOUT - (self.get_member_interval() + 4 * self.local_queue_time).min(MAX_MARGIN)
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::clock::{convert_to_instant, read_clocks, read_monotonic};
 use crate::network::Network;
 use crate::thread_pools::{spawn_bulk_work, spawn_live_work};
-use crate::wake_pacing::{set_wake_interval, take_busy_time};
+use crate::wake_pacing::{DEADLINE_REACHED, set_wake_deadline, set_wake_interval, take_busy_time};
 
 /// The most OPRF elements that a step processes itself. Waking another thread costs more than a few.
 const INLINE_ELEMENT_LIMIT: usize = 64;
@@ -84,10 +84,13 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
         let mut last_step_ended_at = read_monotonic();
         loop {
             tokio::select! {
-                biased;
-                () = self.step_requested.notified() => {}
-                () = &mut timer => {}
-            }
+                            biased;
+                            () = self.step_requested.notified() => {}
+                            () = DEADLINE_REACHED.notified() => {
+             // A task that the sleep wakes runs before the sockets are polled.
+             tokio::task::yield_now().await; }
+            () = &mut timer => {}
+                        }
             run_other_tasks().await;
             // Their inputs are part of this step, and need no other.
             std::pin::pin!(self.step_requested.notified()).enable();
@@ -105,7 +108,9 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
                     take_busy_time(std::mem::replace(&mut last_step_ended_at, now), now);
                 node.observe_queue_time(job_queue_time.max(busy_time));
                 set_wake_interval(node.get_wake_interval());
-                convert_to_instant(node.get_timeout())
+                let timeout = node.get_timeout();
+                set_wake_deadline(timeout);
+                convert_to_instant(timeout)
             };
             for frame in frames.drain(..) {
                 self.network

@@ -16,6 +16,12 @@ use crate::clock::read_monotonic;
 
 static WAKE_INTERVAL: AtomicU64 = AtomicU64::new(0);
 
+/// When the node's next timer is due.
+static WAKE_DEADLINE: AtomicU64 = AtomicU64::new(Micros::MAX);
+
+/// Notified when a sleep ends at that time. Tokio's timer would fire up to 2 ms later.
+pub static DEADLINE_REACHED: tokio::sync::Notify = tokio::sync::Notify::const_new();
+
 thread_local! {
     /// When the thread last started to wait for events, after any sleep.
     static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
@@ -34,15 +40,25 @@ pub fn set_wake_interval(interval: Micros) {
     WAKE_INTERVAL.store(interval, Relaxed);
 }
 
+/// Ends every sleep by `deadline`.
+pub fn set_wake_deadline(deadline: Micros) {
+    WAKE_DEADLINE.store(deadline, Relaxed);
+}
+
 /// Makes the threads of `builder` wake at most once per interval while they are busy.
 pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
         let (interval, mut wake_at) = (WAKE_INTERVAL.load(Relaxed), read_monotonic());
         BUSY_TIME.set(wake_at.saturating_sub(BUSY_SINCE.get()));
         if MEAN_WAIT.get() < interval {
-            let duration = (BUSY_SINCE.get() + interval).saturating_sub(wake_at);
+            let duration = (BUSY_SINCE.get() + interval)
+                .min(WAKE_DEADLINE.load(Relaxed))
+                .saturating_sub(wake_at);
             wake_at += duration;
             std::thread::sleep(Duration::from_micros(duration));
+            if wake_at >= WAKE_DEADLINE.load(Relaxed) {
+                DEADLINE_REACHED.notify_one();
+            }
         }
         WAIT_STARTED_AT.set(read_monotonic());
         OVERSLEEP.set(WAIT_STARTED_AT.get().saturating_sub(wake_at));

@@ -279,10 +279,7 @@ impl<S: DecisionStore + Send + 'static> Node for AggregatorNode<S> {
     }
 
     fn get_timeout(&self) -> Micros {
-        let transmit_at = self
-            .outbox
-            .get_timeout()
-            .saturating_sub(self.get_wake_interval());
+        let transmit_at = self.outbox.get_timeout();
         transmit_at
             .min(self.coordinator.get_timeout())
             .min(self.acceptor.get_timeout())

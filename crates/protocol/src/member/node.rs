@@ -451,12 +451,7 @@ impl Node for MemberNode {
             .min(self.gateway.get_timeout())
             .min(self.tokenizer.get_timeout())
             .min(self.responder.get_timeout())
-            .min(
-                self.context
-                    .outbox
-                    .get_timeout()
-                    .saturating_sub(self.get_wake_interval()),
-            )
+            .min(self.context.outbox.get_timeout())
     }
 
     fn get_wake_interval(&self) -> Micros {

@@ -177,7 +177,10 @@ impl Collection {
         // A query whose gateway has given up only serves a retry, and so waits for every member.
         let is_due = |query: &OpenQuery, time| query.cut_off <= time && now < query.expires_at;
         let mut overdue = self.open.iter().take_while(|query| query.cut_off <= now);
-        if overdue.any(|query| is_due(query, now)) {
+        let live_count = self.members.len() - self.missing.len();
+        if live_count >= self.version.consortium.manifest.min_responders.into()
+            && overdue.any(|query| is_due(query, now))
+        {
             // Queries whose cut-offs are close share one proposal.
             let due = self
                 .open

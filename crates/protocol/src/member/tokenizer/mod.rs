@@ -329,7 +329,8 @@ impl Tokenizer {
             .iter_mut()
             .for_each(|source| source.open_request = None);
         let mut due_requests = std::mem::take(&mut self.due_requests);
-        if now >= self.next_timeout || context.links.has_new_suspect {
+        // A finished request must not leave its timeout behind, which would cost a wake-up.
+        if !due_requests.is_empty() || now >= self.next_timeout || context.links.has_new_suspect {
             self.next_timeout = Micros::MAX;
             due_requests.extend(self.requests.keys());
         }
