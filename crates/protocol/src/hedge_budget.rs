@@ -3,7 +3,7 @@
 //! When a network queues, every request is late at once, and hedging them all lengthens the queue.
 
 /// How many requests earn one hedge.
-const REQUESTS_PER_HEDGE: usize = 8;
+const REQUESTS_PER_HEDGE: usize = 20;
 
 /// A token bucket that requests fill. It starts full.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +15,11 @@ pub(crate) struct HedgeBudget {
 impl HedgeBudget {
     pub fn add_requests(&mut self, request_count: usize) {
         self.deficit = self.deficit.saturating_sub(request_count);
+    }
+
+    /// Grants hedges that no request has earned. After a pause in the traffic, nothing is known of stalls.
+    pub fn add_hedges(&mut self, hedge_count: usize) {
+        self.add_requests(hedge_count * REQUESTS_PER_HEDGE);
     }
 
     /// Pays for one hedge, unless `burst_count` hedges have yet to be earned.

@@ -157,6 +157,7 @@ impl Responders {
             preferred: self.first_preference,
             ..Replicas::default()
         });
+
         let number = usize::from(node);
         if replicas.nodes.len() <= number {
             replicas.nodes.resize_with(number + 1, Responder::default);

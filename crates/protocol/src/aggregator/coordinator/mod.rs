@@ -357,6 +357,10 @@ impl Coordinator {
             self.scoring_times = self
                 .responders
                 .estimate_batch_times(self.versions.get_newest(), time);
+            let member_count = self.versions.get_newest().manifest.members.len();
+            self.responders
+                .hedge_budget
+                .add_hedges(member_count.div_ceil(10));
             self.pacer.budget = self.scoring_times.budget;
         }
         let is_heartbeat_due = time >= self.next_heartbeat_at;
