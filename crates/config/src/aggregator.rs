@@ -18,8 +18,6 @@ use crate::{
     sections::{CommonSettings, resolve_paths},
 };
 
-const MAX_DEFAULT_WORKER_THREADS: usize = 8;
-
 /// The configuration of an aggregator node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,8 +40,7 @@ pub struct AggregatorConfig {
     /// The manifest chain. The node writes newer versions to it.
     #[serde(default = "get_default_manifest_dir")]
     pub manifest_dir: PathBuf,
-    /// The number of runtime threads. One serves about 10,000 queries/s.
-    /// `None` leaves it to the machine that runs the node, which may not be the one that wrote the file.
+    /// The number of threads for sockets and steps. Curve arithmetic and the acceptor have their own.
     pub worker_threads: Option<usize>,
     /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
@@ -109,12 +106,9 @@ impl AggregatorConfig {
         write_toml(path, self)
     }
 
-    /// Returns `worker_threads`, or by default this machine's core count, at most 8.
+    /// Returns `worker_threads`, or by default 1.
     pub fn get_worker_threads(&self) -> usize {
-        self.worker_threads.unwrap_or_else(|| {
-            std::thread::available_parallelism()
-                .map_or(1, |count| count.get().min(MAX_DEFAULT_WORKER_THREADS))
-        })
+        self.worker_threads.unwrap_or(1)
     }
 
     /// Returns the node's ID.

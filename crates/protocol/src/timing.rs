@@ -46,7 +46,9 @@ pub const LINK_TIMEOUT: Micros = 2 * PING_INTERVAL + QUERY_DEADLINE + STALL_TIME
 /// The least batching time, however little is spare. With less, packets exhaust the processors.
 const MIN_BATCHING_TIME: Micros = QUERY_DEADLINE / 32;
 /// The batching time that each microsecond of queue time buys.
-const BATCHING_GAIN: Micros = 24;
+const BATCHING_GAIN: Micros = 40;
+/// A generous count of the times that a request and its reply wait for a step.
+const WAITS_PER_ROUND_TRIP: Micros = 12;
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
@@ -103,6 +105,8 @@ pub struct Pacer {
     /// The queue time of the other nodes that this node's work passes through.
     pub downstream_queue_time: Micros,
     local_queue_time: Micros,
+    /// The sum of the queue times in hops 1 and 2.
+    evaluation_queue_time: Micros,
     idle_batching_time: Micros,
     max_batching_time: Micros,
     queue_target: Micros,
@@ -115,16 +119,26 @@ impl Pacer {
             budget: Budget::default(),
             downstream_queue_time: 0,
             local_queue_time: 0,
+            evaluation_queue_time: 0,
             idle_batching_time: Micros::from(tuning.batching_ms) * MILLISECOND,
             max_batching_time: Micros::from(tuning.max_batching_ms) * MILLISECOND,
             queue_target: Micros::from(tuning.queue_target_ms) * MILLISECOND,
         }
     }
 
-    /// Takes one step's queue time. A single pause, however long, refuses no query.
+    /// Takes one step's queue time.
     pub fn observe_queue_time(&mut self, queue_time: Micros) {
-        let sample = queue_time.min(3 * self.queue_target);
+        let sample = queue_time.min(2 * MIN_MARGIN);
         self.local_queue_time = (7 * self.local_queue_time + sample) / 8;
+    }
+
+    /// Takes the time of one OPRF request beyond its round trip. A single pause refuses no query.
+    pub fn observe_evaluation_delay(&mut self, delay: Micros) {
+        let batching_time = self.get_member_interval() + 3 * self.get_aggregator_interval();
+        let sample = delay
+            .saturating_sub(batching_time)
+            .min(2 * self.queue_target);
+        self.evaluation_queue_time = (15 * self.evaluation_queue_time + sample) / 16;
     }
 
     /// Returns the node's own smoothed queue time.
@@ -137,7 +151,7 @@ impl Pacer {
     }
 
     /// Returns the mean time that a query waits, over all its hops, to share work with others. The
-    /// three intervals below divide it: a query waits about three member intervals, five aggregator
+    /// three intervals below divide it: a query waits about three member intervals, ten aggregator
     /// intervals and half a batch interval.
     fn get_batching_time(&self) -> Micros {
         let affordable = self.budget.get_spare_time().max(MIN_BATCHING_TIME);
@@ -153,21 +167,25 @@ impl Pacer {
 
     /// Returns the time between two steps of a busy aggregator node.
     pub fn get_aggregator_interval(&self) -> Micros {
-        self.get_batching_time() / 20
+        self.get_batching_time() / 24
     }
 
     /// Returns the time between two batches of a busy coordinator.
     pub fn get_batch_interval(&self, member_count: usize) -> Micros {
-        let interval = self.get_batching_time() * 2 / 3;
+        let interval = self.get_batching_time() / 3 + MIN_BATCHING_TIME * 3 / 4;
         let scaled = interval * member_count as Micros / LARGE_CONSORTIUM_SIZE;
         interval.max(scaled.min(self.budget.get_spare_time()))
     }
 
     /// Returns the fraction of new queries to refuse: none at the target queue time, and nearly all
-    /// at twice that. The rest keep the signal current.
+    /// at one and a half times that. The rest keep the signal current.
     pub fn get_refusal_fraction(&self) -> f64 {
-        let excess = self.get_queue_time().saturating_sub(self.queue_target);
-        (excess as f64 / self.queue_target as f64).min(0.95)
+        // A delay that the waits for processors cannot explain is a slower network, which refusals do not help.
+        let queue_time = self
+            .evaluation_queue_time
+            .min(WAITS_PER_ROUND_TRIP * self.get_queue_time());
+        let excess = queue_time.saturating_sub(self.queue_target);
+        (2.0 * excess as f64 / self.queue_target as f64).min(0.95)
     }
 
     /// Returns how long a gateway may work on a query that it reads now. The request may have waited for
@@ -206,10 +224,17 @@ mod tests {
     #[test]
     fn a_standing_queue_refuses_queries_and_a_pause_does_not() {
         let mut pacer = create_pacer(25, MILLISECOND);
-        pacer.observe_queue_time(5 * SECOND);
-        assert_eq!(pacer.get_refusal_fraction(), 0.0);
-        let fraction = create_pacer(25, pacer.queue_target * 3 / 2).get_refusal_fraction();
-        assert!((0.49..=0.5).contains(&fraction), "{fraction}");
-        assert_eq!(create_pacer(25, SECOND).get_refusal_fraction(), 0.95);
+        let delay_requests = |pacer: &mut Pacer, count| {
+            (0..count).for_each(|_| pacer.observe_evaluation_delay(SECOND));
+            pacer.get_refusal_fraction()
+        };
+        assert_eq!(delay_requests(&mut pacer, 8), 0.0);
+        assert_eq!(delay_requests(&mut pacer, 200), 0.95);
+        let idle = &mut create_pacer(25, MILLISECOND / 4);
+        assert_eq!(
+            delay_requests(idle, 200),
+            0.0,
+            "a slower network is no overload"
+        );
     }
 }

@@ -12,7 +12,7 @@ pub struct Tuning {
     pub batching_ms: u32,
     /// The most that load may raise that time to.
     pub max_batching_ms: u32,
-    /// The wait for a processor above which gateways refuse part of their queries as `overloaded`.
+    /// The queueing in a query's first round trip above which gateways refuse part of their queries as `overloaded`.
     pub queue_target_ms: u32,
     /// The most queries that one coordinator works on at a time.
     pub coordinator_query_limit: u32,
@@ -25,7 +25,7 @@ impl Default for Tuning {
         Self {
             batching_ms: 14,
             max_batching_ms: 40,
-            queue_target_ms: 10,
+            queue_target_ms: 7,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
         }

@@ -18,6 +18,9 @@ use crate::wake_pacing::{DEADLINE_REACHED, set_wake_deadline, set_wake_interval,
 /// The most OPRF elements that a step processes itself. Waking another thread costs more than a few.
 const INLINE_ELEMENT_LIMIT: usize = 64;
 
+/// How many elements a server's evaluation counts as. It is slower, and delays every link of an aggregator.
+const EVALUATION_COST: usize = 8;
+
 /// A state machine with its network.
 pub struct Driver<N: Node> {
     pub network: Network,
@@ -136,11 +139,17 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
         while std::mem::take(&mut has_input) {
             node.handle_timeout(read_clocks());
             while let Some(job) = node.poll_job() {
-                if job.is_bulk || job.kind == JobKind::Vote || job.item_count > inline_capacity {
+                let cost = job.item_count
+                    * if job.kind == JobKind::Evaluate {
+                        EVALUATION_COST
+                    } else {
+                        1
+                    };
+                if job.is_bulk || job.kind == JobKind::Vote || cost > inline_capacity {
                     self.spawn_job(job);
                     continue;
                 }
-                inline_capacity -= job.item_count;
+                inline_capacity -= cost;
                 node.handle_job_output((job.run)(read_monotonic()), read_clocks());
                 has_input = true;
             }

@@ -13,6 +13,7 @@ mod manifests;
 pub mod member;
 mod network;
 pub mod process;
+mod scheduling;
 mod standby;
 mod thread_pools;
 mod wake_pacing;

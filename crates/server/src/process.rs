@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
 /// once per wake interval while busy.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
+    crate::scheduling::request_low_latency();
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
     let mut builder = match worker_threads {

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use tokio::runtime::{Builder, Runtime};
 
 const MAX_THREAD_COUNT: usize = 8;
+/// With fewer cores to choose from, a thread waits for a busy one.
+const CORES_PER_THREAD: usize = 4;
 const BULK_NICENESS: i32 = 10;
 
 static LIVE_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("live", 0));
@@ -17,6 +19,9 @@ fn create_pool(name: &str, niceness: i32) -> Runtime {
         .max_blocking_threads(core_count.min(MAX_THREAD_COUNT))
         .thread_name(name)
         .on_thread_start(move || {
+            crate::scheduling::join_compute_pool(
+                (core_count / CORES_PER_THREAD).clamp(1, MAX_THREAD_COUNT),
+            );
             // On Linux this applies to the calling thread alone.
             if let Err(error) = rustix::process::nice(niceness) {
                 tracing::warn!(%error, "cannot lower the priority of a thread");

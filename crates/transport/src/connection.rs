@@ -21,6 +21,8 @@ use crate::frame_queue::FrameQueue;
 use crate::framing::decode_frame;
 use crate::link::{Link, MAX_QUEUED_BYTES};
 
+use crate::socket::BURST_BYTES;
+
 /// The size of one socket read, and the plaintext size at which a write stops gathering frames.
 const CHUNK_BYTES: usize = 64 << 10;
 
@@ -66,6 +68,9 @@ impl<'a> Connection<'a> {
 
     /// Transfers frames until the connection ends, and returns the reason.
     pub(crate) async fn transfer_frames(&mut self) -> ConnectionError {
+        if let Err(error) = crate::socket::grow_receive_buffer(self.socket) {
+            return error.into();
+        }
         // The handshake's last read may have included frames.
         if let Err(error) = self.decrypt_records().and_then(|()| self.decode_frames()) {
             return error;
@@ -93,6 +98,7 @@ impl<'a> Connection<'a> {
 
     fn read_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
         self.deliver_delayed_frames();
+        let mut total_bytes = 0;
         while !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES {
             let Some(byte_count) = self.read_socket(context)? else {
                 break;
@@ -104,7 +110,8 @@ impl<'a> Connection<'a> {
                 .bytes_received
                 .fetch_add(byte_count as u64, Relaxed);
             self.decode_frames()?;
-            if byte_count == CHUNK_BYTES {
+            total_bytes += byte_count;
+            if total_bytes >= BURST_BYTES {
                 // Yield, so that a bulk transfer does not delay the other connections.
                 context.waker().wake_by_ref();
                 break;

@@ -2,9 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd as _;
 
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
+
+/// What a link takes in one wake-up: the standby answers to a large batch.
+pub(crate) const BURST_BYTES: usize = 1 << 20;
 
 /// Creates a socket of the family of `address`. Accepted sockets inherit a listener's options.
 ///
@@ -19,6 +23,33 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
         set_tcp_congestion(&socket, "reno")?;
     }
     Ok(socket)
+}
+
+/// Makes the receive buffer of `socket` hold [`BURST_BYTES`].
+///
+/// Linux grows the buffer to fit `SO_RCVLOWAT`, and keeps it when that is lowered again. `SO_RCVBUF` would
+/// be capped at `net.core.rmem_max`, often 208 KiB, and would turn automatic growth off.
+pub(crate) fn grow_receive_buffer(socket: &TcpStream) -> io::Result<()> {
+    for byte_count in [BURST_BYTES as libc::c_int, 1] {
+        let (value, length) = (
+            (&raw const byte_count).cast(),
+            size_of_val(&byte_count) as libc::socklen_t,
+        );
+        // SAFETY: `socket` is open, and `value` points to `length` readable bytes.
+        if unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                value,
+                length,
+            )
+        } != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

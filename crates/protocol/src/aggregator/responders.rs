@@ -112,6 +112,10 @@ struct Replicas {
     ready_at: Option<Micros>,
     /// The latest sending time among the requests that any node has answered.
     answered_through: Micros,
+    /// Whether even that answer came after the stall timeout, so that no node of the member is faster.
+    is_slow: bool,
+    /// When the member was found to be slow. Its other nodes are tried again a link timeout later.
+    slow_since: Micros,
 }
 
 /// All member nodes that have pinged this coordinator.
@@ -171,6 +175,7 @@ impl Responders {
         // Forgetting a lost request lets the node be tried again.
         node.outstanding
             .retain(|request| now < request.sent_at + LINK_TIMEOUT);
+        replicas.is_slow &= now < replicas.slow_since + LINK_TIMEOUT;
         replicas.ready_at = node.is_ready.then_some(now).or(replicas.ready_at);
     }
 
@@ -188,7 +193,12 @@ impl Responders {
         };
         let time = now.saturating_sub(request.sent_at + node.round_trip);
         let replicas = self.members.entry(member).or_default();
-        replicas.answered_through = replicas.answered_through.max(request.sent_at);
+        if request.sent_at > replicas.answered_through {
+            if !replicas.is_slow {
+                replicas.slow_since = now;
+            }
+            (replicas.answered_through, replicas.is_slow) = (request.sent_at, time > STALL_TIMEOUT);
+        }
         self.service_time.add_sample(time, request.was_on_time);
         if time <= self.service_time.get_timeout() {
             self.on_time_response_at = now;
@@ -229,7 +239,7 @@ impl Responders {
                 continue;
             }
             let candidate = (node.get_timeliness(now, timeout, now), number as u8);
-            if candidate.0 == Timeliness::OnTime {
+            if candidate.0 == Timeliness::OnTime || replicas.is_slow {
                 return Some(candidate);
             }
             best = best
@@ -237,6 +247,13 @@ impl Responders {
                 .or(Some(candidate));
         }
         best
+    }
+
+    /// Returns whether the latest answer of `member` was far too late, so that the next will probably be too.
+    pub fn is_slow(&self, member: MemberId) -> bool {
+        self.members
+            .get(&member)
+            .is_some_and(|replicas| replicas.is_slow)
     }
 
     /// Makes `node` the first to get the later batches of `member`.

@@ -208,6 +208,8 @@ pub(super) struct Links {
     pub hedge_budget: HedgeBudget,
     /// The time of hops 1 and 2 beyond the round trip.
     pub oprf_margin: Margin,
+    /// The same for each request that has just finished, beyond the round trip without queues.
+    pub evaluation_delays: Vec<Micros>,
     /// The time of hops 6 and 7 beyond [`Route::opening_time`].
     pub opening_margin: Margin,
 }

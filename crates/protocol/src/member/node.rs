@@ -412,6 +412,9 @@ impl Node for MemberNode {
         let (context, time) = (&mut self.context, now.monotonic);
         context.refresh_links(time);
         context.pacer.downstream_queue_time = context.links.get_queue_time(time);
+        for delay in context.links.evaluation_delays.drain(..) {
+            context.pacer.observe_evaluation_delay(delay);
+        }
         self.tokenizer.handle_timeout(context, time);
         // An overdue evaluation may just have shown a link to be silent.
         context.refresh_links(time);

@@ -16,7 +16,7 @@ use crate::message::{
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::Tally;
 use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
-use crate::timing::{GATEWAY_TIMEOUT, MAX_MARGIN, STALL_TIMEOUT};
+use crate::timing::{GATEWAY_TIMEOUT, MAX_MARGIN, MIN_MARGIN, STALL_TIMEOUT};
 use crate::value::MemberCounts;
 
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
@@ -124,11 +124,11 @@ impl Submission {
         }
         let manifest_version = self.message.manifest_version;
         let routes = links.list_routes(self.committee, self.tried, manifest_version, now);
-        // A missed deadline is worse than a missing member, so spare time doubles the margin.
-        let margin = links.opening_margin.get();
+        // A missed deadline is worse than a missing member, so spare time raises the least margin.
+        let min_margin = (2 * MIN_MARGIN).min(links.budget.get_spare_time() / 2);
         let opening_target = self
             .deadline
-            .saturating_sub(margin + margin.min(links.budget.get_spare_time() / 2));
+            .saturating_sub(links.opening_margin.get().max(min_margin));
         let route = routes.min_by_key(|(route, _)| {
             // A hedge joins the takeover of the first successor that works.
             let mut successors = self.message.successors.iter();

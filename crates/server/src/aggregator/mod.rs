@@ -19,6 +19,7 @@ use crate::aggregator::node::Node;
 /// Runs an aggregator node until SIGTERM or SIGINT.
 pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
+
     build_runtime(config.get_worker_threads())?.block_on(async {
         let shutdown = listen_for_shutdown()?;
         let (listener, tls, options) = bind_http(&config.http).await?;

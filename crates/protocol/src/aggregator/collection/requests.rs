@@ -90,7 +90,9 @@ impl Collection {
             .iter()
             .map(|&(node, sent_at)| responders.get_timeliness(member, node, sent_at, now));
         let mut timeliness = all_timeliness.min().unwrap_or(Timeliness::Stalled);
+        let is_slow = responders.is_slow(member);
         progress.is_hedged = progress.is_hedged
+            || is_slow
             || match timeliness {
                 Timeliness::OnTime => false,
                 Timeliness::Late => responders
@@ -102,7 +104,7 @@ impl Collection {
             return true;
         }
 
-        while progress.requests.len() < MAX_NODES_ASKED {
+        while !is_slow && progress.requests.len() < MAX_NODES_ASKED {
             let asked: NodeBits = progress.requests.iter().map(|(node, _)| 1 << node).sum();
             let Some((Timeliness::OnTime, node)) =
                 responders.select_node(member, !asked, manifest.version, now)

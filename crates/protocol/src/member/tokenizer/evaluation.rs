@@ -29,6 +29,8 @@ struct AwaitedServer {
 pub(super) struct Evaluation {
     /// Its `expires_at` is on the local clock.
     message: Evaluate,
+    /// When the replies would have arrived without any queue.
+    earliest_end: Micros,
     asked: NodeBits,
     awaited: SmallVec<[AwaitedServer; 3]>,
     partials: Partials,
@@ -39,6 +41,7 @@ impl Evaluation {
     pub fn new(message: Evaluate) -> Self {
         Self {
             message,
+            earliest_end: 0,
             asked: 0,
             awaited: SmallVec::new(),
             partials: Partials::new(),
@@ -92,6 +95,11 @@ impl Evaluation {
         outbox: &mut Outbox,
     ) -> Option<Result<Partials, Rejection>> {
         if self.partials.len() >= links.threshold {
+            if !self.message.is_bulk() {
+                links
+                    .evaluation_delays
+                    .push(now.saturating_sub(self.earliest_end));
+            }
             return Some(Ok(std::mem::take(&mut self.partials)));
         }
         if now >= self.message.expires_at {
@@ -169,6 +177,11 @@ impl Evaluation {
             } else {
                 0
             };
+            if is_first {
+                self.earliest_end = self
+                    .earliest_end
+                    .max(now + link.get_min_round_trip().unwrap_or_default());
+            }
             self.awaited.push(AwaitedServer {
                 server: link.node,
                 sent_at: now,
