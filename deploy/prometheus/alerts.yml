@@ -134,7 +134,9 @@ groups:
           summary: "The report storage of {{ $labels.instance }} failed"
 
       - alert: NilhavenWrongKeyShare
-        expr: max by (aggregator) (nilhaven_link_key_share_wrong) == 1
+        expr: >-
+          max by (aggregator) (nilhaven_link_key_share_wrong) == 1
+          or max by (aggregator) (increase(nilhaven_oprf_server_exclusions_total[10m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Aggregator {{ $labels.aggregator }} evaluates the OPRF with a wrong key share"

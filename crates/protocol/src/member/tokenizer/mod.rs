@@ -275,11 +275,19 @@ impl Tokenizer {
                 .take()
                 .expect("an outcome has a challenge");
             let aggregators = self.verifier.handle_outcome(&challenge, outcome, now);
-            let servers = context.links.iter().map(|link| link.node);
-            for server in
-                Vec::from_iter(servers.filter(|node| aggregators.contains(&node.aggregator)))
-            {
-                self.suspend_server(server, context, now);
+            // A server that has disconnected is reported too.
+            let committee_count = context.versions.get_newest().manifest.committee_count();
+            for aggregator in aggregators {
+                for committee in 0..committee_count {
+                    self.suspend_server(
+                        AggregatorAddress {
+                            committee,
+                            aggregator,
+                        },
+                        context,
+                        now,
+                    );
+                }
             }
         }
     }
@@ -343,6 +351,7 @@ impl Tokenizer {
             }
             match request.advance(self.verifier.get_verification(now), context, now) {
                 Progress::WaitUntil(time) => self.next_timeout = self.next_timeout.min(time),
+                Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
                     if let Some(challenge) = request.challenge.take() {
                         self.verifier
@@ -352,7 +361,21 @@ impl Tokenizer {
                 }
             }
         }
+        due_requests.append(&mut self.due_requests);
         self.due_requests = due_requests;
+    }
+
+    fn restart_request(&mut self, previous_id: u64, context: &mut Context) {
+        let request = self.requests.remove(&previous_id);
+        let mut request = request.expect("the request has just advanced");
+        let request_id = context.rng.next_u64();
+        request.restart(request_id);
+        let pending = &mut self.sources[request.purpose as usize].pending;
+        for (index, key) in request.keys.iter().enumerate() {
+            pending.insert(*key, (request_id, index));
+        }
+        self.requests.insert(request_id, request);
+        self.due_requests.push(request_id);
     }
 
     fn finish_request(&mut self, request_id: u64, result: &Result<Vec<Token>, Rejection>) {

@@ -58,11 +58,15 @@ enum Stage {
     Unsent,
     InJob,
     Evaluating(Blinds, Evaluation),
+    /// A server's evaluation was invalid.
+    Rejected,
     Finished(Result<Vec<Token>, Rejection>),
 }
 
 pub(super) enum Progress {
     WaitUntil(Micros),
+    /// The caller must call [`Request::restart`].
+    MustRestart,
     Finished(Result<Vec<Token>, Rejection>),
 }
 
@@ -111,6 +115,12 @@ impl Request {
         self.may_be_wrong = self.purpose == Purpose::Query && !self.keys.is_empty();
     }
 
+    /// Makes the request unsent. `request_id` must be new, because a late reply to the previous
+    /// attempt would otherwise count as a wrong evaluation of the newly blinded elements.
+    pub fn restart(&mut self, request_id: u64) {
+        (self.request_id, self.stage) = (request_id, Stage::Unsent);
+    }
+
     pub fn can_carry_challenge(&self) -> bool {
         self.purpose == Purpose::Query
             && matches!(self.stage, Stage::Unsent)
@@ -157,7 +167,7 @@ impl Request {
                 Stage::Evaluating(blinds, Evaluation::new(message))
             }
             JobResult::Finalized(Err(Some(server))) => {
-                self.stage = Stage::Unsent;
+                self.stage = Stage::Rejected;
                 return Err(server);
             }
             JobResult::Finalized(Err(None)) => Stage::Finished(Err(Rejection::Unavailable)),
@@ -190,9 +200,8 @@ impl Request {
                     }
                 }
             }
-            Stage::Finished(_) if self.may_be_wrong => {
-                self.start_blinding(query_verification, context)
-            }
+            Stage::Rejected => return Progress::MustRestart,
+            Stage::Finished(_) if self.may_be_wrong => return Progress::MustRestart,
             Stage::Finished(result) => return Progress::Finished(result),
         }
         Progress::WaitUntil(Micros::MAX)

@@ -67,6 +67,9 @@ struct Fixture {
     fault: Option<Fault>,
     /// The size of each request to [`FAULTY_SERVER`], other than canaries.
     request_sizes: Vec<usize>,
+    /// The servers that do not answer for now.
+    paused_servers: Vec<AggregatorAddress>,
+    unanswered_requests: Vec<(AggregatorAddress, Evaluate)>,
 }
 
 impl Fixture {
@@ -97,6 +100,8 @@ impl Fixture {
             now: SECOND,
             fault: None,
             request_sizes: Vec::new(),
+            paused_servers: Vec::new(),
+            unanswered_requests: Vec::new(),
         };
         for server in (0..connected_count).map(get_address) {
             fixture.connect_server(server);
@@ -111,7 +116,7 @@ impl Fixture {
         self.run_step();
     }
 
-    /// Runs one step of the tokenizer, and answers all of its requests.
+    /// Runs one step of the tokenizer, and answers its requests to the servers that are not paused.
     fn run_step(&mut self) {
         let (context, now) = (&mut self.context, self.now);
         self.tokenizer.handle_timeout(context, now);
@@ -132,15 +137,21 @@ impl Fixture {
                 let Ok(Message::Member(MemberMessage::Evaluate(request))) = message else {
                     panic!("the tokenizer sends only OPRF requests");
                 };
-                let result = self.evaluate_request(server, &request);
-                self.tokenizer.handle_reply(
-                    server,
-                    request.request_id,
-                    result,
-                    &mut self.context,
-                    self.now,
-                );
+                self.unanswered_requests.push((server, request));
             }
+        }
+        let requests = self
+            .unanswered_requests
+            .extract_if(.., |(server, _)| !self.paused_servers.contains(server));
+        for (server, request) in Vec::from_iter(requests) {
+            let result = self.evaluate_request(server, &request);
+            self.tokenizer.handle_reply(
+                server,
+                request.request_id,
+                result,
+                &mut self.context,
+                self.now,
+            );
         }
     }
 
@@ -178,16 +189,25 @@ impl Fixture {
 
     /// Returns whether the tokenizer gives the correct tokens for the identifiers in `numbers`.
     fn check_tokens(&mut self, numbers: std::ops::Range<usize>, purpose: Purpose) -> bool {
+        self.request_tokens(numbers, purpose) == self.wait_for_tokens()
+    }
+
+    /// Requests the tokens of the identifiers in `numbers`, and returns the expected ones.
+    fn request_tokens(&mut self, numbers: std::ops::Range<usize>, purpose: Purpose) -> Vec<Token> {
         let encodings = Vec::from_iter(numbers.map(usize::to_le_bytes));
         let inputs = Vec::from_iter(encodings.iter().map(|bytes| &bytes[..]));
         let identifiers = Vec::from_iter(inputs.iter().copied().map(Identifier::from));
         self.tokenizer
             .request_tokens(self.now, &identifiers, purpose, &mut self.context);
+        self.key.tokenize(&inputs)
+    }
+
+    fn wait_for_tokens(&mut self) -> Vec<Token> {
         while self.tokenizer.finished.is_empty() {
             self.run_step();
         }
         let (_, _, tokens) = self.tokenizer.finished.pop_front().unwrap();
-        tokens.unwrap()[..] == self.key.tokenize(&inputs)
+        tokens.unwrap().to_vec()
     }
 
     fn list_excluded_servers(&self) -> Vec<AggregatorAddress> {
@@ -259,4 +279,40 @@ fn report_never_gets_a_wrong_token() {
         assert!(fixture.check_tokens(0..1, purpose));
         assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
     }
+}
+
+#[test]
+fn late_reply_to_a_previous_attempt_does_not_exclude_a_correct_server() {
+    let mut fixture = Fixture::new(5);
+    fixture.fault = Some(Fault::CorruptFirstElement);
+    let hedged_servers = [3, 4].map(get_address);
+    fixture.paused_servers = [&hedged_servers[..], &[FAULTY_SERVER]].concat();
+    let expected = fixture.request_tokens(0..2, Purpose::Report);
+    let wait_for_requests = |fixture: &mut Fixture, request_count| {
+        let deadline = fixture.now + SECOND;
+        while fixture.unanswered_requests.len() < request_count {
+            assert!(fixture.now < deadline, "expected {request_count} requests");
+            fixture.run_step();
+        }
+    };
+    wait_for_requests(&mut fixture, 3);
+    // The wrong evaluation starts a second attempt while both hedged requests are unanswered.
+    fixture.paused_servers = hedged_servers.to_vec();
+    fixture.run_step();
+    wait_for_requests(&mut fixture, 3);
+    fixture.paused_servers.clear();
+    fixture.run_for(10 * STEP_TIME);
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
+    assert_eq!(fixture.wait_for_tokens(), expected);
+}
+
+#[test]
+fn server_that_disconnects_after_a_wrong_evaluation_is_reported() {
+    let mut fixture = Fixture::new(5);
+    fixture.fault = Some(Fault::CorruptFirstElement);
+    assert!(!fixture.check_tokens(0..2, Purpose::Query));
+    fixture.context.links.remove(FAULTY_SERVER);
+    fixture.tokenizer.key_checks.remove_server(FAULTY_SERVER);
+    fixture.run_for(DETECTION_TIME);
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
 }
