@@ -16,6 +16,8 @@ pub struct StoreConfig {
     pub peers: Vec<(u8, String)>,
     /// Address on which nodes with higher numbers connect to this one.
     pub listen: SocketAddr,
+    /// Protocol of the endpoint that will be passed to [`Store::share_listener`](crate::Store::share_listener).
+    pub secondary_protocol: Option<&'static str>,
     /// Directory that the store owns. It is created if it is missing.
     pub data_directory: PathBuf,
     /// This node's TLS certificate chain, leaf first.

@@ -96,6 +96,7 @@ fn connect_sides(local: NodeId, peers: &[NodeId]) -> Result<[Side; 2]> {
             private_key: parse_private_key(&identity.private_key_pem)?,
             listen: Some(([127, 0, 0, 1], 0).into()),
             protocol: "benchmark/1",
+            secondary_protocol: None,
             trust: trust.clone(),
             faults: Some(Faults::new(local, LINK_DELAYS)),
         };

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
@@ -44,6 +44,8 @@ pub struct EndpointConfig {
     pub listen: Option<SocketAddr>,
     /// The ALPN protocol name, which includes the version of the frames' contents.
     pub protocol: &'static str,
+    /// The protocol of the endpoint that will be passed to [`Endpoint::share_listener`].
+    pub secondary_protocol: Option<&'static str>,
     /// The peers that may connect or be dialed.
     pub trust: Trust,
     /// Injected faults, for local clusters only.
@@ -100,8 +102,9 @@ pub(crate) struct Shared {
     pub(crate) handler: Arc<dyn Handler>,
     pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
-    /// The endpoints of other protocols, to which this one's listener passes their connections.
-    pub(crate) secondary_endpoints: RwLock<HashMap<&'static [u8], Arc<Shared>>>,
+    pub(crate) secondary_protocol: Option<&'static str>,
+    /// Gets the accepted connections that ask for `secondary_protocol`.
+    pub(crate) secondary_endpoint: SetOnce<Arc<Shared>>,
     /// Locked before `links` where both are held.
     pub(crate) trust: Arc<RwLock<Trust>>,
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
@@ -151,7 +154,8 @@ impl Endpoint {
             handler,
             server_config,
             connector,
-            secondary_endpoints: RwLock::default(),
+            secondary_protocol: config.secondary_protocol,
+            secondary_endpoint: SetOnce::new(),
             trust,
             links: RwLock::default(),
             is_shut_down: AtomicBool::new(false),
@@ -180,13 +184,14 @@ impl Endpoint {
     /// Makes this endpoint's listener pass connections that ask for the protocol of `secondary` to it.
     ///
     /// Only the TLS ClientHello is read here. The handshake and all traffic use the runtime, trust
-    /// and faults of `secondary`. Until this call, such connections are rejected.
+    /// and faults of `secondary`. Until this call, such connections wait.
+    ///
+    /// # Panics
+    /// If that protocol is not [`EndpointConfig::secondary_protocol`], or on a second call.
     pub fn share_listener(&self, secondary: &Endpoint) {
-        let protocol = secondary.0.protocol.as_bytes();
-        self.0
-            .secondary_endpoints
-            .write()
-            .insert(protocol, secondary.0.clone());
+        assert_eq!(self.0.secondary_protocol, Some(secondary.0.protocol));
+        let result = self.0.secondary_endpoint.set(secondary.0.clone());
+        assert!(result.is_ok(), "the listener is already shared");
     }
 
     /// Queues `frame` for `peer` without blocking. All frames queued before the connection's task

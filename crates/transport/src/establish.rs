@@ -91,12 +91,19 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
         let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
         let (shared, log_limiter) = (shared.clone(), log_limiter.clone());
         tokio::spawn(async move {
-            let hello = match complete_handshake(&shared, read_client_hello(&shared, socket)).await
-            {
-                Ok(hello) => hello,
+            let routing = async {
+                let hello = read_client_hello(&shared, socket).await?;
+                let endpoint = if offers_secondary_protocol(&shared, &hello.accepted) {
+                    shared.secondary_endpoint.wait().await
+                } else {
+                    &shared
+                };
+                Ok((endpoint.clone(), hello))
+            };
+            let (shared, hello) = match complete_handshake(&shared, routing).await {
+                Ok(routed) => routed,
                 Err(error) => return log_accept_error(&log_limiter, address, &error),
             };
-            let shared = select_endpoint(shared, &hello.accepted);
             shared.runtime.clone().spawn(async move {
                 let result =
                     complete_handshake(&shared, accept_session(&shared, hello, sequence)).await;
@@ -139,13 +146,10 @@ async fn read_client_hello(
     })
 }
 
-/// Returns the secondary endpoint whose protocol the client offers, or else `primary`.
-fn select_endpoint(primary: Arc<Shared>, accepted: &Accepted) -> Arc<Shared> {
+fn offers_secondary_protocol(shared: &Shared, accepted: &Accepted) -> bool {
     let hello = accepted.client_hello();
     let mut protocols = hello.alpn().into_iter().flatten();
-    protocols
-        .find_map(|protocol| primary.secondary_endpoints.read().get(protocol).cloned())
-        .unwrap_or(primary)
+    protocols.any(|protocol| Some(protocol) == shared.secondary_protocol.map(str::as_bytes))
 }
 
 async fn accept_session(

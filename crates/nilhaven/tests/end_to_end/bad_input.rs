@@ -98,6 +98,7 @@ impl DialingEndpoint {
             private_key: identity.private_key,
             listen: None,
             protocol,
+            secondary_protocol: None,
             trust: Trust::from_manifest(cluster.processes.get_prepared().manifest.manifest()),
             faults: None,
         };

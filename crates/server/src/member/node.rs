@@ -78,6 +78,7 @@ impl Node {
             local: config.node_id(),
             peers: config.store.list_peers(),
             listen: config.store.listen,
+            secondary_protocol: Some(nilhaven_protocol::message::WIRE_PROTOCOL),
             data_directory: config.data_dir.clone(),
             certificate_chain: identity.tls.certificate_chain.clone(),
             private_key: identity.tls.private_key.clone_key(),
@@ -151,10 +152,12 @@ impl Node {
         network.start(identity.tls, None, move |event| {
             driver.handle_network_event(event)
         })?;
-        node.store.share_listener(network.get_endpoint());
         let follower = Arc::clone(&node);
         node.manifests.follow_versions(move |versions| {
             let manifest = &versions.get_newest().manifest;
+            for aggregator in &manifest.aggregators {
+                get_exclusion_counter(&aggregator.name).increment(0);
+            }
             follower.store.set_trust(Trust::from_manifest(manifest));
             follower.driver.network.apply_manifest(manifest);
             follower
@@ -164,6 +167,7 @@ impl Node {
                 .driver
                 .update_node(|state| state.set_versions(versions));
         });
+        node.store.share_listener(network.get_endpoint());
         let driver = Arc::clone(&node.driver);
         follow_values(node.standby.holdings.clone(), move |holdings| {
             driver.lock_node().set_holdings(holdings)
@@ -190,6 +194,10 @@ impl Node {
             }
             MemberEvent::ServerExcluded(server) => {
                 tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
+                let versions = self.manifests.get_versions();
+                let aggregators = &versions.get_newest().manifest.aggregators;
+                get_exclusion_counter(&aggregators[usize::from(server.aggregator)].name)
+                    .increment(1);
             }
             MemberEvent::BudgetUseChanged(server, percents) => {
                 record_budget_use(("server", NodeId::from(server).to_string()), percents)
@@ -216,4 +224,9 @@ impl Node {
             .update_node(|_| self.responder.is_draining.store(true, Ordering::Relaxed));
         tokio::time::sleep(Duration::from_micros(QUERY_DEADLINE / 2)).await;
     }
+}
+
+/// Unlike a link's key state, this counter is not reset when the server reconnects.
+fn get_exclusion_counter(aggregator_name: &str) -> metrics::Counter {
+    metrics::counter!("nilhaven_oprf_server_exclusions_total", "aggregator" => aggregator_name.to_owned())
 }

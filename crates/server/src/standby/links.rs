@@ -60,6 +60,7 @@ impl Links {
             private_key: identity.private_key,
             listen: None,
             protocol: WIRE_PROTOCOL,
+            secondary_protocol: None,
             trust: Trust::default(),
             faults,
         };

@@ -144,6 +144,7 @@ impl Links {
             private_key: config.private_key,
             listen: Some(config.listen),
             protocol: PROTOCOL,
+            secondary_protocol: config.secondary_protocol,
             trust: router.restrict_trust(config.trust),
             faults: config.faults,
         };

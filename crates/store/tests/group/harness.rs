@@ -179,6 +179,7 @@ impl Group {
             )
             .unwrap();
         StoreConfig {
+            secondary_protocol: None,
             scorer: self.scorers[node].clone(),
             local,
             peers: (0..self.size)

@@ -367,6 +367,7 @@ async fn node_outside_the_configured_group_cannot_connect() {
             private_key: config.private_key,
             listen: None,
             protocol: "nilhaven-store/2",
+            secondary_protocol: None,
             trust: config.trust,
             faults: None,
         },

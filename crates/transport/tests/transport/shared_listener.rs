@@ -5,10 +5,19 @@ use nilhaven_transport::{EndpointConfig, Event};
 
 use crate::support::{AGGREGATOR, Authorities, MEMBER, OTHER_MEMBER, TestNode};
 
+const SECONDARY_PROTOCOL: &str = "secondary/1";
+
+fn start_primary_server(authorities: &Authorities) -> TestNode {
+    TestNode::start(EndpointConfig {
+        secondary_protocol: Some(SECONDARY_PROTOCOL),
+        ..authorities.build_config(AGGREGATOR)
+    })
+}
+
 fn build_secondary_config(authorities: &Authorities, local: NodeId) -> EndpointConfig {
     EndpointConfig {
         listen: None,
-        protocol: "secondary/1",
+        protocol: SECONDARY_PROTOCOL,
         trust: authorities
             .build_trust()
             .with_role_filter(|peer| peer != OTHER_MEMBER),
@@ -19,7 +28,7 @@ fn build_secondary_config(authorities: &Authorities, local: NodeId) -> EndpointC
 #[tokio::test]
 async fn secondary_endpoint_has_its_own_connections_trust_and_runtime() {
     let authorities = Authorities::generate();
-    let mut server = TestNode::start(authorities.build_config(AGGREGATOR));
+    let mut server = start_primary_server(&authorities);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
@@ -54,4 +63,18 @@ async fn secondary_endpoint_has_its_own_connections_trust_and_runtime() {
         .await;
     client.send_text(AGGREGATOR, "primary");
     server.expect_text(MEMBER, "primary").await;
+}
+
+#[tokio::test]
+async fn connection_waits_until_the_secondary_endpoint_has_started() {
+    let authorities = Authorities::generate();
+    let server = start_primary_server(&authorities);
+    let mut client = TestNode::start(build_secondary_config(&authorities, MEMBER));
+    client.dial(&server);
+    client.expect_no_event().await;
+    assert_eq!(client.endpoint.get_dial_error(AGGREGATOR), None);
+
+    let secondary_server = TestNode::start(build_secondary_config(&authorities, AGGREGATOR));
+    server.endpoint.share_listener(&secondary_server.endpoint);
+    client.expect_event(Event::Connected(AGGREGATOR)).await;
 }

@@ -68,6 +68,7 @@ impl Authorities {
             private_key: certificates::parse_private_key(&identity.private_key_pem).unwrap(),
             listen: Some(([127, 0, 0, 1], 0).into()),
             protocol: PROTOCOL,
+            secondary_protocol: None,
             trust: self.build_trust(),
             faults: None,
         }
