@@ -99,3 +99,15 @@ tests:
           - {labels: '{alertname="NilhavenStorageFailure"}', value: 1}
           - {labels: '{alertname="NilhavenWatermarkAhead"}', value: 1}
           - {labels: '{alertname="NilhavenDecisionDiskFailure"}', value: 1}
+
+  - name: an excluded OPRF server that reconnects between two scrapes raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_link_key_share_wrong{aggregator="a1"}', values: 0x20}
+      - {series: 'nilhaven_oprf_server_exclusions_total{aggregator="a0"}', values: 2x20}
+      - {series: 'nilhaven_oprf_server_exclusions_total{aggregator="a1"}', values: 0x15 1x4}
+    promql_expr_test:
+      - expr: count by (alertname, aggregator) (ALERTS{alertstate="firing", aggregator!=""})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NilhavenWrongKeyShare", aggregator="a1"}', value: 1}

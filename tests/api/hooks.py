@@ -1,6 +1,9 @@
 """Schemathesis hooks. Random identifiers are rarely valid, and would leave most routes at 422."""
 
+from urllib.parse import unquote
+
 import schemathesis
+from schemathesis.openapi.checks import EnsureResourceAvailability
 
 # Fields with rules that span several fields or depend on the clock.
 DEPENDENT_FIELDS = [
@@ -12,6 +15,9 @@ DEPENDENT_FIELDS = [
     "expires_at",
     "after",
 ]
+
+# The report IDs whose save had the outcome "retracted", and so created nothing.
+unsaved_report_ids = set()
 
 
 def make_request_valid(request):
@@ -32,3 +38,19 @@ def map_case(context, case):
         for request in case.body.get("reports", [case.body]):
             make_request_valid(request)
     return case
+
+
+@schemathesis.hook
+def after_call(context, case, response):
+    if (case.method, case.path, response.status_code) == ("POST", "/v1/reports", 200):
+        receipt = response.json()
+        if receipt["outcome"] == "retracted":
+            unsaved_report_ids.add(receipt["report_id"])
+
+
+@schemathesis.hook
+def filter_failure(context, failure, case, response):
+    """Accepts a 404 after a save only if the save's outcome was "retracted"."""
+    if not isinstance(failure, EnsureResourceAvailability):
+        return True
+    return unquote(str(case.path_parameters.get("report_id"))) not in unsaved_report_ids

@@ -70,6 +70,12 @@ fn wrong_key_share_is_excluded_and_never_gives_a_clear_verdict() {
         .load_key_shares()
         .unwrap();
     restart_with_share(&cluster, &shares[0], true);
+    let metrics = cluster.send("m00-0", "GET", "/metrics", "").text;
+    for (aggregator, count) in [("a0", 1), ("a1", 0)] {
+        let expected =
+            format!("nilhaven_oprf_server_exclusions_total{{aggregator=\"{aggregator}\"}} {count}");
+        assert!(metrics.lines().any(|line| line == expected), "{metrics}");
+    }
     cluster.processes.kill_node("a2").unwrap();
     for device in [devices[13], "reported-during-the-fault"] {
         cluster.wait_for_flags("m00-0", device, 6, 1);

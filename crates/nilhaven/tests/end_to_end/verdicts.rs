@@ -138,9 +138,12 @@ fn too_few_members_give_a_refusal_within_the_deadline() {
     // The median tolerates the scheduler delaying this test's own thread.
     assert!(latencies[4] < Duration::from_millis(200), "{latencies:?}");
 
+    // A refusal is final only if fewer than k = 4 members are connected.
+    cluster.kill_member("m02");
     let query = build_query(&["device"]);
     let refusal = cluster.query_until_final("m00-0", &query);
     assert_eq!(refusal.json["cause"], "too_few_responders");
+    cluster.restart_member("m02");
     cluster.restart_member("m03");
     cluster.wait_for_responders("m00-0", &["device"], 4);
     assert_eq!(
