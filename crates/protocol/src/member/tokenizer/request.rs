@@ -83,6 +83,8 @@ pub(super) struct Request {
     /// Its elements follow those of the identifiers.
     pub challenge: Option<Arc<PendingChallenge>>,
     stage: Stage,
+    /// How the latest attempt is verified.
+    verification: Verification,
     /// Whether unverified tokens were discarded after the request was blinded.
     may_be_wrong: bool,
 }
@@ -99,6 +101,7 @@ impl Request {
             waiters: Vec::new(),
             challenge: None,
             stage: Stage::Unsent,
+            verification: Verification::Checked,
             may_be_wrong: false,
         }
     }
@@ -112,7 +115,7 @@ impl Request {
 
     /// Makes an unverified request start over instead of returning its tokens.
     pub fn discard_evaluations(&mut self) {
-        self.may_be_wrong = self.purpose == Purpose::Query && !self.keys.is_empty();
+        self.may_be_wrong = self.verification == Verification::Unchecked && !self.keys.is_empty();
     }
 
     /// Makes the request unsent. `request_id` must be new, because a late reply to the previous
@@ -213,6 +216,7 @@ impl Request {
             Purpose::Query => query_verification,
             Purpose::Report | Purpose::Import => Verification::Checked,
         };
+        self.verification = verification;
         let mut rng = StdRng::from_rng(&mut context.rng);
         let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Blind, context, move |inputs| {
