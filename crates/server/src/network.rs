@@ -204,7 +204,13 @@ mod tests {
         assert!(may_connect(create_member(0), aggregator));
         assert!(may_connect(aggregator, create_member(MAX_MEMBER_NODES - 1)));
         assert!(!may_connect(aggregator, create_member(MAX_MEMBER_NODES)));
-        assert!(!may_connect(create_member(0), create_member(1)));
+        assert!(may_connect(create_member(0), create_member(1)));
+        assert!(!may_connect(create_member(0), create_member(0)));
+        let other_member = NodeId::Member {
+            member: MemberId(1),
+            node: 1,
+        };
+        assert!(!may_connect(create_member(0), other_member));
         assert!(!may_connect(aggregator, aggregator));
     }
 }

@@ -116,9 +116,11 @@ fn retried_query_gets_the_same_body_from_other_nodes_after_scores_change() {
 fn too_few_members_give_a_refusal_within_the_deadline() {
     let cluster = TestCluster::start();
     cluster.wait_for_responders("m00-0", &["device"], 6);
+    cluster.kill_member("m02");
     cluster.kill_member("m03");
     // A paused member keeps its connections, so only the deadline can end the wait for it.
-    for node in ["m05-0", "m05-1", "m05-2"] {
+    let paused_nodes = ["m05-0", "m05-1", "m05-2"];
+    for node in paused_nodes {
         cluster.processes.pause_node(node).unwrap();
     }
 
@@ -138,14 +140,16 @@ fn too_few_members_give_a_refusal_within_the_deadline() {
     // The median tolerates the scheduler delaying this test's own thread.
     assert!(latencies[4] < Duration::from_millis(200), "{latencies:?}");
 
-    // A refusal is final only if fewer than k = 4 members are connected.
-    cluster.kill_member("m02");
+    // The refusal is final once the paused member's connections time out, which leaves fewer than k.
     let query = build_query(&["device"]);
     let refusal = cluster.query_until_final("m00-0", &query);
     assert_eq!(refusal.json["cause"], "too_few_responders");
     cluster.restart_member("m02");
     cluster.restart_member("m03");
-    cluster.wait_for_responders("m00-0", &["device"], 4);
+    for node in paused_nodes {
+        cluster.processes.resume_node(node).unwrap();
+    }
+    cluster.wait_for_responders("m00-0", &["device"], 6);
     assert_eq!(
         cluster.query_until_final("m00-1", &query).text,
         refusal.text
@@ -179,8 +183,9 @@ fn answers_stay_correct_while_aggregators_and_a_member_are_down() {
     }
     check_answers("m00-1", 6, json!([3, 3]));
 
+    cluster.wait_for_coverage("m05-0");
     cluster.kill_member("m05");
-    check_answers("m00-2", 4, json!([2, 2]));
+    check_answers("m00-2", 5, json!([3, 3]));
 
     cluster.processes.erase_data("a0").unwrap();
     cluster.restart_nodes(&["a0", "a3"]);

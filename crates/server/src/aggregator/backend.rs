@@ -198,15 +198,14 @@ impl AggregatorBackend for Node {
         let reader = self.disk.lock().reader.clone();
         let versions = self.manifests.get_versions();
         tokio::task::spawn_blocking(move || {
+            // Sending fails only if the client has disconnected.
+            let send_record = |record| sender.blocking_send(record).ok();
             let Some(reader) = reader else {
-                return sender
-                    .blocking_send(Err(Unavailable("the decision store is not open".into())));
+                return send_record(Err(Unavailable("the decision store is not open".into())));
             };
             reader.read_range(from_ms..to_ms).try_for_each(|proposal| {
                 let proposal = proposal.map_err(|error| Unavailable(error.to_string()));
-                sender.blocking_send(
-                    proposal.and_then(|proposal| create_record(&proposal, &versions)),
-                )
+                send_record(proposal.and_then(|proposal| create_record(&proposal, &versions)))
             })
         });
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
