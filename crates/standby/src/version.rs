@@ -89,18 +89,23 @@ impl HeldVersion {
         self.delta.kind()
     }
 
-    /// Encodes this holder's answer for `tokens`. The result is deterministic.
-    ///
-    /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
-    /// order. Answers for two different token lists under one digest reveal levels.
-    pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
-        let outputs = look_up_all((0..2 * tokens.len()).map(|index| {
+    /// Returns the shard's and the delta's output for each of `tokens`.
+    pub fn look_up_outputs(&self, tokens: &[Token]) -> Vec<u64> {
+        look_up_all((0..2 * tokens.len()).map(|index| {
             let token = tokens[index / 2].to_hash();
             match Layer::ALL[index % 2] {
                 Layer::Shard => (&self.shards[select_shard(token, self.shards.len())], token),
                 Layer::Delta => (&self.delta, token),
             }
-        }));
+        }))
+    }
+
+    /// Encodes this holder's answer for `tokens`. The result is deterministic.
+    ///
+    /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
+    /// order. Answers for two different token lists under one digest reveal levels.
+    pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
+        let outputs = self.look_up_outputs(tokens);
         let hash = blake3::keyed_hash(&self.seed.0, batch_digest);
         let batch_key = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0)

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::sync::Arc;
 
 use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_manifest::NodeId;
@@ -10,11 +9,10 @@ use nilhaven_protocol::message::{AggregatorMessage, Message, WIRE_PROTOCOL};
 use nilhaven_transport::certificates::{
     generate_ca, issue_node_certificate, parse_certificate_chain, parse_private_key,
 };
-use nilhaven_transport::{Endpoint, EndpointConfig, Trust};
 use serde_json::json;
 use uuid::{NoContext, Timestamp, Uuid};
 
-use crate::harness::{TestCluster, build_query, wait_until};
+use crate::harness::{DialingEndpoint, TestCluster, build_query, wait_until};
 
 const AGGREGATOR: NodeId = NodeId::Aggregator {
     aggregator: 0,
@@ -71,46 +69,6 @@ fn invalid_requests_get_problem_documents() {
             .assert_problem(status, code);
     }
     cluster.wait_for_responders(node, &["device"], 6);
-}
-
-/// An endpoint in the test process that dials one node of the cluster.
-struct DialingEndpoint {
-    endpoint: Endpoint,
-    _runtime: tokio::runtime::Runtime,
-}
-
-impl DialingEndpoint {
-    fn dial(
-        cluster: &TestCluster,
-        local: NodeId,
-        identity: TlsIdentity,
-        protocol: &'static str,
-        target: (NodeId, String),
-    ) -> Self {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .enable_all()
-            .build()
-            .unwrap();
-        let config = EndpointConfig {
-            local,
-            certificate_chain: identity.certificate_chain,
-            private_key: identity.private_key,
-            listen: None,
-            protocol,
-            secondary_protocol: None,
-            trust: Trust::from_manifest(cluster.processes.get_prepared().manifest.manifest()),
-            faults: None,
-        };
-        let endpoint = runtime
-            .block_on(async { Endpoint::start(config, Arc::new(|_| {})) })
-            .unwrap();
-        endpoint.set_dial_targets(vec![target]);
-        Self {
-            endpoint,
-            _runtime: runtime,
-        }
-    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Starts test clusters, and drives them over HTTP and the command line. Everything is blocking.
 
+mod endpoint;
 mod http;
 mod process;
 mod slots;
@@ -12,6 +13,7 @@ use nilhaven_cluster::{ClusterFile, ClusterSpec, LocalCluster};
 use nilhaven_scoring::ScorerConfig;
 use tempfile::TempDir;
 
+pub use endpoint::DialingEndpoint;
 pub use http::{Api, build_query, build_report};
 pub use process::{BackgroundProcess, EXECUTABLE, build_command, is_process_running, run_failing};
 pub use slots::ClusterSlot;

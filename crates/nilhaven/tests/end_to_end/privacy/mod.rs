@@ -1,6 +1,9 @@
 //! What each organization can see: captured frames, disks, logs, metrics and opened sums.
 
 mod differencing;
+mod faulty_holder;
+mod independence;
+mod mock_holder;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,11 +14,12 @@ use nilhaven_config::{AggregatorConfig, MemberConfig};
 use nilhaven_crypto::Token;
 use nilhaven_crypto::sharing::{FieldElement, MaskHalf, reconstruct};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
-use nilhaven_manifest::{Holders, NodeId};
+use nilhaven_manifest::{Holders, MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::message::{
     AggregatorMessage, Batch, BatchReply, MaskedValues, MemberMessage, Message, WIRE_PROTOCOL,
 };
 use nilhaven_protocol::tally::{Tally, encode_level};
+use nilhaven_publishing::{Authenticator, Sizing, StandbyMember, Topology};
 use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
 use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256, Sha512};
@@ -88,6 +92,50 @@ fn read_messages(node: &NodeInfo) -> Vec<(NodeId, Message)> {
 fn compute_token(cluster: &TestCluster, identifier: &NormalizedIdentifier) -> Token {
     let key = cluster.processes.get_prepared().get_combined_key().unwrap();
     key.tokenize(&[identifier.as_bytes()])[0]
+}
+
+fn compute_device_token(cluster: &TestCluster, device: &str) -> Token {
+    compute_token(
+        cluster,
+        &normalize(IdentifierType::Device, device, None).unwrap(),
+    )
+}
+
+fn open_member_secrets(cluster: &TestCluster, member_index: usize) -> MemberSecrets {
+    let config = MemberConfig::load(&get_member_node(cluster, member_index).config).unwrap();
+    let encryption_key = config.load_identity().unwrap().encryption_key;
+    let manifest = cluster.processes.get_prepared().manifest.manifest();
+    manifest
+        .open_member_secrets(config.member, &encryption_key)
+        .unwrap()
+}
+
+/// Accepts every signature. A holder signs nothing.
+struct HolderAuthenticator;
+
+impl Authenticator for HolderAuthenticator {
+    fn sign_digest(&self, _: &[u8; 32]) -> bytes::Bytes {
+        unreachable!("only a publisher signs")
+    }
+
+    fn verify_signature(&self, _: MemberId, _: &[u8; 32], _: &[u8]) -> bool {
+        true
+    }
+}
+
+/// Creates an empty holder with the decryption key of member `member_index`.
+fn create_standby_member(cluster: &TestCluster, member_index: usize) -> StandbyMember {
+    let config = MemberConfig::load(&get_member_node(cluster, member_index).config).unwrap();
+    StandbyMember::new(
+        config.member,
+        config.load_identity().unwrap().encryption_key,
+        Arc::new(HolderAuthenticator),
+        Arc::new(Topology::new(
+            cluster.processes.get_prepared().manifest.manifest(),
+        )),
+        Sizing::default(),
+        rand::random(),
+    )
 }
 
 /// Returns a matcher for the first 8 bytes of any of `secrets`, raw, in hexadecimal or as `Debug`
@@ -279,16 +327,8 @@ fn read_scored_batches(
     flagged_device: &str,
 ) -> Vec<ScoredBatch> {
     let nodes = &cluster.file.members[member_index].nodes;
-    let config = MemberConfig::load(&nodes[0].config).unwrap();
-    let encryption_key = config.load_identity().unwrap().encryption_key;
-    let manifest = cluster.processes.get_prepared().manifest.manifest();
-    let secrets = manifest
-        .open_member_secrets(config.member, &encryption_key)
-        .unwrap();
-    let token = compute_token(
-        cluster,
-        &normalize(IdentifierType::Device, flagged_device, None).unwrap(),
-    );
+    let secrets = open_member_secrets(cluster, member_index);
+    let token = compute_device_token(cluster, flagged_device);
 
     let (mut batches, mut scored) = (BTreeMap::new(), Vec::new());
     for (coordinator, message) in nodes.iter().flat_map(read_messages) {
