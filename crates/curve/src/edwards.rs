@@ -68,8 +68,9 @@ impl<F: Field> Completed<F> {
 
     /// Multiplies by 2^`count`.
     pub fn double_repeatedly(&mut self, count: usize) {
-        out_of_line!(F, {
-            for _ in 0..count {
+        // With the loop inside the call, the compiler copies each product before it is squared.
+        for _ in 0..count {
+            out_of_line!(F, {
                 let y = self.g.mul_unreduced(&self.h).reduce();
                 let x = self.e.mul_unreduced(&self.f).reduce();
                 let z = self.f.mul_unreduced(&self.g).reduce();
@@ -80,8 +81,8 @@ impl<F: Field> Completed<F> {
                 let z_squared = z.square_unreduced();
                 self.e = h.sub(&sum_squared).reduce();
                 self.f = z_squared.add(&z_squared).add(&g).reduce();
-            }
-        })
+            })
+        }
     }
 
     pub fn compute_extended(&self) -> Extended<F> {

@@ -31,6 +31,12 @@ impl<F: Field> OddMultiples<F> {
     /// Returns the multiple for the digit in the low bits of each lane of `windows`. Reads every entry.
     #[inline(always)]
     fn select_multiple(&self, windows: F::Words) -> Cached<F> {
+        // When it is inlined, the compiler copies the entries to the stack.
+        out_of_line!(F, self.scan_entries(windows))
+    }
+
+    #[inline(always)]
+    fn scan_entries(&self, windows: F::Words) -> Cached<F> {
         let (index, is_negative) = Digits::split_sign(windows);
         let mut masks = [index; ENTRY_COUNT];
         for (entry_index, mask) in (0..).zip(&mut masks) {

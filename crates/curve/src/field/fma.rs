@@ -65,7 +65,16 @@ impl<V: Floats> Column<V> {
 
     #[inline(always)]
     fn add_product(&mut self, left: V, right: V) {
-        let (sum, error) = self.high.add_product_with_error(left, right);
+        self.accumulate_result(self.high.add_product_with_error(left, right));
+    }
+
+    #[inline(always)]
+    fn add_indexed_product(&mut self, left: V, right: &[V; 6], index: usize) {
+        self.accumulate_result(self.high.add_indexed_product(left, right, index));
+    }
+
+    #[inline(always)]
+    fn accumulate_result(&mut self, (sum, error): (V, V)) {
         self.high = sum;
         self.low = Some(match self.low {
             Some(low) => low.add_in_order(error),
@@ -78,21 +87,23 @@ impl<V: Floats> FmaField<V> {
     #[inline(always)]
     fn compute_product(&self, other: &Self) -> Self {
         let mut columns = Column::create_all();
-        // Three columns at a time leave enough registers for `self`. The barrier makes the compiler
-        // read `other` again for the second half, instead of spilling it.
-        unroll!(half in 0..2 {
-            let other = std::hint::black_box(other);
-            unroll!(j in 0..6 { unroll!(offset in 0..3 {
-                let i = (3 * half + offset + 6 - j) % 6;
-                let factor = get_radix_factor(i, j) * if i + j < 6 { 1 } else { 19 };
-                columns[(i + j) % 6].add_product(self.0[i], scale_limb(other.0[j], factor));
-            })});
+        // The columns take 12 of the 16 registers, so the right factors stay in memory. Products above
+        // 2^255 use `wrapped`, whose limb 0 is never read.
+        let mut wrapped = [V::splat(19.0); 6];
+        unroll!(j in 0..5 {
+            wrapped[5 - j] = scale_limb(other.0[5 - j], 19);
         });
+        unroll!(i in 0..6 { unroll!(j in 0..6 {
+            let left = scale_limb(self.0[i], get_radix_factor(i, j));
+            let right = if i + j < 6 { &other.0 } else { &wrapped };
+            columns[(i + j) % 6].add_indexed_product(left, right, j);
+        })});
         Self::from_columns(columns)
     }
 
     #[inline(always)]
     fn compute_square(&self) -> Self {
+        let limbs = self.0;
         let mut columns = Column::create_all();
         unroll!(half in 0..2 { unroll!(i in 0..6 { unroll!(offset in 0..3 {
             let j = (3 * half + offset + 6 - i) % 6;
@@ -104,10 +115,14 @@ impl<V: Floats> FmaField<V> {
                     (false, 1) => (1, 19),
                     (false, _) => (factor / 2, 38),
                 };
-                columns[(i + j) % 6].add_product(
-                    scale_limb(self.0[i], left_factor),
-                    scale_limb(self.0[j], right_factor),
-                );
+                let left = scale_limb(limbs[i], left_factor);
+                let right = scale_limb(limbs[j], right_factor);
+                let column = &mut columns[(i + j) % 6];
+                match (left_factor, right_factor) {
+                    (_, 1) => column.add_indexed_product(left, &self.0, j),
+                    (1, _) => column.add_indexed_product(right, &self.0, i),
+                    _ => column.add_product(left, right),
+                }
             }
         })})});
         Self::from_columns(columns)
@@ -198,16 +213,6 @@ impl<V: Floats> Field for FmaField<V> {
 
     #[inline(always)]
     fn square_unreduced(&self) -> Self {
-        V::Words::call(
-            self,
-            self,
-            #[inline(always)]
-            |value, _| value.compute_square(),
-        )
-    }
-
-    #[inline(always)]
-    fn square_inline(&self) -> Self {
         self.compute_square()
     }
 

@@ -69,12 +69,6 @@ pub trait Field: Copy {
         )
     }
 
-    /// Returns the reduced square without a call, so that a chain of squarings stays in registers.
-    #[inline(always)]
-    fn square_inline(&self) -> Self {
-        self.square_unreduced().reduce()
-    }
-
     #[inline(always)]
     fn neg(&self) -> Self {
         Self::splat(constants::ZERO).sub(self).reduce()

@@ -50,6 +50,35 @@ fn add_product_in_order(addend: __m256d, left: __m256d, right: __m256d) -> (__m2
     (sum, error)
 }
 
+/// An FMA overwrites one of its inputs. Here that is a load of `right[INDEX]`, so no register is copied.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_indexed_product_in_order<const INDEX: usize>(
+    addend: __m256d,
+    left: __m256d,
+    right: &[__m256d; 6],
+) -> (__m256d, __m256d) {
+    const { assert!(INDEX < 6) };
+    let (sum, error);
+    // SAFETY: the instructions are enabled, read only `right[INDEX]`, and write only their output
+    // registers.
+    unsafe {
+        asm!(
+            "vmovapd {sum}, [{right} + {offset}]",
+            "vfmadd213pd {sum}, {left}, {error}",
+            "vsubpd {error}, {error}, {sum}",
+            "vfmadd231pd {error}, {left}, [{right} + {offset}]",
+            sum = out(ymm_reg) sum,
+            error = inout(ymm_reg) addend => error,
+            left = in(ymm_reg) left,
+            right = in(reg) right,
+            offset = const INDEX * size_of::<__m256d>(),
+            options(readonly, nostack),
+        );
+    }
+    (sum, error)
+}
+
 impl Words for __m256i {
     const LANE_COUNT: usize = 4;
 
@@ -109,6 +138,18 @@ impl Floats for __m256d {
 
         fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
             add_product_in_order(self, left, right)
+        }
+
+        fn add_indexed_product(self, left: Self, right: &[Self; 6], index: usize) -> (Self, Self) {
+            match index {
+                0 => add_indexed_product_in_order::<0>(self, left, right),
+                1 => add_indexed_product_in_order::<1>(self, left, right),
+                2 => add_indexed_product_in_order::<2>(self, left, right),
+                3 => add_indexed_product_in_order::<3>(self, left, right),
+                4 => add_indexed_product_in_order::<4>(self, left, right),
+                5 => add_indexed_product_in_order::<5>(self, left, right),
+                _ => unreachable!("index exceeds 5"),
+            }
         }
     }
 }

@@ -117,4 +117,10 @@ pub trait Floats: Copy {
     /// Returns `self + left * right` rounded, and its rounding error. The error is exact if `self`
     /// and the sum have the same exponent and the error fits 53 bits.
     fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self);
+    /// Like [`add_product_with_error`](Self::add_product_with_error), but `right[index]` is a memory
+    /// operand, which needs no register.
+    #[inline(always)]
+    fn add_indexed_product(self, left: Self, right: &[Self; 6], index: usize) -> (Self, Self) {
+        self.add_product_with_error(left, right[index])
+    }
 }
