@@ -114,6 +114,15 @@ def test_running_node_must_accept_connections(builder, downtimes, expected):
 
 
 @pytest.mark.parametrize(
+    ("started_s", "expected"), [(19, set()), (14, {"neither_verdict_nor_refusal"})]
+)
+def test_query_may_get_503_only_while_node_starts(builder, started_s, expected):
+    builder.add_query(20, 503, {"code": "not_ready"})
+    builder.history.downtimes = [Downtime("node", 10, started_s)]
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(
     ("time_s", "status", "has_wrong_clocks", "expected"),
     [
         (30, 410, False, {"valid_id_rejected"}),

@@ -12,7 +12,7 @@ from .history import NO_RESPONSE, NOT_CONNECTED, PAYMENT_PREFIX, Exchange, Histo
 DEADLINE_S = 0.2
 # A client stall counts only from here on, where it can delay reading a timely response.
 EARLIEST_EXCUSED_S = 0.19
-# How long a started node may take to listen.
+# How long a started node may take to listen, and to be able to authenticate a request.
 START_TIMEOUT_S = 5.0
 # Covers the client's clock error, and the connection attempt before an ID's first request.
 CLOCK_TOLERANCE_S = 2.0
@@ -23,7 +23,7 @@ DOCUMENTED_RESPONSES = {
     "query": UNAVAILABLE
     | {(200, "verdict"), (200, "too_few_responders"), (200, "quorum_unreachable")}
     | {(200, "overloaded"), (409, "conflict"), (410, "query_expired")}
-    | {(422, "query_id_in_future"), (429, "quota_exceeded")},
+    | {(422, "query_id_in_future"), (429, "quota_exceeded"), (503, "not_ready")},
     # A batch gives every outcome with status 200.
     "save": WRITE_ERRORS
     | {(201, "created"), (200, "created"), (200, "duplicate"), (200, "retracted")}
@@ -110,10 +110,12 @@ def check_latencies(history: History, findings: Findings) -> None:
 
 def check_connections(history: History, findings: Findings) -> None:
     for exchange in history.exchanges:
-        if exchange.status == NOT_CONNECTED and not history.is_stopped(
+        is_rejected = (exchange.operation, exchange.status) == ("query", 503)
+        if (is_rejected or exchange.status == NOT_CONNECTED) and not history.is_stopped(
             exchange.node, exchange.sent_s - START_TIMEOUT_S, exchange.sent_s
         ):
-            findings.add_violation("P1", "connection_failed", exchange.sent_s, exchange.node)
+            rule = "neither_verdict_nor_refusal" if is_rejected else "connection_failed"
+            findings.add_violation("P1", rule, exchange.sent_s, exchange.node)
 
 
 def check_rejected_ids(history: History, findings: Findings) -> None:

@@ -37,13 +37,17 @@ def check_history(history: History) -> Findings:
 def print_phases(history: History) -> None:
     """Prints each phase's query outcomes, its slowest acknowledged save and its failed saves."""
     outcomes: dict[str, Counter[str]] = {}
+    answered_keys: set[str] = set()
     for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent_s):
         counts = outcomes.setdefault(history.find_phase(exchange.sent_s).name, Counter())
         if exchange.operation == "query":
             counts[exchange.get_outcome()] += 1
-            if "members_counted" in (document := exchange.parse_body()):
-                counts["verdict_covered"] += document["members_counted"] > document["responders"]
-                counts["verdict_incomplete"] += not document["complete"]
+            document = exchange.parse_body()
+            if "members_counted" in document and exchange.key not in answered_keys:
+                answered_keys.add(exchange.key)
+                counts["new_verdicts"] += 1
+                counts["new_covered"] += document["members_counted"] > document["responders"]
+                counts["new_incomplete"] += not document["complete"]
         elif exchange.operation == "save" and exchange.status == 503:
             counts["failed_saves"] += 1
         elif exchange.operation == "save" and exchange.status in (200, 201):

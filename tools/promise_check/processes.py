@@ -18,9 +18,14 @@ def get_backup_directory(node: Node) -> Path:
 
 
 def copy_directory(source: Path, destination: Path) -> None:
-    shutil.rmtree(destination, ignore_errors=True)
+    """Keeps the inodes of the directories in `destination`, as a volume's rollback does."""
+    for path in sorted(destination.rglob("*"), reverse=True):
+        if not path.is_dir():
+            path.unlink()
+        elif not (source / path.relative_to(destination)).is_dir():
+            path.rmdir()
     # cp keeps the holes of preallocated files.
-    subprocess.run(["cp", "-a", source, destination], check=True)
+    subprocess.run(["cp", "-aT", source, destination], check=True)
 
 
 class Processes:

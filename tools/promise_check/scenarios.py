@@ -67,6 +67,25 @@ class Scenarios:
                 await asyncio.sleep(0.15)
                 self._processes.start_nodes([node])
 
+    async def _restart_majorities_first(self, restores_disk: bool) -> None:
+        """Restarts a majority of each group of which one node has the latest writes.
+
+        With `restores_disk` that node loses them too, so the majority must wait for the others.
+        """
+        groups = await self._shuffle_groups()
+        lagging = [node for group in groups for node in group[len(group) // 2 + 1 :]]
+        overlapping = [group[len(group) // 2] for group in groups]
+        current = [node for group in groups for node in group[: len(group) // 2]]
+        await self._processes.kill_nodes(lagging)
+        await self._processes.back_up_disks(overlapping if restores_disk else [])
+        await asyncio.sleep(4)
+        await self._processes.kill_nodes(overlapping + current)
+        for node in overlapping if restores_disk else []:
+            await self._processes.restore_disk(node)
+        self._processes.start_nodes(lagging + overlapping)
+        await asyncio.sleep(OUTAGE_S + 4)
+        self._processes.start_nodes(current)
+
     async def _set_injection(self, nodes: list[Node], injection: dict[str, object]) -> None:
         for node in nodes:
             client = self._recorder.client
@@ -181,6 +200,12 @@ class Scenarios:
     async def restart_all_with_bad_disks(self) -> None:
         await self._restart_with_bad_disks(restarts_whole_groups=True)
 
+    async def restart_majorities(self) -> None:
+        await self._restart_majorities_first(restores_disk=False)
+
+    async def restart_stale_majorities(self) -> None:
+        await self._restart_majorities_first(restores_disk=True)
+
     async def stop_too_many_members(self) -> None:
         members = self._members[self._recorder.history.setup.min_responders - 1 :]
         await self._restart_nodes([node for nodes in members for node in nodes], 4)
@@ -195,6 +220,31 @@ class Scenarios:
                 await self._recorder.client.wait_until_ready(nodes)
 
         await self._stop_member_during(restart_holders)
+
+    async def stop_owner_of_stale_tables(self) -> None:
+        """Kills member 1 after writes that its holders and a minority of aggregators missed."""
+        owner = self._members[1]
+        holders = [node for nodes in self._members for node in nodes if node not in owner]
+        stale_aggregators = self._aggregators[: len(self._aggregators) // 2]
+        await self._processes.back_up_disks(stale_aggregators)
+        self._processes.pause_nodes(holders)
+        await asyncio.sleep(OUTAGE_S)
+        await self._processes.kill_nodes(owner + self._aggregators)
+        for node in stale_aggregators:
+            await self._processes.restore_disk(node)
+        self._processes.start_nodes(self._aggregators)
+        self._processes.resume_nodes(holders)
+        await asyncio.sleep(2 * OUTAGE_S)
+        self._processes.start_nodes(owner)
+
+    async def stop_owner_during_import(self) -> None:
+        """Kills member 1 while an import lets it acknowledge writes that its holders lack."""
+        padding = asyncio.create_task(pad_log(self._recorder.client, self._members[1]))
+        await asyncio.sleep(4)
+        await self._processes.kill_nodes(self._members[1])
+        padding.cancel()
+        await asyncio.sleep(OUTAGE_S)
+        self._processes.start_nodes(self._members[1])
 
     async def roll_committee_in_outage(self) -> None:
         async def roll_committee() -> None:
