@@ -13,6 +13,9 @@ use crate::{Frame, Request, costs};
 /// The most OPRF elements that a step processes itself.
 const INLINE_ELEMENT_LIMIT: usize = 28;
 
+/// How many elements a server's evaluation counts as.
+const EVALUATION_WEIGHT: usize = 8;
+
 /// Something that waits for a node's next step.
 pub(crate) enum Input {
     Connect(NodeId),
@@ -107,7 +110,13 @@ impl<N: Node> Driver<N> {
             self.node.handle_timeout(now);
             while let Some(job) = self.node.poll_job() {
                 let cost = costs::get_job_cost(job.kind, job.item_count);
-                if job.is_bulk || job.kind == JobKind::Vote || job.item_count > inline_capacity {
+                let element_count = job.item_count
+                    * if job.kind == JobKind::Evaluate {
+                        EVALUATION_WEIGHT
+                    } else {
+                        1
+                    };
+                if job.is_bulk || job.kind == JobKind::Vote || element_count > inline_capacity {
                     self.job_count += 1;
                     self.jobs.insert(self.job_count, (job, now.monotonic));
                     output
@@ -115,7 +124,7 @@ impl<N: Node> Driver<N> {
                         .push((self.job_count, costs::WAKE_UP_COST + cost));
                     continue;
                 }
-                inline_capacity -= job.item_count;
+                inline_capacity -= element_count;
                 output.cpu_time += cost;
                 self.node.handle_job_output((job.run)(now.monotonic), now);
                 has_input = true;

@@ -106,11 +106,11 @@ impl Thread {
         (self.is_awake, self.woke_at) = (true, now);
     }
 
-    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros) {
+    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros, timeout_at: Micros) {
         (self.is_awake, self.wake_interval) = (false, wake_interval);
         (self.busy_time, self.ready_at) = (finished_at - self.woke_at, finished_at);
         if self.mean_wait < wake_interval {
-            self.ready_at = finished_at.max(self.woke_at + wake_interval);
+            self.ready_at = finished_at.max(timeout_at.min(self.woke_at + wake_interval));
         }
     }
 }

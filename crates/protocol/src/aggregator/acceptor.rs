@@ -15,7 +15,6 @@ use super::recovery::Recovery;
 use super::recovery_source::{Answer, PendingPage, answer_request};
 use super::registers::Registers;
 use super::shares::CheckedAccept;
-use super::sync_timer::SyncTimer;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
@@ -39,8 +38,6 @@ pub struct AcceptorState {
     pub usable_epoch: u32,
     /// Whether the acceptor reads from older committees, and so needs links to their nodes.
     pub is_in_handover: bool,
-    /// See [`crate::message::Status::sync_time`].
-    pub sync_time: Micros,
     /// The watermark, if it is ahead of the committee's clock.
     pub future_watermark_ms: Option<u64>,
     /// Set while the recovery has too few sources.
@@ -60,7 +57,6 @@ pub struct Acceptor<S> {
     synced_sequence: Sequence,
     /// Frames that may leave once the write with this sequence number is synced.
     unsynced_replies: BTreeMap<Sequence, Outbox>,
-    sync_timer: SyncTimer,
     expiry: Expiry,
     future_watermark_ms: Option<u64>,
     maintained_at: Micros,
@@ -85,7 +81,6 @@ impl<S: DecisionStore> Acceptor<S> {
             recovery: Recovery::new(position, incarnation, rng, now),
             synced_sequence: 0,
             unsynced_replies: BTreeMap::new(),
-            sync_timer: SyncTimer::default(),
             expiry: Expiry::default(),
             future_watermark_ms: None,
             maintained_at: now,
@@ -100,7 +95,6 @@ impl<S: DecisionStore> Acceptor<S> {
                 && self.future_watermark_ms.is_none(),
             usable_epoch: self.recovery.get_usable_epoch(),
             is_in_handover: self.recovery.is_in_handover(),
-            sync_time: self.sync_timer.sync_time,
             future_watermark_ms: self.future_watermark_ms,
             wait: self.recovery.get_wait(),
         }
@@ -288,8 +282,6 @@ impl<S: DecisionStore> Acceptor<S> {
             self.recovery.is_complete(self.synced_sequence),
             self.versions.get_newest().manifest.version,
         )?;
-        self.sync_timer
-            .observe_progress(self.registers.last_sequence, self.synced_sequence, now);
         if let Some(unix_ms) = committee_unix_ms {
             let watermark_ms = self.registers.store.get_marks().watermark_ms;
             self.future_watermark_ms = (watermark_ms > unix_ms).then_some(watermark_ms);

@@ -23,7 +23,6 @@ mod registers;
 mod replay;
 mod responders;
 mod shares;
-mod sync_timer;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use budgets::{BudgetUse, Budgets};

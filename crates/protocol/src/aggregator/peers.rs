@@ -3,9 +3,7 @@
 use super::acceptor::AcceptorState;
 use super::position::Position;
 use crate::message::{Heartbeat, NodeBits, Reach};
-use crate::time::{
-    MILLISECOND, Micros, Now, RoundTripEstimator, select_median_clock, select_smallest,
-};
+use crate::time::{MILLISECOND, Micros, Now, RoundTripEstimator, select_median_clock};
 use crate::timing::{HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT, PING_INTERVAL};
 
 /// The bounds of the silence after which a peer is suspected. Within them the timeout is a little over the
@@ -219,15 +217,6 @@ impl Peers {
         round_trips.filter_map(move |(number, round_trip)| {
             round_trip.filter(|_| silent & (1 << number) == 0)
         })
-    }
-
-    /// Returns the time in which a quorum answers.
-    pub fn get_quorum_round_trip(&self, now: Micros) -> Micros {
-        select_smallest(
-            self.list_working_round_trips(now),
-            self.position.get_threshold(),
-        )
-        .unwrap_or_default()
     }
 
     /// Returns the time in which every working aggregator answers.

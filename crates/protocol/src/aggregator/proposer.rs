@@ -63,8 +63,8 @@ pub struct Proposer {
     /// Every query's start, oldest first.
     starts: VecDeque<(Micros, QueryKey)>,
     unprepared: Vec<QueryKey>,
-    /// The queries whose next prepare does not wait for a batch, each with the time that it is due.
-    scheduled: Vec<(Micros, QueryKey)>,
+    /// Whether one of `unprepared` must not wait for the next batch.
+    has_urgent_query: bool,
     attempts: BTreeMap<Ballot, Attempt>,
     /// The roster of the newest manifest.
     pub(super) roster: u32,
@@ -90,7 +90,7 @@ impl Proposer {
             starts: VecDeque::new(),
             unprepared: Vec::new(),
             attempts: BTreeMap::new(),
-            scheduled: Vec::new(),
+            has_urgent_query: false,
             recent_accepts: RecentAccepts::default(),
             failed_peers: NodeBits::MAX,
         }
@@ -136,21 +136,14 @@ impl Proposer {
             query.failed_coordinators |= submit.failed_coordinators;
             query.preemption_count = 2;
             query.preparation = None;
-            self.scheduled.push((0, key));
+            self.unprepared.push(key);
+            self.has_urgent_query = true;
         }
         true
     }
 
-    /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it, or the first
-    /// after a tick at `prepare_at`.
-    pub fn start_query(
-        &mut self,
-        key: QueryKey,
-        node: u8,
-        submit: &Submit,
-        prepare_at: Option<Micros>,
-        now: Micros,
-    ) {
+    /// Starts a query that is not in flight. The next [`Self::send_prepares`] prepares it.
+    pub fn start_query(&mut self, key: QueryKey, node: u8, submit: &Submit, now: Micros) {
         let query = Query {
             gateways: 1 << node,
             share_slacks: submit.share_slacks,
@@ -165,15 +158,15 @@ impl Proposer {
         self.queries.insert(key, query);
         *self.query_counts.entry(key.member).or_default() += 1;
         self.starts.push_back((now, key));
-        match prepare_at {
-            Some(time) => self.scheduled.push((time, key)),
-            None => self.unprepared.push(key),
+        if submit.failed_coordinators != 0 || submit.is_retry_only {
+            self.has_urgent_query = true;
         }
+        self.unprepared.push(key);
     }
 
     /// Starts a query that is rejected unless phase 1 finds that it has a value.
     pub(super) fn start_retry(&mut self, key: QueryKey, node: u8, submit: &Submit, now: Micros) {
-        self.start_query(key, node, submit, Some(now), now);
+        self.start_query(key, node, submit, now);
         if let Some(query) = self.queries.get_mut(&key) {
             query.value = Some(Err(Rejection::NotDecided));
         }
@@ -421,8 +414,6 @@ impl Proposer {
             }
         }
         let unprepared_count = self.unprepared.len();
-        let due = self.scheduled.extract_if(.., |(time, _)| now >= *time);
-        self.unprepared.extend(due.map(|(_, key)| key));
         let threshold = self.position.get_threshold();
         self.attempts.retain(|&ballot, attempt| {
             let slack = if attempt.is_blocked {
@@ -446,6 +437,6 @@ impl Proposer {
             }
             false
         });
-        self.unprepared.len() > unprepared_count
+        std::mem::take(&mut self.has_urgent_query) || self.unprepared.len() > unprepared_count
     }
 }

@@ -406,9 +406,9 @@ mod tests {
     use crate::time::Now;
 
     #[test]
-    fn acceptors_with_slow_disks_are_the_last_to_be_asked_for_shares() {
+    fn acceptors_with_long_queues_are_the_last_to_be_asked_for_shares() {
         let mut links = Links::new(3);
-        for (aggregator, sync_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
+        for (aggregator, queue_time) in (0..).zip([400_000, 300_000, 0, 0, 0]) {
             let status = Status {
                 budget_use: None,
                 echo: Some(0),
@@ -423,9 +423,8 @@ mod tests {
                 peer_round_trips: vec![Some(10_000); 5],
                 member_round_trip: 0,
                 quorum_scoring_time: 0,
-                queue_time: 0,
                 reaches_fewer_members: false,
-                sync_time,
+                queue_time,
             };
             let node = AggregatorAddress {
                 committee: 0,

@@ -33,19 +33,12 @@ pub(super) fn rank_routes(links: &[Link], threshold: usize, now: Micros) -> Vec<
             .iter()
             .filter(|(link, status)| status.is_voting && Some(link.node) != failed);
         let mut acceptors: SmallVec<[_; 8]> = voters
-            .filter_map(|&(acceptor, acceptor_status)| {
+            .filter_map(|&(acceptor, _)| {
                 let aggregator = acceptor.node.aggregator;
                 let peer_round_trip = (*status.peer_round_trips.get(usize::from(aggregator))?)?;
                 let time =
                     (Micros::from(peer_round_trip) + acceptor.round_trip) / 2 + acceptor.queue_time;
-                // A slow disk changes only the order. In the opening time, one stall of every
-                // disk would move the cut-off and cost responders for seconds.
-                let sync_time = Micros::from(acceptor_status.sync_time);
-                Some((
-                    (acceptor.is_suspect(now), time + sync_time),
-                    time,
-                    aggregator,
-                ))
+                Some((acceptor.is_suspect(now), time, aggregator))
             })
             .collect();
         acceptors.sort_unstable();

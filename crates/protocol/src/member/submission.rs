@@ -16,7 +16,7 @@ use crate::message::{
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::Tally;
 use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
-use crate::timing::{GATEWAY_TIMEOUT, MAX_MARGIN, MIN_MARGIN, STALL_TIMEOUT};
+use crate::timing::{GATEWAY_TIMEOUT, MIN_MARGIN, STALL_TIMEOUT};
 use crate::value::MemberCounts;
 
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
@@ -102,12 +102,9 @@ impl Submission {
         }
     }
 
-    /// Lets later queries avoid the cause of this one's timeout.
+    /// Lets later queries avoid a coordinator that has fallen silent.
     pub fn observe_missed_deadline(&self, links: &mut Links, now: Micros) {
-        if !self.shares.is_empty() {
-            // The cut-off left the opening too little time.
-            links.opening_margin.add_sample(MAX_MARGIN);
-        } else if let Some(coordinator) = self.coordinator {
+        if let Some(coordinator) = self.coordinator {
             links.observe_overdue_reply(coordinator, STALL_TIMEOUT, now);
         }
     }
@@ -118,7 +115,6 @@ impl Submission {
         self.coordinator.take_if(|node| links.get(*node).is_none());
         if let Some(coordinator) = self.coordinator
             && !links.is_suspect(coordinator, now)
-            && !self.is_taken_over(coordinator, links, now)
         {
             return true;
         }
@@ -167,20 +163,6 @@ impl Submission {
         );
         self.coordinator = Some(route.coordinator);
         true
-    }
-
-    /// Returns whether the first working successor suspects `coordinator`. It may lack the query.
-    fn is_taken_over(&self, coordinator: AggregatorAddress, links: &Links, now: Micros) -> bool {
-        let mut successors = self.message.successors.iter().filter_map(|&aggregator| {
-            links.get(AggregatorAddress {
-                aggregator,
-                ..coordinator
-            })
-        });
-        let status = successors
-            .find(|link| !link.is_suspect(now))
-            .and_then(|link| link.get_live_status(now));
-        status.is_some_and(|status| status.suspected & (1 << coordinator.aggregator) != 0)
     }
 
     /// Returns how much longer than calculated the opening has taken, if `shares` have just completed

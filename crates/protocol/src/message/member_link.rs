@@ -142,8 +142,6 @@ pub struct Status {
     pub quorum_scoring_time: u32,
     /// How long work currently waits for one of the sender's threads.
     pub queue_time: u32,
-    /// How long the sender's disk has recently delayed its votes; 0 if it syncs within a tick.
-    pub sync_time: u32,
     /// The receiver's use of its OPRF budgets, if this answers a ping.
     pub budget_use: Option<BudgetPercents>,
 }

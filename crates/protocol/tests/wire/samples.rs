@@ -243,7 +243,6 @@ fn list_aggregator_messages() -> Vec<AggregatorMessage> {
         quorum_scoring_time: 30_000,
         queue_time: 500,
         budget_use: Some(Default::default()),
-        sync_time: 60_000,
         reaches_fewer_members: true,
         member_round_trip: 38_000,
     };

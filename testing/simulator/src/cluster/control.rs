@@ -256,7 +256,7 @@ impl Cluster {
                 is_retry_only: false,
             };
             if !proposer.join_query(request.key, 0, &submit) {
-                proposer.start_query(request.key, 0, &submit, None, now);
+                proposer.start_query(request.key, 0, &submit, now);
                 let (basis, entry) = create_value(
                     &self.fixture,
                     request,

@@ -100,11 +100,12 @@ impl Cluster {
         let (now, mut duration) = (self.network.now, 0);
         if self.processors.is_some() {
             duration = output.cpu_time;
-            // The server's timers have this resolution.
-            output.timeout = output.timeout.next_multiple_of(MILLISECOND);
-            self.get_machine(node)
-                .thread
-                .finish_step(now + duration, output.wake_interval);
+            let machine = self.get_machine(node);
+            machine.thread.finish_step(
+                now + duration,
+                output.wake_interval,
+                machine.started_at + output.timeout,
+            );
         }
         self.request_step(
             node,

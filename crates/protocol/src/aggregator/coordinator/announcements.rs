@@ -112,7 +112,6 @@ impl Coordinator {
             quorum_scoring_time: narrow(self.scoring_times.quorum),
             queue_time: narrow(self.pacer.get_local_queue_time()),
             reaches_fewer_members: self.reaches_fewer_members(now.monotonic),
-            sync_time: narrow(self.peers.acceptor.sync_time),
         })
     }
 }

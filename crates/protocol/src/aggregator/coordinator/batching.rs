@@ -66,10 +66,11 @@ impl Coordinator {
         self.next_batch_at = self
             .next_batch_at
             .min(submit.cut_off.saturating_sub(self.scoring_times.quorum));
-        let prepare_at = (submit.failed_coordinators != 0)
-            .then(|| self.plan_rescue(&mut query, origin, now.monotonic));
+        if submit.failed_coordinators != 0 {
+            query.submit.share_slacks = Default::default();
+        }
         self.proposer
-            .start_query(key, node, &query.submit, prepare_at, now.monotonic);
+            .start_query(key, node, &query.submit, now.monotonic);
 
         let pending = self
             .pending

@@ -62,11 +62,13 @@ impl Coordinator {
                     AcceptorMessage::Accept(accept.into()),
                 );
             }
-            for query in self.received_handoffs.take_orphans(peer, failed) {
+            for mut query in self.received_handoffs.take_orphans(peer, failed) {
                 // Preempting a query that cannot be saved would only lose it if the peer resumes.
                 let is_in_time = time + self.scoring_times.quorum
                     < query.submit.cut_off.saturating_add(2 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
+                    // The gateway's cut-off is for an opening through the failed coordinator and its acceptor.
+                    query.submit.cut_off = query.submit.cut_off.saturating_sub(2 * MIN_MARGIN);
                     // If the query is refused, its gateway's hedge remains.
                     let result = self.admit_query(query, Origin::Takeover, now);
                     self.takeover_count += u64::from(result.is_ok());
@@ -76,27 +78,6 @@ impl Coordinator {
         if self.takeover_count > earlier_count {
             self.send_batches(now, outbox);
         }
-    }
-
-    /// Shortens the wait of a second attempt, and returns when its prepare is due. In a takeover that is as
-    /// late as scoring allows, so that a coordinator which resumes meanwhile is not preempted.
-    pub(super) fn plan_rescue(
-        &self,
-        query: &mut MemberQuery,
-        origin: Origin,
-        now: Micros,
-    ) -> Micros {
-        if origin != Origin::Gateway {
-            // The gateway's cut-off is for an opening through the failed coordinator and its acceptor.
-            query.submit.cut_off = query.submit.cut_off.saturating_sub(2 * MIN_MARGIN);
-        }
-        query.submit.share_slacks = Default::default();
-        let mut failed = list_nodes(query.submit.failed_coordinators);
-        if origin == Origin::Gateway || failed.all(|peer| self.peers.is_disconnected(peer)) {
-            return now;
-        }
-        let prepare_time = self.peers.get_quorum_round_trip(now) + MIN_MARGIN;
-        now + self.scoring_times.quorum.saturating_sub(prepare_time)
     }
 }
 

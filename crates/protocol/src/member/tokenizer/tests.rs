@@ -47,7 +47,6 @@ fn create_status(ping_time: Micros) -> Status {
         peer_round_trips: vec![Some(0); 5],
         quorum_scoring_time: 0,
         queue_time: 0,
-        sync_time: 0,
     }
 }
 
