@@ -191,7 +191,8 @@ impl Pacer {
     /// Returns how long a gateway may work on a query that it reads now. The request may have waited for
     /// this step, and both it and the answer wait for a processor.
     pub fn get_gateway_timeout(&self) -> Micros {
-        GATEWAY_TIMEOUT - (self.get_member_interval() + 4 * self.local_queue_time).min(MAX_MARGIN)
+        GATEWAY_TIMEOUT
+            - (self.get_member_interval() + 4 * self.local_queue_time).min(MAX_MARGIN / 2)
     }
 }
 

@@ -25,7 +25,7 @@ impl Default for Tuning {
         Self {
             batching_ms: 14,
             max_batching_ms: 40,
-            queue_target_ms: 7,
+            queue_target_ms: 6,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
         }

@@ -122,6 +122,9 @@ struct Replicas {
 pub(super) struct Responders {
     members: HashMap<MemberId, Replicas>,
     pub hedge_budget: HedgeBudget,
+    /// Whether so many connected members are late that the cause is more likely the network. Covering them all
+    /// would multiply the traffic.
+    pub is_congested: bool,
     service_time: ServiceTime,
     /// When the last response arrived on time.
     on_time_response_at: Micros,
@@ -134,6 +137,7 @@ impl Responders {
         Self {
             members: HashMap::default(),
             hedge_budget: HedgeBudget::default(),
+            is_congested: false,
             service_time: ServiceTime {
                 median: MIN_MARGIN / 2,
                 spread: MIN_MARGIN / 2,

@@ -91,15 +91,15 @@ impl Collection {
             .map(|&(node, sent_at)| responders.get_timeliness(member, node, sent_at, now));
         let mut timeliness = all_timeliness.min().unwrap_or(Timeliness::Stalled);
         let is_slow = responders.is_slow(member);
-        progress.is_hedged = progress.is_hedged
-            || is_slow
-            || match timeliness {
-                Timeliness::OnTime => false,
-                Timeliness::Late => responders
+        let is_known_absent = is_slow || timeliness == Timeliness::Stalled;
+        if !progress.is_hedged && (is_known_absent || timeliness == Timeliness::Late) {
+            let is_free =
+                progress.requests.is_empty() || (is_known_absent && !responders.is_congested);
+            progress.is_hedged = is_free
+                || responders
                     .hedge_budget
-                    .try_spend(HEDGE_BURST_PER_MEMBER * manifest.members.len()),
-                Timeliness::Stalled => true,
-            };
+                    .try_spend(HEDGE_BURST_PER_MEMBER * manifest.members.len());
+        }
         if !progress.is_hedged {
             return true;
         }

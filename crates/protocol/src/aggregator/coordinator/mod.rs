@@ -366,6 +366,11 @@ impl Coordinator {
         let is_heartbeat_due = time >= self.next_heartbeat_at;
         if is_heartbeat_due {
             self.reach = self.measure_reach(time);
+            let late_count = self
+                .reach
+                .linked_count
+                .saturating_sub(self.reach.responsive_count);
+            self.responders.is_congested = late_count > (self.reach.linked_count / 4).max(3);
         }
         self.announce_changes(now, outbox);
         if is_heartbeat_due {
