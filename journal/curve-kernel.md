@@ -55,6 +55,38 @@ Rejected by operation count, without being built: the Montgomery ladder (353,000
 input and the recovery of y), 5-bit windows (longer scans cancel five saved additions), Karatsuba, and twelve limbs that need no
 error terms. A sliding window would reveal the key share through branches. Interleaving two vectors at a server was not tried.
 
+## A second pass over the kernel
+
+On Zen 3, `avx2-fma` was 45% of a cluster's CPU time. Each figure below is the median ratio to the kernel above, over 300
+alternating runs on Zen 5 at a load average near 100. Products are of 32 points, and weighted sums of 256. Instructions are
+Valgrind's count for one call of each, with setup.
+
+| variant | million instructions | product | weighted sum | kept |
+|---|---|---|---|---|
+| the kernel above | 11.5 | 1 | 1 | |
+| A: right factors as memory operands, three columns at a time | 10.7 | 1.02 | 1.01 | no |
+| B: A, with squarings inlined and the table scan out of line | 10.8 | 1.00 | 1.03 | no |
+| C: B, with one call for each doubling | 10.8 | 0.98 | 1.03 | no |
+| C with register operands, two variants | 12.0, 11.6 | 1.01, 0.99 | 1.06, 1.03 | no |
+| D: C, with all six columns at a time | 10.7 | 0.94 | 0.97 | yes |
+| D with squarings in row order | 10.7 | 0.95 | 0.97 | no |
+| D with three software-pipelined columns | 11.3 | 1.00 | 1.03 | no |
+| D with multiplications inlined | 10.7 | 1.02 | 1.03 | no |
+| E: D, with joint tables for sums, and 248 doublings instead of 252 | 9.7 | 0.94 | 0.82 | yes |
+
+I expected time to follow the instruction count, and 19% from removing copies and spills. Variant A disproved that: 7% fewer
+instructions were slower. The gain came from six independent FMA chains instead of three, which memory operands made room for.
+A multiplication is now 249 instructions. Compressing two points became 3% slower. Decoding and encoding take only 0.4 us per
+point together, and were left alone.
+
+A weighted sum now has one table for four vectors, of their sums under all signs, and each addition consumes one bit of four
+weights. That is 19.5 additions per vector instead of 24, with the same result. By count, a sum of one or two vectors is slower,
+since it still takes 78 additions. The four saved doublings are 1% by count, and did not show on `avx2-fma`. With IFMA, over 100
+longer runs, E gave 0.98 for products and 0.97 for sums, but 1.37 for a process's first three sums.
+
+Rejected by operation count: affine tables through one inversion per batch (13,000 operations saved per vector, and 8,000 plus
+the inversion spent), and seven limbs whose low 32 bits come from integer multiplication (the conversions cancel the gain).
+
 ## Limb bounds
 
 The fields are generic over their vector type, so a test runs the real formulas on intervals. The margin is as thin as the

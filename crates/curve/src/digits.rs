@@ -13,11 +13,11 @@ impl<const WIDTH: usize> Digits<WIDTH> {
     /// The number of windows that cover a scalar's 253 bits.
     pub const WINDOW_COUNT: usize = 253usize.div_ceil(WIDTH);
 
-    /// Recodes each of `scalars`. The windows of an integer m stand for 2m - (2^b - 1), where b is
-    /// their total width, so m is (scalar + 2^b - 1) / 2 modulo the group order.
-    pub fn recode_scalars(scalars: &[Scalar]) -> Vec<Self> {
+    /// Recodes each of `scalars` into `bit_count` bits, from 253 to 256. The b bits of an integer m
+    /// stand for 2m - (2^b - 1), so m is (scalar + 2^b - 1) / 2 modulo the group order.
+    pub fn recode_scalars(scalars: &[Scalar], bit_count: usize) -> Vec<Self> {
         let mut all_ones = [u8::MAX; 32];
-        all_ones[31] >>= 256 - WIDTH * Self::WINDOW_COUNT;
+        all_ones[31] >>= 256 - bit_count;
         let offset = Scalar::from_bytes_mod_order(all_ones);
         scalars
             .iter()

@@ -80,7 +80,7 @@ fn look_up_coordinate<F: Field>(table: &CoordinateTable, index: F::Words) -> F {
 }
 
 pub fn multiply_base<F: Field>(table: &BaseTable, scalars: &[Scalar]) -> Vec<Point> {
-    let all_digits = Digits::recode_scalars(scalars);
+    let all_digits = Digits::recode_scalars(scalars, WINDOW_WIDTH * Digits::WINDOW_COUNT);
     out_of_line!(F, {
         let mut products = Vec::with_capacity(scalars.len());
         for chunk in all_digits.chunks(F::Words::LANE_COUNT) {

@@ -1,6 +1,7 @@
 //! Multiplication of points that have no precomputed table.
 
 use curve25519_dalek::Scalar;
+use zeroize::Zeroizing;
 
 use crate::edwards::{Cached, Completed, Extended, Niels, Point, add_points};
 use crate::field::Field;
@@ -8,17 +9,19 @@ use crate::vector::{MAX_LANE_COUNT, Words};
 
 const WINDOW_WIDTH: usize = 4;
 const ENTRY_COUNT: usize = 1 << (WINDOW_WIDTH - 1);
-const WEIGHT_WINDOW_COUNT: usize = u64::BITS as usize / WINDOW_WIDTH;
+/// The windows of a scalar below its most significant bit.
+const FULL_WINDOW_COUNT: usize = Digits::WINDOW_COUNT - 1;
 
 type Digits = crate::digits::Digits<WINDOW_WIDTH>;
 
-/// P, 3P, ..., 15P.
-struct OddMultiples<F>([Cached<F>; ENTRY_COUNT]);
+/// The addends for the positive digits of a window.
+struct WindowTable<F>([Cached<F>; ENTRY_COUNT]);
 
-impl<F: Field> OddMultiples<F> {
+impl<F: Field> WindowTable<F> {
+    /// Computes P, 3P, ..., 15P.
     #[inline(always)]
-    fn new(points: &[Point]) -> Self {
-        let mut multiple = Extended::<F>::load(points);
+    fn from_odd_multiples(point: &Extended<F>) -> Self {
+        let mut multiple = *point;
         let step = multiple.double().compute_extended().compute_cached();
         let mut entries = [multiple.compute_cached(); ENTRY_COUNT];
         for entry in &mut entries[1..] {
@@ -28,15 +31,47 @@ impl<F: Field> OddMultiples<F> {
         Self(entries)
     }
 
-    /// Returns the multiple for the digit in the low bits of each lane of `windows`. Reads every entry.
+    /// Computes P3 ± P2 ± P1 ± P0, where Pi is vector i of `points`, or the identity past their end.
+    /// Bit i of a window is then the sign of Pi.
     #[inline(always)]
-    fn select_multiple(&self, windows: F::Words) -> Cached<F> {
-        // When it is inlined, the compiler copies the entries to the stack.
-        out_of_line!(F, self.scan_entries(windows))
+    fn from_signed_sums(points: &[Point]) -> Self {
+        let get_chunk = |index| {
+            points
+                .chunks(F::Words::LANE_COUNT)
+                .nth(index)
+                .unwrap_or_default()
+        };
+        let mut sums = [Extended::<F>::load(get_chunk(WINDOW_WIDTH - 1)); ENTRY_COUNT];
+        for bit in 0..WINDOW_WIDTH - 1 {
+            let addend = Extended::<F>::load(get_chunk(bit)).compute_cached();
+            let mut negated = addend;
+            negated.niels.negate_lanes(Words::splat(u64::MAX));
+            for index in 0..1 << bit {
+                sums[index | 1 << bit] = sums[index].add(&addend).compute_extended();
+                sums[index] = sums[index].add(&negated).compute_extended();
+            }
+        }
+        let mut entries = [sums[0].compute_cached(); ENTRY_COUNT];
+        for index in 1..ENTRY_COUNT {
+            entries[index] = sums[index].compute_cached();
+        }
+        Self(entries)
     }
 
+    /// Adds the entry that `windows` selects to `sum`.
     #[inline(always)]
-    fn scan_entries(&self, windows: F::Words) -> Cached<F> {
+    fn add_entry(&self, windows: F::Words, sum: &mut Completed<F>) {
+        out_of_line!(F, {
+            let extended = sum.compute_extended();
+            // When the selection is inlined, the compiler copies the entries to the stack.
+            let entry = out_of_line!(F, self.select_entry(windows));
+            *sum = extended.add(&entry);
+        })
+    }
+
+    /// Returns the addend for the digit in the low bits of each lane of `windows`. Reads every entry.
+    #[inline(always)]
+    fn select_entry(&self, windows: F::Words) -> Cached<F> {
         let (index, is_negative) = Digits::split_sign(windows);
         let mut masks = [index; ENTRY_COUNT];
         for (entry_index, mask) in (0..).zip(&mut masks) {
@@ -66,15 +101,23 @@ impl<F: Field> OddMultiples<F> {
 }
 
 pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point> {
-    let digits = &Digits::recode_scalars(std::slice::from_ref(scalar))[0];
+    let digits = &Digits::recode_scalars(
+        std::slice::from_ref(scalar),
+        FULL_WINDOW_COUNT * WINDOW_WIDTH + 1,
+    )[0];
     out_of_line!(F, {
         let mut products = Vec::with_capacity(points.len());
         for chunk in points.chunks(F::Words::LANE_COUNT) {
-            let multiples = OddMultiples::<F>::new(chunk);
-            let mut product = Completed::identity();
-            for index in (0..Digits::WINDOW_COUNT).rev() {
-                let multiple = multiples.select_multiple(Words::splat(digits.get_window(index)));
-                product = product.compute_extended().add(&multiple);
+            let point = Extended::<F>::load(chunk);
+            let table = WindowTable::from_odd_multiples(&point);
+            // The most significant bit stands for ±16P in the last full window, and 15P + P saves
+            // four doublings.
+            let mut product = point.add(&table.0[ENTRY_COUNT - 1]);
+            let is_negative = F::Words::splat(digits.get_window(FULL_WINDOW_COUNT))
+                .compare_equal(Words::splat(0));
+            product.e = product.e.select(is_negative, &product.e.neg());
+            for index in (0..FULL_WINDOW_COUNT).rev() {
+                table.add_entry(Words::splat(digits.get_window(index)), &mut product);
                 if index > 0 {
                     product.double_repeatedly(WINDOW_WIDTH);
                 }
@@ -85,6 +128,18 @@ pub fn multiply_points<F: Field>(points: &[Point], scalar: &Scalar) -> Vec<Point
     })
 }
 
+/// Returns windows whose bit i is bit `bit` of vector i of `weights`.
+#[inline(always)]
+fn extract_windows<W: Words>(weights: &[u64], bit: usize) -> W {
+    let mut windows = W::splat(0);
+    for index in 0..WINDOW_WIDTH {
+        let lanes = weights[index * W::LANE_COUNT..].first_chunk();
+        let vector = W::load(lanes.expect("weights is padded to a full group"));
+        windows = windows.or(vector.shr(bit).and(W::splat(1)).shl(index));
+    }
+    windows
+}
+
 pub fn compute_weighted_sum<F: Field>(points: &[Point], weights: &[u64]) -> Point {
     assert_eq!(
         points.len(),
@@ -92,26 +147,22 @@ pub fn compute_weighted_sum<F: Field>(points: &[Point], weights: &[u64]) -> Poin
         "points and weights differ in length"
     );
     let lane_count = F::Words::LANE_COUNT;
+    let padded_weights = Zeroizing::new([weights, &[0; WINDOW_WIDTH * MAX_LANE_COUNT]].concat());
     let mut lane_sums = Vec::with_capacity(lane_count);
     out_of_line!(F, {
-        let mut window_sums = [Extended::<F>::load(&[]); WEIGHT_WINDOW_COUNT];
-        for (points, weights) in points.chunks(lane_count).zip(weights.chunks(lane_count)) {
-            let multiples = OddMultiples::<F>::new(points);
-            let mut padded_weights = [0; MAX_LANE_COUNT];
-            padded_weights[..weights.len()].copy_from_slice(weights);
-            let mut windows = F::Words::load(&padded_weights);
-            for sum in &mut window_sums {
-                *sum = sum
-                    .add(&multiples.select_multiple(windows))
-                    .compute_extended();
-                windows = windows.shr(WINDOW_WIDTH);
-            }
+        let group_size = WINDOW_WIDTH * lane_count;
+        let mut tables = Vec::with_capacity(points.len().div_ceil(group_size));
+        for group in points.chunks(group_size) {
+            tables.push(WindowTable::<F>::from_signed_sums(group));
         }
         let mut total = Completed::identity();
-        for (index, sum) in window_sums.iter().enumerate().rev() {
-            total = total.compute_extended().add(&sum.compute_cached());
-            if index > 0 {
-                total.double_repeatedly(WINDOW_WIDTH);
+        for bit in (0..u64::BITS as usize).rev() {
+            for (group_index, table) in tables.iter().enumerate() {
+                let windows = extract_windows(&padded_weights[group_index * group_size..], bit);
+                table.add_entry(windows, &mut total);
+            }
+            if bit > 0 {
+                total.double_repeatedly(1);
             }
         }
         total.compute_extended().store(lane_count, &mut lane_sums);

@@ -258,7 +258,7 @@ fn run_every_operation<F: Field>() {
     uncompressed::decode_points::<F>(&uncompressed::encode_points::<F>(&points, &[[0; 32]; 5]));
     edwards::add_points::<F>(&points, &points);
     variable_base::multiply_points::<F>(&points[..1], &Scalar::ONE);
-    variable_base::compute_weighted_sum::<F>(&points, &[0; 5]);
+    variable_base::compute_weighted_sum::<F>(&points.repeat(2), &[0; 10]);
     // These digits put additions and doublings in every order.
     variable_base::combine_rows::<F>(&[(73, &points), (-72, &points)]);
     fixed_base::multiply_base::<F>(&fixed_base::create_table::<F>(&points[0]), &[Scalar::ONE]);
