@@ -107,6 +107,8 @@ pub struct Pacer {
     local_queue_time: Micros,
     /// The sum of the queue times in hops 1 and 2.
     evaluation_queue_time: Micros,
+    /// Its last sample.
+    last_evaluation_queue_time: Micros,
     idle_batching_time: Micros,
     max_batching_time: Micros,
     queue_target: Micros,
@@ -120,6 +122,7 @@ impl Pacer {
             downstream_queue_time: 0,
             local_queue_time: 0,
             evaluation_queue_time: 0,
+            last_evaluation_queue_time: 0,
             idle_batching_time: Micros::from(tuning.batching_ms) * MILLISECOND,
             max_batching_time: Micros::from(tuning.max_batching_ms) * MILLISECOND,
             queue_target: Micros::from(tuning.queue_target_ms) * MILLISECOND,
@@ -138,6 +141,7 @@ impl Pacer {
         let sample = delay
             .saturating_sub(batching_time)
             .min(2 * self.queue_target);
+        self.last_evaluation_queue_time = sample;
         self.evaluation_queue_time = (15 * self.evaluation_queue_time + sample) / 16;
     }
 
@@ -177,6 +181,11 @@ impl Pacer {
         interval.max(scaled.min(self.budget.get_spare_time()))
     }
 
+    /// Returns the same if a query cannot wait. Extra batches would feed an overload, so it grows with the load.
+    pub fn get_min_batch_interval(&self, member_count: usize) -> Micros {
+        (self.get_batch_interval(member_count) * 2 / 3).min(8 * self.local_queue_time)
+    }
+
     /// Returns the fraction of new queries to refuse: none at the target queue time, and nearly all
     /// at one and a half times that. The rest keep the signal current.
     pub fn get_refusal_fraction(&self) -> f64 {
@@ -185,7 +194,19 @@ impl Pacer {
             .evaluation_queue_time
             .min(WAITS_PER_ROUND_TRIP * self.get_queue_time());
         let excess = queue_time.saturating_sub(self.queue_target);
-        (2.0 * excess as f64 / self.queue_target as f64).min(0.95)
+        (2.0 * excess as f64 / self.queue_target as f64)
+            .max(self.get_surge_fraction())
+            .min(0.95)
+    }
+
+    /// Returns the same for a surge, in which queues outgrow the deadline before a gateway has enough
+    /// samples. One delayed request suffices if steps wait long too.
+    fn get_surge_fraction(&self) -> f64 {
+        if self.last_evaluation_queue_time < self.queue_target {
+            return 0.0;
+        }
+        (3 * self.get_queue_time()).saturating_sub(self.queue_target) as f64
+            / self.queue_target as f64
     }
 
     /// Returns how long a gateway may work on a query that it reads now. The request may have waited for
@@ -220,6 +241,14 @@ mod tests {
         assert!(busy.get_batching_time() > idle.get_batching_time());
         let far = create_pacer(45, 5 * MILLISECOND);
         assert_eq!(far.get_batching_time(), MIN_BATCHING_TIME);
+    }
+
+    #[test]
+    fn a_surge_refuses_queries_after_one_delayed_request() {
+        let mut pacer = create_pacer(25, 10 * MILLISECOND);
+        assert_eq!(pacer.get_refusal_fraction(), 0.0);
+        pacer.observe_evaluation_delay(QUERY_DEADLINE);
+        assert_eq!(pacer.get_refusal_fraction(), 0.95);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::routes::{Route, rank_routes};
 use crate::hedge_budget::HedgeBudget;
 use crate::message::{NodeBits, Status};
 use crate::time::{Micros, RoundTripEstimator, select_smallest};
-use crate::timing::{Budget, LINK_TIMEOUT, REFRESH_INTERVAL};
+use crate::timing::{Budget, LINK_TIMEOUT, MAX_MARGIN, REFRESH_INTERVAL};
 
 /// The address of an aggregator node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -255,10 +255,17 @@ impl Links {
         }
     }
 
-    /// Suspects `node` if it has sent nothing in the `margin` by which one of its replies is overdue.
+    /// Suspects `node` if it has sent nothing since before its reply was due `margin` ago, while
+    /// another node has. Otherwise the delay is more likely this node's own, until it reaches
+    /// [`MAX_MARGIN`]: a node that has lost every link must notice that too.
     pub fn observe_overdue_reply(&mut self, node: AggregatorAddress, margin: Micros, now: Micros) {
+        let is_other_heard = self
+            .links
+            .iter()
+            .any(|link| now < link.heard_at + margin / 2);
+        let min_silence = (margin * 3 / 2).max(if is_other_heard { 0 } else { MAX_MARGIN });
         if let Some(link) = self.get_mut(node)
-            && now >= link.heard_at + margin
+            && now >= link.heard_at + min_silence
             && !std::mem::replace(&mut link.is_silent, true)
         {
             (self.refresh_at, self.has_new_suspect) = (0, true);

@@ -16,7 +16,7 @@ use crate::message::{
 use crate::query::{Fingerprint, PerIdentifier, QueryKey};
 use crate::tally::Tally;
 use crate::time::{MILLISECOND, Micros, wrap_milliseconds};
-use crate::timing::{GATEWAY_TIMEOUT, MIN_MARGIN, STALL_TIMEOUT};
+use crate::timing::{GATEWAY_TIMEOUT, MAX_SLACK, MIN_MARGIN, STALL_TIMEOUT};
 use crate::value::MemberCounts;
 
 /// The most ballots whose shares a query keeps for one acceptor. Each coordinator sends one.
@@ -124,7 +124,7 @@ impl Submission {
         let min_margin = (2 * MIN_MARGIN).min(links.budget.get_spare_time() / 2);
         let opening_target = self
             .deadline
-            .saturating_sub(links.opening_margin.get().max(min_margin));
+            .saturating_sub(links.opening_margin.get().clamp(min_margin, MAX_SLACK));
         let route = routes.min_by_key(|(route, _)| {
             // A hedge joins the takeover of the first successor that works.
             let mut successors = self.message.successors.iter();

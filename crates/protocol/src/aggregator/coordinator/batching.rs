@@ -8,7 +8,7 @@ use crate::aggregator::quotas::Resource;
 use crate::message::{MAX_BATCH_TOKENS, MemberQuery, Outbox, Rejection};
 use crate::query::MAX_FUTURE_MS;
 use crate::time::{Micros, Now};
-use crate::timing::QUERY_LIFETIME;
+use crate::timing::{HEARTBEAT_INTERVAL, QUERY_LIFETIME};
 
 impl Coordinator {
     pub(super) fn admit_query(
@@ -63,9 +63,15 @@ impl Coordinator {
         }
         self.queue_handoffs(&query);
         // A query waits for the next batch only while k members can still answer by its cut-off.
+        let member_count = self.versions.get_newest().manifest.members.len();
+        let mut min_interval = self.pacer.get_min_batch_interval(member_count);
+        if submit.failed_coordinators != 0 {
+            min_interval = min_interval.min(HEARTBEAT_INTERVAL);
+        }
+        let due_at = submit.cut_off.saturating_sub(self.scoring_times.quorum);
         self.next_batch_at = self
             .next_batch_at
-            .min(submit.cut_off.saturating_sub(self.scoring_times.quorum));
+            .min(due_at.max(self.last_batch_at + min_interval));
         if submit.failed_coordinators != 0 {
             query.submit.share_slacks = Default::default();
         }
