@@ -129,3 +129,56 @@ has a test. No attack was run against a cluster.
   those retries time out.
 - **`Keyspace::rotate_memtable` is hidden from `fjall`'s documentation**, so a minor release may change it. The flush test would fail.
 - **`subtle`'s inline barrier** also applies to `rustls`, `hpke` and `ed25519-dalek`. Only the OPRF's compiled code was checked.
+
+## Third review: the curve kernel and deferred verification
+
+By a model that wrote none of the code. It covered `crates/curve`, `crates/crypto/src/oprf`, the tokenizer and the OPRF server,
+from reading and from the runs named below. It is not an external audit. No finding was in the arithmetic, and none exposed
+a key share, a blind or an identifier.
+
+### Found and fixed
+
+| finding | who could cause it | fix |
+|---|---|---|
+| A repeated request had new blinds but kept its ID. A correct server's late reply to a hedge of the first attempt then counted as a wrong evaluation of the second, and excluded it for 10 minutes. A server could arrange this by delaying a wrong reply until the hedges were sent. | one aggregator, or a fault together with a slow server | Each attempt has its own ID. |
+| Only connected servers were reported after an identification. One that disconnected after a wrong evaluation left no log line, and could repeat that every 10 minutes. | one aggregator | Every identified aggregator is reported. |
+| The alert read a gauge that a reconnection resets, so it missed a server that reconnected between two scrapes. | one aggregator | It also reads a counter of exclusions. |
+| A failed challenge also repeated the requests that were verified before use. With only t servers connected, the repetition raced with the exclusion, and correct tokens could be lost. | a faulty server | Only unverified requests are repeated. |
+
+The tests of the first two fail when their fixes are reverted. The third has a `promtool` test. An existing test exposed the
+fourth once the first fix had moved a repetition to the next step.
+
+### Checked and found sound
+
+- **Uncompressed points.** `Point` has private coordinates, and `decode_points` is the only way from a peer's bytes to one, so
+  no caller can skip a guard. With Z = 0 the curve equation still holds for XY = 0; the test of X(8P) Z rejects those and all
+  eight points of small order. Coordinates at or above p are accepted, which is harmless: no encoding is compared or used
+  as a key. A server's scales are a keyed hash of the whole job, so one repeats only with its point.
+- **Limb bounds.** The interval test calls all eleven operations. Its rules are conservative: rounding is monotonic, so the
+  corners bound an FMA, and an error term is exact when the accumulator keeps its exponent, which it asserts. Fixed carry
+  bounds make one loop iteration stand for any number. It proves exactness, not the formulas, which the differential tests cover.
+- **Floating point.** No value is subnormal, so flush-to-zero has no effect. The error bounds need rounding to nearest, which
+  Rust assumes and nothing in the project changes. Conversion adds a bias, which removes a negative zero.
+- **Unsafe code.** A `Backend` comes only from feature detection, and each `target_feature` list equals the detected one. No
+  output of a multi-instruction `asm!` block is `late`, so none can share a register with an input that is read afterwards.
+- **Constant time.** Variable-base selection reads every entry, and fixed-base selection permutes registers. The only
+  coefficients that reach `combine_rows` are public. At a load average near 90, `check_timing` gave |t| of at most 2.8 for its
+  21 cases, and 10 to 35 for the controls. Valgrind passed on `avx2-fma` and `portable`, and detected its control.
+- **Blinds.** They leave the pool under its lock, and only a private function turns them into elements. Every attempt takes new
+  ones. A node's generator has a fresh 256-bit seed.
+- **Challenges.** The weights are drawn after the log is closed, and the sum has its own blind. Sending an unanswered challenge
+  again reveals nothing, because its first well-formed answer decides it. A wrong but consistent share fails on the blind's term.
+  Blocking a challenge only makes it overdue. Reports never read the queries' cache.
+- **Interpolation.** For nine aggregators, the coefficients stay far below 2^31, and each division is exact.
+
+### Left as it is
+
+- **A server can recognize some challenges**: one on an idle gateway has its own request, and a repeated one has the same bytes.
+  The 2^-64 bound holds even for a server that recognizes all of them.
+- **A share rotation abandons the open logs**, so a wrong evaluation in the second before it is never attributed. The cache is
+  cleared. Verifying under the old roster could blame an aggregator's replacement, which has the same index.
+- **With exactly t servers connected**, a server can block its identification until another connects. The failed challenge
+  has already switched the gateway to verification before use, but is not logged by itself.
+- **A repeated identification** can be appended to a full request, which then exceeds 64 elements and gets bulk priority.
+- **The pool's vector** keeps used blinds in its spare capacity, and growing it can leave copies in freed memory.
+- **`avx512-ifma`** has only the statistical timing test. Power and frequency side channels were not examined.
