@@ -48,6 +48,7 @@ pub(crate) enum Control {
 /// the process had restarted.
 pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Control>) {
     metrics::counter!("nilhaven_store_storage_failures_total").increment(0);
+    metrics::counter!("nilhaven_scoring_service_errors_total").increment(0);
     let mut reopen_delay = MIN_REOPEN_DELAY;
     loop {
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());

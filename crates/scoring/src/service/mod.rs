@@ -89,7 +89,6 @@ pub struct ServiceClient {
 impl ServiceClient {
     /// Validates `config` and reads any TLS files. Does not connect.
     pub fn new(config: &ServiceConfig) -> Result<Self, ScorerConfigError> {
-        metrics::counter!("nilhaven_scoring_service_errors_total").increment(0);
         Ok(Self {
             endpoint: config.load_endpoint()?,
             channel: OnceLock::new(),
