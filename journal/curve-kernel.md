@@ -84,6 +84,9 @@ weights. That is 19.5 additions per vector instead of 24, with the same result. 
 since it still takes 78 additions. The four saved doublings are 1% by count, and did not show on `avx2-fma`. With IFMA, over 100
 longer runs, E gave 0.98 for products and 0.97 for sums, but 1.37 for a process's first three sums.
 
+The table in docs/cryptography.md was then measured again, with 15 runs instead of three. Most of its difference from the table
+above is sampling: a server's fastest evaluation on `avx2-fma` was 15.6 us in the first three runs, and 10.6 in all 15.
+
 Rejected by operation count: affine tables through one inversion per batch (13,000 operations saved per vector, and 8,000 plus
 the inversion spent), and seven limbs whose low 32 bits come from integer multiplication (the conversions cancel the gain).
 
