@@ -8,7 +8,7 @@ use nilhaven_protocol::node::{Job, JobKind, Node};
 use nilhaven_protocol::time::Micros;
 use nilhaven_transport::Event;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::clock::{convert_to_instant, read_clocks, read_monotonic};
 use crate::network::Network;
@@ -80,25 +80,36 @@ impl<N: Node<Event: Send> + Send + 'static> Driver<N> {
     }
 
     /// Runs steps for ever, and passes the state machine's events to `handle_event`.
-    pub async fn run(self: Arc<Self>, mut handle_event: impl FnMut(N::Event)) {
+    ///
+    /// Each step first passes a changed `standby_state` to `set_standby_state`. A change wakes no thread.
+    pub async fn run<T: Clone>(
+        self: Arc<Self>,
+        mut standby_state: watch::Receiver<T>,
+        set_standby_state: fn(&mut N, T),
+        mut handle_event: impl FnMut(N::Event),
+    ) {
+        standby_state.mark_changed();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(convert_to_instant(0)));
         let (mut frames, mut events) = (Vec::<Frame>::new(), Vec::new());
         let mut inputs = Vec::new();
         let mut last_step_ended_at = read_monotonic();
         loop {
             tokio::select! {
-                            biased;
-                            () = self.step_requested.notified() => {}
-                            () = DEADLINE_REACHED.notified() => {
-             // A task that the sleep wakes runs before the sockets are polled.
-             tokio::task::yield_now().await; }
-            () = &mut timer => {}
-                        }
+                biased;
+                () = self.step_requested.notified() => {}
+                // A task that the sleep wakes runs before the sockets are polled.
+                () = DEADLINE_REACHED.notified() => tokio::task::yield_now().await,
+                () = &mut timer => {}
+            }
             run_other_tasks().await;
             // Their inputs are part of this step, and need no other.
             std::pin::pin!(self.step_requested.notified()).enable();
             let timeout = {
                 let mut node = self.node.lock();
+                if standby_state.has_changed().unwrap_or(false) {
+                    let state = standby_state.borrow_and_update().clone();
+                    set_standby_state(&mut node, state);
+                }
                 std::mem::swap(&mut inputs, &mut self.network_events.lock());
                 for event in inputs.drain(..) {
                     self.pass_network_event(&mut node, event);

@@ -20,7 +20,7 @@ use super::key_share::load_key_share;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
-use crate::standby::{AggregatorStandby, follow_values};
+use crate::standby::AggregatorStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
 const MISMATCHES_METRIC: &str = "nilhaven_standby_mismatches_total";
@@ -132,15 +132,15 @@ impl Node {
                 .driver
                 .update_node(|state| state.set_versions(versions));
         });
-        let driver = Arc::clone(&node.driver);
-        follow_values(node.standby.cover_plan.clone(), move |plan| {
-            driver.lock_node().set_cover_plan(plan)
-        });
         node.open_store(Duration::ZERO);
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         let handler = Arc::clone(&node);
-        tokio::spawn(Arc::clone(&node.driver).run(move |event| handler.handle_event(event)));
+        tokio::spawn(Arc::clone(&node.driver).run(
+            node.standby.cover_plan.clone(),
+            |state, plan| state.set_cover_plan(plan),
+            move |event| handler.handle_event(event),
+        ));
         Ok(node)
     }
 

@@ -23,7 +23,7 @@ use crate::budget_metrics::record_budget_use;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
-use crate::standby::{MemberStandby, follow_values};
+use crate::standby::MemberStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
 /// The longest that a starting node delays its HTTP server for its links and its store.
@@ -168,12 +168,12 @@ impl Node {
                 .update_node(|state| state.set_versions(versions));
         });
         node.store.share_listener(network.get_endpoint());
-        let driver = Arc::clone(&node.driver);
-        follow_values(node.standby.holdings.clone(), move |holdings| {
-            driver.lock_node().set_holdings(holdings)
-        });
         let handler = Arc::clone(&node);
-        tokio::spawn(Arc::clone(&node.driver).run(move |event| handler.handle_event(event)));
+        tokio::spawn(Arc::clone(&node.driver).run(
+            node.standby.holdings.clone(),
+            |state, holdings| state.set_holdings(holdings),
+            move |event| handler.handle_event(event),
+        ));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
         Ok(node)
