@@ -114,7 +114,7 @@ groups:
           summary: Reports or retractions have been getting 503 for 5 minutes
 
       - alert: NilhavenScorerFailing
-        expr: sum(rate(nilhaven_batches_declined_total{cause="scorer_failed"}[2m])) > 0.1
+        expr: sum(rate(nilhaven_scoring_service_errors_total[2m])) > 0.03
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -17,7 +17,7 @@ tests:
       - {series: nilhaven_link_voting, values: 1x20}
       - {series: nilhaven_link_key_share_wrong, values: 0x20}
       - {series: nilhaven_http_connections_refused_total, values: 3x20}
-      - {series: 'nilhaven_batches_declined_total{cause="scorer_failed"}', values: 0+1x20}
+      - {series: nilhaven_scoring_service_errors_total, values: 0+1x20}
       - {series: 'nilhaven_http_problems_total{code="unauthorized"}', values: 0+1x20}
       - {series: 'nilhaven_http_problems_total{code="quota_exceeded"}', values: 0x10 1x9}
       - {series: 'nilhaven_http_problems_total{code="not_saved"}', values: 0x10 50x9}
@@ -63,7 +63,7 @@ tests:
       - {series: nilhaven_query_duration_seconds_count, values: 0+10020x20}
       - {series: nilhaven_query_responders_sum, values: 0+240000x20}
       - {series: nilhaven_query_responders_count, values: 0+10000x20}
-      - {series: 'nilhaven_batches_declined_total{cause="scorer_failed"}', values: 0+60x20}
+      - {series: nilhaven_scoring_service_errors_total, values: 0+5x20}
       - {series: nilhaven_replica_connected_nodes, values: 2x20}
       - {series: nilhaven_transport_rejected_connections_total, values: 0+1x20}
       - {series: nilhaven_store_storage_failures_total, values: 0+1x20}
