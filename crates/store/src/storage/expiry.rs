@@ -120,7 +120,7 @@ impl Transaction<'_> {
         let stored = version.keyspaces[RECORDS]
             .range(range.clone())
             .map(|row| row.key().map_err(convert_error))
-            .filter_ok(|key| !self.pending_rows.contains_key(&**key))
+            .filter_ok(|key| self.pending_rows.get(key).is_none())
             .map(|key| ExpiryEntry::from_key(&key?));
         let pending = self
             .pending_rows

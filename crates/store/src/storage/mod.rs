@@ -12,6 +12,7 @@ pub(crate) mod log;
 mod log_database;
 pub(crate) mod machine;
 mod migration;
+mod pending_rows;
 mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

@@ -2,7 +2,7 @@
 //! divided into transactions, so every replica reaches the same state.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, hash_map};
+use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use openraft::EntryPayload;
 use parking_lot::MutexGuard;
 
 use super::erasure::Erasure;
+use super::pending_rows::PendingRows;
 use super::schema::{
     API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
     create_tally_key,
@@ -48,8 +49,7 @@ impl PendingTally {
 pub(super) struct Transaction<'a> {
     pub(super) state: &'a State,
     pub(super) progress: Progress,
-    /// Rows of the `records` keyspace, by key. `None` deletes a row.
-    pub(super) pending_rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    pub(super) pending_rows: PendingRows,
     /// The leader's clock in the command that is being applied.
     pub(super) unix_time_ms: Option<i64>,
     pub(super) erasure: Erasure,
@@ -72,7 +72,7 @@ impl<'a> Transaction<'a> {
         Ok(Self {
             state,
             progress,
-            pending_rows: BTreeMap::new(),
+            pending_rows: PendingRows::default(),
             unix_time_ms: None,
             erasure: *state.erasure.lock(),
             api_tokens: None,
@@ -316,7 +316,7 @@ impl<'a> Transaction<'a> {
                 .then(|| encode(&pending.tally));
             (value.is_some() || pending.was_stored).then(|| (create_tally_key(token), value))
         });
-        let rows = self.pending_rows.into_iter().chain(tally_rows);
+        let rows = self.pending_rows.into_rows().chain(tally_rows);
         self.state.commit(rows, &changes, &self.progress)?;
         if self.are_rules_changed {
             self.state.update_rules(&self.progress, &self.shards);
