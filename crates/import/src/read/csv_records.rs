@@ -77,10 +77,15 @@ impl<R: BufRead> RecordReader<R> {
                     });
                 }
                 ReadRecordResult::Record => {
+                    let record_text = str::from_utf8(&self.text[..text_length]).ok();
+                    let plain_text = record_text.filter(|text| !text.contains('\''));
                     let mut start = 0;
                     let cells = self.cell_ends[..cell_count].iter().map(|&end| {
-                        let cell = &self.text[std::mem::replace(&mut start, end)..end];
-                        unescape_cell(&String::from_utf8_lossy(cell))
+                        let range = std::mem::replace(&mut start, end)..end;
+                        match plain_text.and_then(|text| text.get(range.clone())) {
+                            Some(cell) => cell.to_owned(),
+                            None => unescape_cell(&String::from_utf8_lossy(&self.text[range])),
+                        }
                     });
                     return Ok(Some(Record {
                         line,

@@ -102,6 +102,7 @@ impl CsvRows {
 
     fn map_cells(&self, cells: &[String]) -> RowValues {
         let mut values = RowValues::default();
+        values.values.reserve(self.fields.iter().flatten().count());
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field {
                 values.insert(*field, cells.get(index).map_or("", String::as_str));

@@ -44,6 +44,9 @@ pub fn parse_timestamp(
     order: Option<DateOrder>,
     time_zone: &TimeZone,
 ) -> Result<Timestamp, DateError> {
+    if let Some(timestamp) = parse_sql_timestamp(text, time_zone) {
+        return Ok(timestamp);
+    }
     if let Ok(timestamp) = text.parse() {
         return Ok(timestamp);
     }
@@ -70,6 +73,16 @@ pub fn parse_timestamp(
         _ if date_time.date() == Date::MAX => Ok(Timestamp::MAX),
         result => result.map_err(|_| DateError::Malformed),
     }
+}
+
+/// Reads `YYYY-MM-DD hh:mm:ss`, the most common spelling, without the cost of [`DATE_AND_TIME`].
+/// Returns `None` for the year 9999 and for second 60, which have their own rules.
+fn parse_sql_timestamp(text: &str, time_zone: &TimeZone) -> Option<Timestamp> {
+    let pattern = (text.bytes()).map(|byte| if byte.is_ascii_digit() { b'0' } else { byte });
+    if pattern.ne(*b"0000-00-00 00:00:00") || text.starts_with("9999") || text.ends_with("60") {
+        return None;
+    }
+    time_zone.to_timestamp(text.parse().ok()?).ok()
 }
 
 fn parse_date_time(

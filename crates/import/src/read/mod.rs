@@ -43,6 +43,7 @@ use crate::{ImportError, backup::is_backup_header};
 const MAX_ROW_BYTES: usize = 256 * 1024;
 
 type TextInput = Box<dyn BufRead + Send>;
+type FieldFilter = fn(&Field) -> bool;
 type RowIterator = Box<dyn Iterator<Item = Result<Row, ImportError>> + Send>;
 
 /// One non-empty row.
@@ -103,20 +104,26 @@ pub struct ReportReader {
 
 impl ReportReader {
     /// Opens `path` and, for CSV, finds and checks the header. A regular file with report IDs is
-    /// read once in full, to find reports whose rows are not adjacent.
+    /// read in full, to find reports whose rows are not adjacent: once, or twice if an ID recurs.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
-        let reader = Self::open_rows(path, options.clone())?;
+        let reader = Self::open_rows(path, options.clone(), |_| true)?;
         let metadata = path.metadata().map_err(ImportError::for_file(path))?;
         if !reader.may_have_report_ids || !metadata.is_file() {
             return Ok(reader);
         }
+        let open_reader = |is_needed| Self::open_rows(path, options.clone(), is_needed);
         Ok(Self {
-            split_reports: SplitReports::find(reader, metadata.len())?,
-            ..Self::open_rows(path, options)?
+            split_reports: SplitReports::find(open_reader, metadata.len())?,
+            ..reader
         })
     }
 
-    fn open_rows(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
+    /// CSV columns whose field is not `is_needed` are ignored.
+    fn open_rows(
+        path: &Path,
+        options: ReadOptions,
+        is_needed: FieldFilter,
+    ) -> Result<Self, ImportError> {
         let file = File::open(path).map_err(ImportError::for_file(path))?;
         let bytes_read = Arc::new(AtomicU64::new(0));
         let mut text = DecodeReaderBytesBuilder::new()
@@ -139,7 +146,10 @@ impl ReportReader {
         let mut may_have_report_ids = true;
         let (header, column_summary, rows): (_, _, RowIterator) = match format {
             Format::Csv => {
-                let rows = CsvRows::open(&prefix, input, &options)?;
+                let mut rows = CsvRows::open(&prefix, input, &options)?;
+                for field in &mut rows.fields {
+                    *field = field.filter(is_needed);
+                }
                 may_have_report_ids = rows.fields.contains(&Some(Field::ReportId));
                 (
                     rows.layout.header.clone(),

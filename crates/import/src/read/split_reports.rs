@@ -9,7 +9,7 @@ use std::{
 use foldhash::quality::FixedState;
 use tempfile::SpooledTempFile;
 
-use super::{ReportReader, RowGroup};
+use super::{Field, FieldFilter, ReportReader, RowGroup};
 use crate::ImportError;
 
 /// Input bytes per partition. One partition's entries are in memory at a time.
@@ -22,8 +22,25 @@ const SPOOL_BYTES: usize = 256 << 10;
 pub(super) struct SplitReports(HashSet<[u8; 8]>);
 
 impl SplitReports {
-    /// Reads all of `reader`, whose file has `input_bytes`.
-    pub fn find(mut reader: ReportReader, input_bytes: u64) -> Result<Self, ImportError> {
+    /// Reads the report IDs of a file of `input_bytes`, and the other fields only if an ID recurs.
+    pub fn find(
+        open_reader: impl Fn(FieldFilter) -> Result<ReportReader, ImportError>,
+        input_bytes: u64,
+    ) -> Result<Self, ImportError> {
+        let id_reader = open_reader(|field| *field == Field::ReportId)?;
+        let recurring = Self::find_conflicts(id_reader, input_bytes, |group| group.rows[0].line)?;
+        if recurring.0.is_empty() {
+            return Ok(recurring);
+        }
+        Self::find_conflicts(open_reader(|_| true)?, input_bytes, hash_content)
+    }
+
+    /// Finds the report IDs whose groups differ in `get_key`.
+    fn find_conflicts(
+        mut reader: ReportReader,
+        input_bytes: u64,
+        get_key: fn(&RowGroup) -> u64,
+    ) -> Result<Self, ImportError> {
         let mut partitions: Vec<_> = (0..=input_bytes / PARTITION_INPUT_BYTES)
             .map(|_| BufWriter::new(SpooledTempFile::new(SPOOL_BYTES)))
             .collect();
@@ -31,9 +48,7 @@ impl SplitReports {
             let Some(id_hash) = hash_report_id(&group) else {
                 continue;
             };
-            // A sum does not depend on the order of the rows.
-            let row_hashes = group.rows.iter().map(|row| compute_hash(&row.values));
-            let entry = [id_hash, row_hashes.fold(0, u64::wrapping_add)].map(u64::to_le_bytes);
+            let entry = [id_hash, get_key(&group)].map(u64::to_le_bytes);
             let index = (id_hash % partitions.len() as u64) as usize;
             (partitions[index].write_all(entry.as_flattened()))
                 .map_err(ImportError::TemporaryFile)?;
@@ -60,6 +75,12 @@ impl SplitReports {
     pub fn contains(&self, group: &RowGroup) -> bool {
         hash_report_id(group).is_some_and(|hash| self.0.contains(&hash.to_le_bytes()))
     }
+}
+
+fn hash_content(group: &RowGroup) -> u64 {
+    // A sum does not depend on the order of the rows.
+    let row_hashes = group.rows.iter().map(|row| compute_hash(&row.values));
+    row_hashes.fold(0, u64::wrapping_add)
 }
 
 fn hash_report_id(group: &RowGroup) -> Option<u64> {
