@@ -109,12 +109,12 @@ pub struct Quotas {
 
 impl Default for Quotas {
     /// Lets one member send the 12,000 queries/s that a whole consortium is sized for, with up to
-    /// four uncached identifiers each.
+    /// four uncached identifiers each. The import budget, not `import_per_s`, bounds enumeration.
     fn default() -> Self {
         Self {
             queries_per_s: 12_000,
             oprf_per_s: 48_000,
-            import_per_s: 100_000,
+            import_per_s: 250_000,
         }
     }
 }
