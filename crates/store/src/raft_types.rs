@@ -100,11 +100,6 @@ impl LogPosition {
             index: log_id.index,
         }
     }
-
-    /// Returns whether one leader wrote both entries, in one term.
-    pub fn has_same_leader(self, other: Self) -> bool {
-        (self.term, self.leader) == (other.term, other.leader)
-    }
 }
 
 /// The payload of one log entry: a batch of operations and the leader's clock.

@@ -199,11 +199,6 @@ impl MemberNode {
         self.announced.0
     }
 
-    /// Returns the node's budget and load.
-    pub fn get_pacer(&self) -> &Pacer {
-        &self.context.pacer
-    }
-
     fn handle_aggregator_message(
         &mut self,
         sender: AggregatorAddress,

@@ -78,11 +78,11 @@ fn check_sums(body: &Value) {
         responder_count >= get_count(&body["min_responders"]),
         "{body}"
     );
-    // Members outside the counted cohorts may add a recent report through the fresh lane.
     assert!(
-        (responder_count..=6).contains(&get_count(&reported["flagged_by"])),
+        (responder_count..=6).contains(&get_count(&body["members_counted"])),
         "{body}"
     );
+    assert_eq!(reported["flagged_by"], body["members_counted"], "{body}");
     assert_eq!(reported["score_sum"], reported["flagged_by"], "{body}");
     assert_eq!(unreported["score_sum"], 0, "{body}");
 }
