@@ -38,7 +38,7 @@ fn a_review_lists_exactly_the_requested_changes() {
     assert_eq!(added_member.id, MemberId(6));
     let budget = "OPRF budget 2000000276480 per day and 2000000000000 for imports";
     let addition = format!(
-        "add member new-member: fingerprint {}, quotas 12000/48000/100000, {budget}",
+        "add member new-member: fingerprint {}, quotas 12000/48000/250000, {budget}",
         added_member.keys.format_fingerprint()
     );
     assert_eq!(
@@ -47,7 +47,7 @@ fn a_review_lists_exactly_the_requested_changes() {
             "min_responders: 2 -> 3",
             "known_fraud_score_sum: 5 -> 7",
             "remove member m02",
-            "quotas of m00: 12000/48000/100000 -> 12000/48000/0",
+            "quotas of m00: 12000/48000/250000 -> 12000/48000/0",
             "new mask seeds of m01",
             &addition,
             "holders of m00: tables m01+m04+m05, keys m03+new-member",
