@@ -81,9 +81,24 @@ pages come from the disk, whose latency must not reach the votes.
 With 55 minutes of decisions (2.3 GB), the two nodes had each copied about 30% after a minute, when the run was stopped
 without latency figures. One page is in flight at a time, so an empty disk at peak needs about 3 minutes.
 
+## A watermark that followed the clock
+
+The watermark was the median clock less the retention period, and a committee's first one had no rate limit. Three of five clocks
+8 h ahead for 4 s therefore expired every current ID for seven hours, with every node ready.
+
+| option | result |
+|---|---|
+| lower the watermark after a correction | rejected on paper: it reopens the IDs that were deleted meanwhile |
+| raise it only to the end of the newest deleted bucket, and keep the clock's position (the *horizon*) in memory | chosen. No format changes, and an idle acceptor no longer syncs every second |
+
+The horizon keeps the rate limit. After a start it begins at the newest stored value less the retention period: starting at the
+clock would delete the last hour's answers in the same 4 s. The watermark also marked a recovered store, so a recovery now writes at least 1.
+
+A coordinator reports an ID as expired when the first acceptor says so. An acceptor whose watermark is ahead of the clock therefore
+abstains, so that the others can serve and members see the fault.
+
 ## Known limits
 
-- With fewer than t nodes voting, recovery needs all n. An empty replacement stands in for a dead node, and counts as a bad disk.
-- The first watermark of a committee is taken from its median clock with no rate limit. If a majority of clocks is a day
-  ahead at the very first start, current IDs are expired for a day. Later jumps move it at most twice as fast as real time.
-- A coordinator reports an ID as expired when the first acceptor says so, so the fastest watermark decides.
+- With fewer than t nodes voting or attested (`attestation.md`), recovery needs all n. An empty replacement stands in for a dead node,
+  and counts as a bad disk.
+- If a majority of clocks stays ahead until IDs with the wrong time are deleted, the committee cannot vote until real time passes them.

@@ -31,7 +31,7 @@ lowest-numbered one always coordinates, and coordinators never compete.
    no old disk outranks an entry acknowledged in it.
 
 Waiting for all nodes is necessary with five: if three restarted and one is missing, an entry may be on the missing one
-and two bad disks.
+and two bad disks. `attestation.md` later added a recovery from a majority whose disks are known to be good.
 
 **The starting rule had a gap.** With three nodes an entry commits on two, and both apply it before the third has it. It
 is not acknowledged, so the group may lose both disks and continue without it. A copy of one of those disks can come

@@ -20,6 +20,8 @@ pub struct StoreConfig {
     pub secondary_protocol: Option<&'static str>,
     /// Directory that the store owns. It is created if it is missing.
     pub data_directory: PathBuf,
+    /// Memory-backed directory for the attestation marker. Without one, only an operator attests a restart.
+    pub runtime_directory: Option<PathBuf>,
     /// This node's TLS certificate chain, leaf first.
     pub certificate_chain: Vec<CertificateDer<'static>>,
     /// Private key of the leaf certificate.

@@ -111,6 +111,7 @@ pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
             tokio::time::sleep(RETRY_INTERVAL).await;
             continue;
         };
+        node.directory.attestor.clear_wait();
         node.lease.extend(Grant {
             state,
             requested_at_ms,

@@ -82,7 +82,9 @@ impl Node {
     pub(crate) fn is_ready(&self) -> bool {
         self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
             && !self.are_levels_withheld.load(Ordering::Acquire)
-            && self.get_replica().is_ok_and(|replica| replica.is_voter())
+            && self.get_replica().is_ok_and(|replica| {
+                replica.is_admitted.load(Ordering::Relaxed) && replica.is_voter()
+            })
     }
 
     pub(crate) async fn wait_for_gate(

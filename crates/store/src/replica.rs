@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -51,6 +51,8 @@ pub(crate) struct Replica {
     pub membership_lock: tokio::sync::Mutex<()>,
     /// Notified on each heartbeat or append from a leader.
     pub leader_messages: Notify,
+    /// Whether this run is a voter, and the attestation marker says so.
+    pub is_admitted: AtomicBool,
     pacer: CommitPacer,
     last_leader_contact_ms: AtomicU64,
 }
@@ -89,6 +91,7 @@ impl Replica {
             snapshots: SnapshotReceiver::default(),
             membership_lock: tokio::sync::Mutex::default(),
             leader_messages: Notify::new(),
+            is_admitted: AtomicBool::new(false),
             pacer: CommitPacer::new(
                 Duration::from_millis(node.options.commit_interval_ms),
                 Instant::now(),

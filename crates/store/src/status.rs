@@ -30,7 +30,7 @@ pub struct StoreStatus {
     pub voters: Vec<u8>,
     /// Numbers of the peers that are connected.
     pub connected_peers: Vec<u8>,
-    /// Number of whole-group recoveries so far.
+    /// Rises with each recovery of the group.
     pub generation: u32,
     /// Index of the last applied log entry.
     pub applied_index: Option<u64>,

@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use itertools::Itertools;
+use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use nilhaven_manifest::NodeId;
@@ -89,11 +90,13 @@ impl Store {
                 "peers lists node {node} more than once"
             )));
         }
-        let directory = DataDirectory::open(&config.data_directory).map_err(|source| {
-            StoreError::DataDirectory {
-                path: config.data_directory.clone(),
-                source,
-            }
+        let directory = DataDirectory::open_with_marker(
+            &config.data_directory,
+            config.runtime_directory.as_deref(),
+        )
+        .map_err(|source| StoreError::DataDirectory {
+            path: config.data_directory.clone(),
+            source,
         })?;
         let group = config
             .peers
@@ -151,9 +154,7 @@ impl Store {
             |node| async move { node.links.run_keep_alive().await },
         );
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
-        if node.group.first() == Some(&number) {
-            spawn_task(&node, |node| async move { run_coordinator(&node).await });
-        }
+        spawn_task(&node, |node| async move { run_coordinator(&node).await });
         let (live_writes, imports) = (
             WriteQueue::start(node.clone(), false),
             WriteQueue::start(node.clone(), true),
@@ -348,6 +349,16 @@ impl Store {
     /// Returns the node's role, progress and sizes.
     pub fn get_status(&self) -> StoreStatus {
         self.inner.node.get_status()
+    }
+
+    /// Returns what keeps the group from recovering, if nodes are missing.
+    pub fn get_recovery_wait(&self) -> Option<RecoveryWait> {
+        self.inner.node.directory.attestor.get_wait()
+    }
+
+    /// Takes the operator's word that `incarnation` holds the disk with which the node last voted.
+    pub fn attest_disk(&self, incarnation: u64) -> Result<(), AttestationError> {
+        self.inner.node.directory.attestor.attest_disk(incarnation)
     }
 
     /// Replaces the trusted certificate authorities.

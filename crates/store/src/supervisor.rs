@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::storage::RaftLogStorage;
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::{EntryPayload, LogIdOptionExt, StorageHelper};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api_tokens::cache::follow_stored_tokens;
@@ -16,7 +16,7 @@ use crate::maintenance::run_maintenance;
 use crate::node::Node;
 use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
-use crate::recovery::coordinator::STEP_TIMEOUT;
+use crate::recovery::coordinator::{STEP_TIMEOUT, create_log_report};
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
 use crate::rescoring::run_rescoring;
@@ -83,6 +83,7 @@ async fn run_on_storage(
     storage.prepare_for_run().await?;
     let mut raft_id = RaftId::generate(node.number);
     loop {
+        node.directory.attestor.record_run(raft_id)?;
         let replica = Arc::new(Replica::start(node, raft_id, storage.clone()).await?);
         *node.replica.write() = Some(replica.clone());
         let freeze = run_until_freeze(node, &replica, controls).await;
@@ -151,14 +152,11 @@ async fn stay_frozen(
         match control {
             Control::Freeze(reporter) => {
                 frozen_id = RaftId::generate(node.number);
-                let last_log_id = storage.log.get_last_log_id();
-                let generation = rules::get_generation(
-                    term.max(last_log_id.map_or(0, |log_id| log_id.leader_id.term)),
-                );
+                let mut helper = StorageHelper::new(&mut storage.log, &mut storage.machine);
+                let memberships = helper.get_membership().await.map_err(io::Error::other)?;
                 let _ = reporter.send(FrozenReport {
                     raft_id: frozen_id,
-                    generation,
-                    last_log_id,
+                    log: create_log_report(node, storage, memberships.effective().membership()),
                 });
             }
             Control::Prepare {

@@ -19,6 +19,8 @@ use crate::placement::Placement;
 use crate::{ClusterError, ClusterSpec};
 
 pub(crate) const CAPTURE_FILE_NAME: &str = "frames.jsonl";
+/// Attestation markers are in the node directory, so that they are deleted with the cluster.
+pub(crate) const RUNTIME_DIRECTORY_NAME: &str = "run";
 const HTTP_IDENTITY_PATH: &str = "keys/http.pem";
 
 /// Returns the data directory, which is relative to the node directory unless `data_root` is set.
@@ -55,8 +57,8 @@ pub(crate) fn write_node_config(
     let path = node_directory.join(CONFIG_FILE_NAME);
     let local_cluster = spec.hosts.is_none();
     let data_directory = get_data_directory(spec, node);
-    // The markers are then deleted with the cluster.
-    let runtime_dir = local_cluster.then(|| "run".into());
+    // Elsewhere this setting requires a tmpfs, so the launcher passes the directory instead.
+    let runtime_dir = local_cluster.then(|| RUNTIME_DIRECTORY_NAME.into());
     let http = HttpSection {
         listen: node.http_listen,
         api_token,

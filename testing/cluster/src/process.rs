@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::NodeInfo;
+use crate::node_configs::RUNTIME_DIRECTORY_NAME;
 
 /// The node requests its own parent-death signal. Doing so in `pre_exec` would replace `posix_spawn`
 /// with `fork`, which copies the page tables of a launcher that is also a load generator.
@@ -56,6 +57,10 @@ pub(crate) fn spawn_node(node: &NodeInfo) -> io::Result<Child> {
     command
         .args(&node.command[1..])
         .env(LAUNCHER_PID_VARIABLE, std::process::id().to_string())
+        .env(
+            "RUNTIME_DIRECTORY",
+            node.config.with_file_name(RUNTIME_DIRECTORY_NAME),
+        )
         // Ctrl-C then reaches only the launcher, which stops the nodes itself.
         .process_group(0)
         .stdin(Stdio::null())

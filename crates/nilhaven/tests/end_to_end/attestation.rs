@@ -198,3 +198,58 @@ fn move_to_second_machine(cluster: &TestCluster, name: &str) -> impl FnOnce() + 
         }
     }
 }
+
+fn assert_report_is_served(cluster: &TestCluster, name: &str) {
+    let response = cluster.send_until_available(name, "GET", "/v1/reports/case-1", "");
+    assert_eq!(response.status, 200, "{response:?}");
+}
+
+#[test]
+fn restarted_store_nodes_recover_without_a_missing_one_which_then_rejoins() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    cluster.processes.pause_node("m02-0").unwrap();
+    for restarted in [&["m02-1"][..], &["m02-1", "m02-2"]] {
+        kill_nodes(&cluster, restarted);
+        cluster.restart_nodes(restarted);
+        assert_report_is_served(&cluster, "m02-1");
+    }
+    cluster.processes.resume_node("m02-0").unwrap();
+    cluster.save_report("m02-0", "case-2", &["mule"]);
+    assert_report_is_served(&cluster, "m02-0");
+}
+
+#[test]
+fn rebooted_store_node_waits_for_the_attestation_of_its_incarnation() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    kill_nodes(&cluster, &["m02-0"]);
+    reboot_and_attest_node(
+        &cluster,
+        "m02-2",
+        "the report store cannot recover without node 0:",
+    );
+    assert_report_is_served(&cluster, "m02-2");
+}
+
+#[test]
+fn restored_store_disks_are_not_attested() {
+    let cluster = TestCluster::start();
+    let restored = ["m02-0", "m02-1"];
+    let directories = restored.map(|name| get_path(&cluster, name, "data"));
+    cluster.kill_member("m02");
+    let backups = directories
+        .each_ref()
+        .map(|directory| read_files(directory));
+    cluster.restart_member("m02");
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    cluster.kill_member("m02");
+    for (index, name) in restored.iter().enumerate() {
+        restore_files(&directories[index], &backups[index]);
+        cluster.processes.start_node(name).unwrap();
+    }
+    let remedy = wait_for_status(&cluster, "m02-0", "(not attested: node 0, node 1)");
+    assert!(remedy.contains("restored or damaged"), "{remedy}");
+    cluster.restart_nodes(&["m02-2"]);
+    assert_report_is_served(&cluster, "m02-0");
+}

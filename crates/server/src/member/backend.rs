@@ -10,6 +10,7 @@ use nilhaven_api::{
     NormalizedIdentifier, RefusalCause, ReportOutcome, StoreState, TokenError, TokenFreshness,
     TokenInfo, TokenName, TokenSecret, ValidReport,
 };
+use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
     InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor, QueryError,
     QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
@@ -20,10 +21,21 @@ use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_store::StoreError;
 
+use crate::attestation::describe_wait;
 use crate::member::node::Node;
 use crate::member::reports::convert_record;
 
 impl Node {
+    pub fn describe_recovery_wait(&self) -> Option<String> {
+        let wait = self.store.get_recovery_wait()?;
+        Some(describe_wait(
+            "the report store",
+            wait,
+            self.replica_count / 2 + 1,
+            |node| format!("node {node}"),
+        ))
+    }
+
     fn list_not_ready_reasons(&self) -> Vec<String> {
         let has_quorums = self.driver.lock_node().has_quorums(read_clocks());
         let is_announced = self.driver.lock_node().is_responder_ready();
@@ -33,7 +45,10 @@ impl Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
-        if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
+        if let Some(wait) = self.describe_recovery_wait() {
+            reasons.push(wait);
+        } else if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some()
+        {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
         } else if !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
@@ -143,6 +158,10 @@ impl NodeBackend for Node {
 
     async fn submit_manifest(&self, file: Bytes) -> Result<ManifestReceipt, ManifestError> {
         self.manifests.install(file).await
+    }
+
+    fn attest_disk(&self, incarnation: u64) -> Result<(), AttestationError> {
+        self.store.attest_disk(incarnation)
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use super::declines::Declines;
 use super::levels::{ResponderControls, StoredLevels};
 use super::waiters::Waiters;
+use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::budget_metrics::record_budget_use;
 use crate::clock::{read_clocks, read_monotonic};
 use crate::driver::Driver;
@@ -80,6 +81,10 @@ impl Node {
             listen: config.store.listen,
             secondary_protocol: Some(nilhaven_protocol::message::WIRE_PROTOCOL),
             data_directory: config.data_dir.clone(),
+            runtime_directory: prepare_runtime_directory(
+                config.runtime_dir.as_deref(),
+                config.local_cluster,
+            )?,
             certificate_chain: identity.tls.certificate_chain.clone(),
             private_key: identity.tls.private_key.clone_key(),
             trust: Trust::from_manifest(manifest),
@@ -176,6 +181,8 @@ impl Node {
         ));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
+        let waiter = Arc::clone(&node);
+        tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         Ok(node)
     }
 

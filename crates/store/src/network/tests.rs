@@ -17,7 +17,7 @@ use crate::raft_types::{
     Vote, create_log_id,
 };
 use crate::recovery::admission::JoinOutcome;
-use crate::recovery::rules::{FrozenReport, NodeReport};
+use crate::recovery::rules::{Attestation, FrozenReport, LogReport, NodeReport};
 use crate::report::{RetractOutcome, SaveOutcome};
 use crate::storage::service_levels::ServiceReply;
 use crate::test_data::{create_entry, create_report, mutate_bytes};
@@ -110,10 +110,19 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 founder: raft_id,
             },
         ]);
+    let log = LogReport {
+        node: 2,
+        generation: 3,
+        last_log_id: Some(log_id),
+        voter_sets: vec![[raft_id].into()],
+        attestation: Some(Attestation::Marker {
+            runs: vec![raft_id],
+        }),
+    };
     let node_report = NodeReport {
         raft_id,
         group: BTreeSet::from([0, 1, 2]),
-        voter_sets: vec![[raft_id].into()],
+        log: log.clone(),
         is_leader: true,
         leaderless_ms: 20,
         is_damaged: false,
@@ -142,11 +151,7 @@ fn encode_sample_frames() -> Vec<Vec<u8>> {
                 .map(|index| ScorerSettings::new(&ScorerConfig::create_for_member(index)).unwrap()),
         ),
         encode(&node_report),
-        encode(&FrozenReport {
-            raft_id,
-            generation: 3,
-            last_log_id: Some(log_id),
-        }),
+        encode(&FrozenReport { raft_id, log }),
     ];
     let replies = responses
         .into_iter()

@@ -1,6 +1,7 @@
 //! Makes a new run a voter in place of the previous run on its machine.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -46,13 +47,17 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
         tokio::time::sleep(delay).await;
     }
     tracing::info!(raft_id = %replica.raft_id, "the store is a voter");
-    let directory = node.directory.clone();
+    let (directory, raft_id) = (node.directory.clone(), replica.raft_id);
     // A failure is recorded, and ends this run.
-    let _ = replica
+    let result = replica
         .storage
         .disk
-        .run(move || directory.clear_damage())
+        .run(move || {
+            directory.attestor.record_admission(raft_id)?;
+            directory.clear_damage()
+        })
         .await;
+    replica.is_admitted.store(result.is_ok(), Ordering::Relaxed);
 }
 
 async fn request_admission(node: &Node, replica: &Replica) -> Result<JoinOutcome, Unavailability> {

@@ -1,14 +1,18 @@
 //! Starts a new generation when the group has lost its quorum of running voters.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use nilhaven_attestation::{AttestationError, RecoveryWait};
 
-use super::rules::{self, FrozenReport, NodeReport};
+use super::rules::{self, FrozenReport, LogReport, NodeReport};
 use crate::error::Unavailability;
 use crate::network::messages::Request;
 use crate::node::Node;
+use crate::raft_types::{Membership, RaftId};
 use crate::replica::Replica;
+use crate::storage::Storage;
 
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Covers a sync on a slow disk.
@@ -16,8 +20,27 @@ pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader that has not confirmed its quorum for this long is probably deposed.
 const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
+/// A group without a leader waits this long for missing nodes, and for an election.
+const MISSING_NODE_TIMEOUT_MS: u64 = 3_000;
 
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) fn create_log_report(
+    node: &Node,
+    storage: &Storage,
+    membership: &Membership,
+) -> LogReport {
+    let last_log_id = storage.log.get_last_log_id();
+    let vote_term = storage.log.get_vote().map(|vote| vote.leader_id.term);
+    let term = vote_term.max(last_log_id.map(|log_id| log_id.leader_id.term));
+    LogReport {
+        node: node.number,
+        generation: rules::get_generation(term.unwrap_or(0)),
+        last_log_id,
+        voter_sets: membership.get_joint_config().clone(),
+        attestation: node.directory.attestor.get_attestation(),
+    }
+}
 
 pub(crate) async fn create_node_report(
     node: &Node,
@@ -29,7 +52,7 @@ pub(crate) async fn create_node_report(
     Ok(NodeReport {
         raft_id: replica.raft_id,
         group: node.group.iter().copied().chain(member_nodes).collect(),
-        voter_sets: membership.get_joint_config().clone(),
+        log: create_log_report(node, &replica.storage, &membership),
         is_leader: replica.raft.is_leader() && leaderless_ms < MAX_UNCONFIRMED_LEADER_MS,
         leaderless_ms,
         is_damaged: node.directory.is_damaged(),
@@ -40,8 +63,8 @@ pub(crate) async fn create_node_report(
     })
 }
 
-/// Runs on the lowest-numbered node only. A new generation needs every node, so that is no
-/// additional point of failure.
+/// Runs on every node, and acts on the lowest-numbered participant. If two act at once, the later
+/// freeze of a node that they share makes the other attempt fail.
 pub(crate) async fn run_coordinator(node: &Node) {
     loop {
         node.renewal_failures.notified().await;
@@ -53,17 +76,88 @@ pub(crate) async fn run_coordinator(node: &Node) {
     }
 }
 
+/// Returns the reports of the nodes that reply.
+async fn probe_nodes(node: &Node) -> Vec<NodeReport> {
+    let peers = node
+        .links
+        .list_connected_peers()
+        .into_iter()
+        .chain([node.number]);
+    let probes = peers.map(|peer| node.links.call(peer, Request::Probe, PROBE_TIMEOUT));
+    join_all(probes).await.into_iter().flatten().collect()
+}
+
+/// Replaces the local run by a new one, which asks for admission.
+async fn restart_run(node: &Node) -> Result<(), Unavailability> {
+    let FrozenReport { raft_id, .. } = node
+        .links
+        .call(node.number, Request::Freeze, STEP_TIMEOUT)
+        .await?;
+    let founder = RaftId::default();
+    node.links
+        .call(
+            node.number,
+            Request::Resume { raft_id, founder },
+            STEP_TIMEOUT,
+        )
+        .await
+}
+
+fn publish_wait(node: &Node, local: &NodeReport, logs: &[&LogReport]) {
+    let collect_bits = |nodes: &BTreeSet<u8>| nodes.iter().map(|node| 1 << node).sum::<u16>();
+    let (present, attested) = (
+        logs.iter().map(|log| log.node).collect(),
+        rules::list_attested_nodes(logs),
+    );
+    node.directory
+        .attestor
+        .set_wait(|incarnation, state| RecoveryWait {
+            incarnation,
+            missing_nodes: collect_bits(&(&node.group - &present)),
+            unattested_nodes: collect_bits(&(&present - &attested)),
+            refusal: AttestationError::find_refusal(
+                attested.contains(&node.number),
+                local.log.last_log_id.is_none(),
+                state,
+            ),
+        });
+}
+
 /// Makes one attempt, and returns the time to wait before the next.
 async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
-    if node.links.list_connected_peers().len() + 1 < node.group.len() {
-        return Err(Unavailability::Disconnected);
+    let reports = probe_nodes(node).await;
+    let local = reports
+        .iter()
+        .find(|report| report.log.node == node.number)
+        .ok_or(Unavailability::Recovering)?;
+    let leads_without_local_run = |report: &NodeReport| {
+        report.is_leader
+            && report.log.get_log_generation() > local.log.get_log_generation()
+            && !report
+                .log
+                .voter_sets
+                .iter()
+                .any(|voters| voters.contains(&local.raft_id))
+    };
+    if reports.iter().any(leads_without_local_run) && node.get_replica()?.is_voter() {
+        tracing::info!("the store group has started a generation without this node; joining it");
+        restart_run(node).await?;
     }
-    let probes = node.group.iter().map(|&peer| {
-        node.links
-            .call::<NodeReport>(peer, Request::Probe, PROBE_TIMEOUT)
-    });
-    let reports = try_join_all(probes).await?;
-    if !rules::needs_new_generation(&reports) {
+    let awaits_missing_nodes = reports.len() < node.group.len()
+        && reports
+            .iter()
+            .any(|report| report.leaderless_ms < MISSING_NODE_TIMEOUT_MS);
+    if awaits_missing_nodes || !rules::needs_new_generation(&reports) {
+        node.directory.attestor.clear_wait();
+        return Ok(RETRY_INTERVAL);
+    }
+    let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
+    let Some(participants) = rules::select_participants(&node.group, &logs) else {
+        publish_wait(node, local, &logs);
+        return Ok(RETRY_INTERVAL);
+    };
+    node.directory.attestor.clear_wait();
+    if participants.first() != Some(&node.number) {
         return Ok(RETRY_INTERVAL);
     }
     if let Some(report) = reports.iter().find(|report| report.group != node.group) {
@@ -73,15 +167,19 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         );
         return Ok(LOSS_REMINDER_INTERVAL);
     }
-    if rules::is_loss_possible(&reports) {
+    if participants == node.group && rules::is_loss_possible(&reports) {
         tracing::error!(
             "too many nodes are empty or have quarantined their data, so reports may be lost; \
              restore their data directories, or delete their DAMAGED files to accept the loss"
         );
         return Ok(LOSS_REMINDER_INTERVAL);
     }
+    start_generation(node, &participants).await?;
+    Ok(RETRY_INTERVAL)
+}
 
-    let freezes = node.group.iter().map(|&peer| {
+async fn start_generation(node: &Node, participants: &BTreeSet<u8>) -> Result<(), Unavailability> {
+    let freezes = participants.iter().map(|&peer| {
         node.links
             .call::<FrozenReport>(peer, Request::Freeze, STEP_TIMEOUT)
     });
@@ -114,8 +212,9 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
     tracing::info!(
         generation = plan.generation,
         founder = plan.founder.get_node(),
+        ?participants,
         "started a new generation of the store group"
     );
     metrics::counter!("nilhaven_store_generations_total").increment(1);
-    Ok(RETRY_INTERVAL)
+    Ok(())
 }

@@ -10,6 +10,8 @@ use crate::raft_types::{LogId, RaftId};
 const DURABLE_COPY_COUNT: usize = 3;
 /// A group that seems to have a quorum is recovered anyway after this long without a leader.
 const MAX_LEADERLESS_MS: u64 = 6_000;
+/// Generations that are prepared on enough disks to survive the bad ones are multiples of this.
+const DURABLE_GENERATION_STEP: u32 = 256;
 
 /// Returns the copies that an acknowledgement needs. Only test groups have fewer than 3 nodes.
 pub(crate) fn get_required_copy_count(group_size: usize) -> usize {
@@ -60,14 +62,41 @@ pub(crate) fn is_in_history(
         && leader_start.is_some_and(|start| start.leader_id == applied.leader_id)
 }
 
+/// Why a node is known to hold the disk with which it was last a voter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Attestation {
+    /// Its marker matches the disk, which has served `runs`. The node may have run on another machine since.
+    Marker { runs: Vec<RaftId> },
+    /// Its operator says so.
+    Operator,
+}
+
+/// What a node's disk holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogReport {
+    pub node: u8,
+    /// The highest generation that it has prepared or taken part in.
+    pub generation: u32,
+    pub last_log_id: Option<LogId>,
+    /// Its latest voter sets: two during a joint change.
+    pub voter_sets: Vec<BTreeSet<RaftId>>,
+    pub attestation: Option<Attestation>,
+}
+
+impl LogReport {
+    pub(crate) fn get_log_generation(&self) -> u32 {
+        self.last_log_id
+            .map_or(0, |log_id| get_generation(log_id.leader_id.term))
+    }
+}
+
 /// A running node's view of its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub raft_id: RaftId,
     /// The nodes in its configuration and in its latest Raft membership.
     pub group: BTreeSet<u8>,
-    /// Its latest voter sets: two during a joint change.
-    pub voter_sets: Vec<BTreeSet<RaftId>>,
+    pub log: LogReport,
     pub is_leader: bool,
     /// Time since this run last heard from a working leader, or since it started.
     pub leaderless_ms: u64,
@@ -82,10 +111,12 @@ pub(crate) fn needs_new_generation(reports: &[NodeReport]) -> bool {
     let running: BTreeSet<_> = reports.iter().map(|report| report.raft_id).collect();
     let can_be_elected = |report: &NodeReport| {
         report
+            .log
             .voter_sets
             .iter()
             .any(|voters| voters.contains(&report.raft_id))
             && report
+                .log
                 .voter_sets
                 .iter()
                 .all(|voters| voters.intersection(&running).count() * 2 > voters.len())
@@ -107,12 +138,11 @@ pub(crate) fn is_loss_possible(reports: &[NodeReport]) -> bool {
 }
 
 /// A frozen node's durable position.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FrozenReport {
     /// The ID of its next run. It also identifies this freeze.
     pub raft_id: RaftId,
-    pub generation: u32,
-    pub last_log_id: Option<LogId>,
+    pub log: LogReport,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,30 +151,88 @@ pub(crate) struct GenerationPlan {
     pub founder: RaftId,
 }
 
-/// Chooses the next generation and its founder. Returns `None` unless all of `group` reported.
+fn find_highest_attested_log<'a>(logs: &[&'a LogReport]) -> Option<&'a LogReport> {
+    let attested = logs.iter().copied().filter(|log| log.attestation.is_some());
+    attested.max_by_key(|log| log.last_log_id)
+}
+
+/// Returns the nodes that hold everything that they have synced as voters. A marker shows that only
+/// if the node's voter in the highest log ran on the marker's disk.
+pub(crate) fn list_attested_nodes(logs: &[&LogReport]) -> BTreeSet<u8> {
+    let voter_sets = find_highest_attested_log(logs).map_or(&[][..], |log| &log.voter_sets);
+    let is_attested = |log: &LogReport| match &log.attestation {
+        None => false,
+        Some(Attestation::Operator) => true,
+        Some(Attestation::Marker { runs }) => {
+            let voters = voter_sets.iter().flatten();
+            let mut own_voters = voters
+                .filter(|voter| voter.get_node() == log.node)
+                .peekable();
+            own_voters.peek().is_some() && own_voters.all(|voter| runs.contains(voter))
+        }
+    };
+    logs.iter()
+        .filter(|log| is_attested(log))
+        .map(|log| log.node)
+        .collect()
+}
+
+/// Returns the nodes that may start a generation: all of `group`, or else an attested majority
+/// without which no earlier generation can have a quorum.
+pub(crate) fn select_participants(
+    group: &BTreeSet<u8>,
+    logs: &[&LogReport],
+) -> Option<BTreeSet<u8>> {
+    if BTreeSet::from_iter(logs.iter().map(|log| log.node)) == *group {
+        return Some(group.clone());
+    }
+    let (attested, highest) = (list_attested_nodes(logs), find_highest_attested_log(logs)?);
+    let other_count = group.difference(&attested).count();
+    // The founder of a generation that has no entry here may be a missing node, and its only voter.
+    let is_latest_generation = logs
+        .iter()
+        .all(|log| log.generation <= highest.get_log_generation());
+    // Voter sets only gain nodes, so this also holds for those that the highest log lacks.
+    let blocks_every_quorum = highest.voter_sets.iter().all(|voters| {
+        voters
+            .iter()
+            .filter(|voter| attested.contains(&voter.get_node()))
+            .count()
+            >= other_count
+    });
+    select_generation(highest.generation, attested.len(), group.len())?;
+    (other_count * 2 < group.len() && is_latest_generation && blocks_every_quorum)
+        .then_some(attested)
+}
+
+/// Returns the number of the generation after `highest`. Two participants can both lose theirs, so
+/// it stays below the next one that the remaining node would lead to.
+pub(super) fn select_generation(
+    highest: u32,
+    participant_count: usize,
+    group_size: usize,
+) -> Option<u32> {
+    let next = highest.checked_add(1)?;
+    if participant_count >= get_required_copy_count(group_size) {
+        next.checked_next_multiple_of(DURABLE_GENERATION_STEP)
+    } else {
+        Some(next).filter(|next| !next.is_multiple_of(DURABLE_GENERATION_STEP))
+    }
+}
+
+/// Chooses the next generation and its founder. Returns `None` unless exactly the participants reported.
 pub(crate) fn plan_generation(
     group: &BTreeSet<u8>,
     reports: &[FrozenReport],
 ) -> Option<GenerationPlan> {
-    if reports
-        .iter()
-        .map(|report| report.raft_id.get_node())
-        .collect::<BTreeSet<_>>()
-        != *group
-    {
-        return None;
-    }
-    let generation = reports
-        .iter()
-        .map(|report| report.generation)
-        .max()?
-        .checked_add(1)?;
+    let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
+    select_participants(group, &logs).filter(|participants| participants.len() == logs.len())?;
     let founder = reports
         .iter()
-        .max_by_key(|report| (report.last_log_id, report.raft_id))?
-        .raft_id;
+        .max_by_key(|report| (report.log.last_log_id, report.raft_id))?;
+    let highest = logs.iter().map(|log| log.generation).max()?;
     Some(GenerationPlan {
-        generation,
-        founder,
+        generation: select_generation(highest, logs.len(), group.len())?,
+        founder: founder.raft_id,
     })
 }

@@ -14,8 +14,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tempfile::TempDir;
+
+use crate::recovery::attestation::Attestor;
 
 const FORMAT: &str = "nilhaven-store 2\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
@@ -25,12 +28,21 @@ const INCOMING_PREFIX: &str = "incoming-";
 /// A data directory that this process has locked.
 pub(crate) struct DataDirectory {
     path: PathBuf,
+    pub attestor: Arc<Attestor>,
     _lock: File,
 }
 
 impl DataDirectory {
     /// Creates the directory if needed, locks it, and checks its format version.
     pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        Self::open_with_marker(path, None)
+    }
+
+    /// Like [`Self::open`], with an attestation marker in `runtime_directory`.
+    pub(crate) fn open_with_marker(
+        path: &Path,
+        runtime_directory: Option<&Path>,
+    ) -> io::Result<Self> {
         // Reports hold plaintext identifiers.
         fs::DirBuilder::new()
             .recursive(true)
@@ -41,7 +53,11 @@ impl DataDirectory {
         lock.try_lock().map_err(|error| {
             io::Error::other(format!("it is in use by another process: {error}"))
         })?;
-        let directory = Self { path, _lock: lock };
+        let directory = Self {
+            attestor: Arc::new(Attestor::open(runtime_directory, &path)?),
+            path,
+            _lock: lock,
+        };
         match fs::read(directory.path.join("FORMAT")) {
             Ok(format) if format == FORMAT.as_bytes() || format == PREVIOUS_FORMAT.as_bytes() => {}
             Ok(format) => {

@@ -20,6 +20,7 @@ use super::directory::DataDirectory;
 use super::log_database::{LogDatabase, LogSummary, LogWrite};
 use crate::codec::{create_corruption_error, encode};
 use crate::raft_types::{Entry, LogId, Types, Vote};
+use crate::recovery::attestation::Attestor;
 
 /// Entries after the first are added to a replication request only up to this size.
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
@@ -61,6 +62,7 @@ pub(crate) struct LogStore {
     pub(super) database: LogDatabase,
     writes: mpsc::Sender<(Vec<LogWrite>, Completion)>,
     vote_syncs: watch::Sender<Option<Duration>>,
+    attestor: Arc<Attestor>,
     disk: DiskExecutor,
 }
 
@@ -69,11 +71,13 @@ impl LogStore {
         directory: Arc<DataDirectory>,
         disk: DiskExecutor,
     ) -> io::Result<Self> {
+        let attestor = directory.attestor.clone();
         let open = move || {
             LogDatabase::open(&directory)
                 .and_then(|database| Ok((database.read_summary()?, database)))
         };
         let (summary, database) = disk.run(open).await?;
+        attestor.verify_log(summary.vote, summary.last)?;
         let mut cache = LogCache {
             summary,
             tail: VecDeque::new(),
@@ -87,6 +91,7 @@ impl LogStore {
             cache: Arc::new(Mutex::new(cache)),
             database,
             writes,
+            attestor,
             vote_syncs: watch::Sender::new(Some(Duration::ZERO)),
             disk,
         })
@@ -277,6 +282,7 @@ impl RaftLogStorage<Types> for LogStore {
         let started_at = Instant::now();
         self.vote_syncs.send_replace(None);
         self.write(vec![LogWrite::SetVote(*vote)]).await?;
+        self.attestor.record_vote(*vote)?;
         self.vote_syncs.send_replace(Some(started_at.elapsed()));
         self.cache.lock().summary.vote = Some(*vote);
         Ok(())
@@ -305,7 +311,9 @@ impl RaftLogStorage<Types> for LogStore {
             cache.tail.push_back(entry);
         }
         let (cache, entry_count) = (self.cache.clone(), writes.len());
+        let (attestor, last_log_id) = (self.attestor.clone(), self.get_last_log_id());
         let completion = move |result: io::Result<()>| {
+            let result = result.and_then(|()| attestor.record_last_log_id(last_log_id));
             if result.is_ok() {
                 let mut cache = cache.lock();
                 cache.unsynced_entry_count -= entry_count;
@@ -336,7 +344,8 @@ impl RaftLogStorage<Types> for LogStore {
             };
             deleted
         };
-        self.write(vec![LogWrite::Delete(deleted)]).await
+        self.write(vec![LogWrite::Delete(deleted)]).await?;
+        self.attestor.record_last_log_id(self.get_last_log_id())
     }
 
     async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
@@ -354,6 +363,7 @@ impl RaftLogStorage<Types> for LogStore {
             LogWrite::Delete(deleted),
             LogWrite::SetPurged(last_purged),
         ])
-        .await
+        .await?;
+        self.attestor.record_last_log_id(self.get_last_log_id())
     }
 }

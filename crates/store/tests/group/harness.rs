@@ -187,6 +187,7 @@ impl Group {
                 .collect(),
             listen: self.addresses[node],
             data_directory: self.get_data_directory(node),
+            runtime_directory: Some(self.directory.path().to_owned()),
             certificate_chain: certificates::parse_certificate_chain(&certificate.certificate_pem)
                 .unwrap(),
             private_key: certificates::parse_private_key(&certificate.private_key_pem).unwrap(),

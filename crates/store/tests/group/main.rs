@@ -1,6 +1,7 @@
 //! Tests of whole groups, through the public API.
 
 mod api_tokens;
+mod attestation;
 mod erasure;
 mod harness;
 mod publishing;

@@ -118,6 +118,10 @@ async fn group_restart_waits_for_the_only_good_copy() {
     group.start_node(0);
     group.start_node(1);
     sleep(Duration::from_secs(2)).await;
+    wait_until("node 0 waits for node 2", || {
+        group.get_store(0).get_recovery_wait().is_some()
+    })
+    .await;
     assert!(
         group
             .list_running()

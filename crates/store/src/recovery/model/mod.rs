@@ -2,7 +2,10 @@
 //!
 //! Each Raft RPC is one atomic step; recovery messages can be delayed without bound. Nodes crash
 //! and restart from an intact, empty or arbitrarily old disk, with at most two bad disks at once. A
-//! disk is bad until its node is a voter again. The property checked is the one that clients see:
+//! disk is bad until its node is a voter again. Markers survive some crashes, and stay on a
+//! machine that a node leaves and later returns to.
+//!
+//! The property checked is the one that clients see:
 //! a node that obtains a lease has exactly the leader's history, with every acknowledged entry.
 
 mod raft;
@@ -30,6 +33,16 @@ enum Mutation {
     ChooseLongestLog,
     /// A joining node keeps its applied state unchecked.
     SkipHistoryCheck,
+    /// A marker is not compared with the disk.
+    AttestBadDisk,
+    /// A marker counts although the node's voter ran on another machine.
+    TrustAnyMarker,
+    /// A majority recovers although it has prepared a generation that its logs lack.
+    IgnorePreparedGeneration,
+    /// A majority recovers although the missing nodes may be a quorum.
+    IgnoreVoterSets,
+    /// A generation of two nodes is numbered like any other.
+    NumberConsecutively,
 }
 
 #[derive(Clone, Debug)]
@@ -75,6 +88,11 @@ struct Machine {
     disk: Disk,
     old_disks: Vec<Disk>,
     has_bad_disk: bool,
+    /// The runs in the marker, if it is intact.
+    marker: Option<Vec<RaftId>>,
+    is_attested_by_operator: bool,
+    /// The disk and the marker on the machine that the node does not run on.
+    other_machine: (Disk, Option<Vec<RaftId>>),
     /// Machines on different sides cannot communicate.
     partition_side: bool,
 }
@@ -92,6 +110,7 @@ fn no_schedule_loses_an_acknowledged_entry() {
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         totals.acknowledgements += coverage.acknowledgements;
         totals.generations += coverage.generations;
+        totals.partial_generations += coverage.partial_generations;
         totals.bad_disks += coverage.bad_disks;
         totals.leases += coverage.leases;
     }
@@ -102,7 +121,7 @@ fn no_schedule_loses_an_acknowledged_entry() {
         .min(totals.bad_disks)
         .min(totals.leases);
     assert!(
-        least_count > 2 * count_schedules(),
+        least_count > 2 * count_schedules() && totals.partial_generations > count_schedules() / 2,
         "the schedules exercise too little: {totals:?}"
     );
 }
@@ -118,6 +137,11 @@ fn removing_any_rule_breaks_the_property() {
         SkipPrepare,
         ChooseLongestLog,
         SkipHistoryCheck,
+        AttestBadDisk,
+        TrustAnyMarker,
+        IgnorePreparedGeneration,
+        IgnoreVoterSets,
+        NumberConsecutively,
     ] {
         let violation = (0..200_000)
             .find_map(|seed| Some((seed, schedule::run_schedule(seed, Some(mutation)).err()?)));

@@ -9,7 +9,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::{Config, Disk, Machine, Mutation, Role};
 use crate::raft_types::{LogId, RaftId};
-use crate::recovery::rules::{self, FrozenReport, GenerationPlan, NodeReport};
+use crate::recovery::rules::{
+    self, Attestation, FrozenReport, GenerationPlan, LogReport, NodeReport,
+};
 
 const FAULTS_PER_SCHEDULE: usize = 40;
 const MAX_BAD_DISKS: usize = 2;
@@ -18,6 +20,8 @@ const MAX_BAD_DISKS: usize = 2;
 pub(super) struct Coverage {
     pub acknowledgements: u64,
     pub generations: u64,
+    /// Generations that started without some node.
+    pub partial_generations: u64,
     pub bad_disks: u64,
     pub leases: u64,
 }
@@ -25,6 +29,8 @@ pub(super) struct Coverage {
 /// A recovery attempt. It may outlive its coordinator, which covers delayed messages.
 #[derive(Default)]
 struct Attempt {
+    /// The nodes that the coordinator does not reach.
+    missing: BTreeSet<usize>,
     frozen: Vec<FrozenReport>,
     plan: Option<GenerationPlan>,
     prepared: BTreeSet<usize>,
@@ -76,8 +82,11 @@ impl World {
         } else {
             self.rng.random()
         };
-        self.machines[node].raft_id = RaftId::new(incarnation, node as u8);
-        self.machines[node].role = role;
+        let machine = &mut self.machines[node];
+        (machine.raft_id, machine.role) = (RaftId::new(incarnation, node as u8), role);
+        if let Some(runs) = &mut machine.marker {
+            runs.push(machine.raft_id);
+        }
     }
 
     fn inject_fault(&mut self) {
@@ -85,7 +94,7 @@ impl World {
         match self.rng.random_range(0..10) {
             0..2 => self.crash_node(node),
             2..5 => (0..self.machines.len()).for_each(|node| self.crash_node(node)),
-            5 => self.attempts.push(Attempt::default()),
+            5 => self.start_attempt(),
             6 => self.machines[node].partition_side ^= true,
             _ => self
                 .machines
@@ -94,23 +103,58 @@ impl World {
         }
     }
 
+    /// Starts an attempt that leaves out some nodes if the others may recover without them.
+    fn start_attempt(&mut self) {
+        let mut missing = BTreeSet::from([self.draw_node()]);
+        if self.machines.len() == 5 {
+            missing.insert(self.draw_node());
+        }
+        let present = (0..self.machines.len()).filter(|node| !missing.contains(node));
+        let reports =
+            Vec::from_iter(present.map(|node| create_frozen_report(&self.machines[node])));
+        if self.plan_generation(&reports).is_none() || self.rng.random_bool(0.05) {
+            missing.clear();
+        }
+        self.attempts.push(Attempt {
+            missing,
+            ..Attempt::default()
+        });
+    }
+
     fn crash_node(&mut self, node: usize) {
+        let keeps_any_marker = self.has_mutation(Mutation::AttestBadDisk);
         let bad_disk_count = self
             .machines
             .iter()
             .filter(|machine| machine.has_bad_disk)
             .count();
+        // No rule can detect a majority that has returned to earlier machines, with their markers.
+        let is_superseded = |machine: &&Machine| machine.has_bad_disk && machine.marker.is_some();
+        let may_keep_marker =
+            (self.machines.iter().filter(is_superseded).count() + 1) * 2 <= self.machines.len();
         let machine = &mut self.machines[node];
         machine.role = Role::Down;
         machine.old_disks.push(machine.disk.clone());
+        machine.is_attested_by_operator = false;
+        let is_reboot = self.rng.random_bool(0.2);
+        machine.marker.take_if(|_| is_reboot);
         if (machine.has_bad_disk || bad_disk_count < MAX_BAD_DISKS) && self.rng.random_bool(0.5) {
             let old_disk = machine
                 .old_disks
                 .choose(&mut self.rng)
                 .filter(|_| self.rng.random_bool(0.7));
-            machine.disk = old_disk.cloned().unwrap_or_default();
+            if self.rng.random_bool(0.3) {
+                std::mem::swap(&mut machine.disk, &mut machine.other_machine.0);
+                std::mem::swap(&mut machine.marker, &mut machine.other_machine.1);
+                machine.marker.take_if(|_| !may_keep_marker);
+            } else {
+                machine.disk = old_disk.cloned().unwrap_or_default();
+                machine.marker.take_if(|_| !keeps_any_marker);
+            }
             machine.has_bad_disk = true;
             self.coverage.bad_disks += 1;
+        } else if self.rng.random_bool(0.5) {
+            machine.is_attested_by_operator = !machine.has_bad_disk;
         }
     }
 
@@ -270,7 +314,9 @@ impl World {
             next.voter_sets
                 .push(rules::replace_voter(&config.voter_sets[0], raft_id));
         } else {
-            self.machines[node].has_bad_disk = false;
+            let machine = &mut self.machines[node];
+            (machine.has_bad_disk, machine.is_attested_by_operator) = (false, false);
+            machine.marker = Some(vec![raft_id]);
             return;
         }
         self.machines[leader].disk.append_entry(Rc::new(next));
@@ -303,7 +349,7 @@ impl World {
                 .is_some_and(|attempt| attempt.frozen.is_empty());
             if !is_starting && (rules::needs_new_generation(&reports) || self.rng.random_bool(0.01))
             {
-                self.attempts.push(Attempt::default());
+                self.start_attempt();
             }
         }
         if self.attempts.is_empty() || matches!(self.machines[node].role, Role::Down) {
@@ -323,48 +369,59 @@ impl World {
     }
 
     fn freeze_node(&mut self, attempt: &mut Attempt, node: usize) {
-        if attempt
-            .frozen
-            .iter()
-            .any(|report| usize::from(report.raft_id.get_node()) == node)
+        if attempt.missing.contains(&node)
+            || attempt
+                .frozen
+                .iter()
+                .any(|report| usize::from(report.raft_id.get_node()) == node)
         {
             return;
         }
         if !self.has_mutation(Mutation::SkipFreeze) {
             self.start_run(node, Role::Frozen);
         }
-        let Machine { raft_id, disk, .. } = &self.machines[node];
-        attempt.frozen.push(FrozenReport {
-            raft_id: *raft_id,
-            generation: rules::get_generation(disk.vote.0),
-            last_log_id: disk.get_last_log_id(),
-        });
-
-        let size = self.machines.len();
-        let group = if self.has_mutation(Mutation::RecoverFromMajority)
-            && attempt.frozen.len() * 2 > size
-        {
-            attempt
-                .frozen
-                .iter()
-                .map(|report| report.raft_id.get_node())
-                .collect()
-        } else {
-            (0..size as u8).collect()
-        };
-        attempt.plan = rules::plan_generation(&group, &attempt.frozen);
-        if let Some(plan) = attempt
-            .plan
-            .as_mut()
-            .filter(|_| self.has_mutation(Mutation::ChooseLongestLog))
-        {
-            plan.founder = attempt
-                .frozen
-                .iter()
-                .max_by_key(|report| report.last_log_id.map(|log_id| log_id.index))
-                .unwrap()
-                .raft_id;
+        attempt
+            .frozen
+            .push(create_frozen_report(&self.machines[node]));
+        if attempt.frozen.len() + attempt.missing.len() == self.machines.len() {
+            attempt.plan = self.plan_generation(&attempt.frozen);
         }
+    }
+
+    /// Runs the production rule on inputs that the mutation has altered.
+    fn plan_generation(&self, frozen: &[FrozenReport]) -> Option<GenerationPlan> {
+        let size = self.machines.len();
+        let (mut group, mut reports) = (BTreeSet::from_iter(0..size as u8), frozen.to_vec());
+        for FrozenReport { log, .. } in &mut reports {
+            match self.mutation {
+                Some(Mutation::TrustAnyMarker) if log.attestation.is_some() => {
+                    log.attestation = Some(Attestation::Operator)
+                }
+                Some(Mutation::IgnorePreparedGeneration) => log.generation = 0,
+                Some(Mutation::IgnoreVoterSets) => log.voter_sets.clear(),
+                _ => {}
+            }
+        }
+        if self.has_mutation(Mutation::RecoverFromMajority) && frozen.len() * 2 > size {
+            group = frozen.iter().map(|report| report.log.node).collect();
+        }
+        let mut plan = rules::plan_generation(&group, &reports)?;
+        if self.has_mutation(Mutation::IgnorePreparedGeneration) {
+            let highest = frozen.iter().map(|report| report.log.generation).max()?;
+            plan.generation = rules::select_generation(highest, frozen.len(), size)?;
+        }
+        if self.has_mutation(Mutation::NumberConsecutively) {
+            plan.generation = frozen
+                .iter()
+                .map(|report| report.log.generation + 1)
+                .max()?;
+        }
+        if self.has_mutation(Mutation::ChooseLongestLog) {
+            let get_length =
+                |report: &&FrozenReport| report.log.last_log_id.map(|log_id| log_id.index);
+            plan.founder = frozen.iter().max_by_key(get_length)?.raft_id;
+        }
+        Some(plan)
     }
 
     fn prepare_or_resume_node(&mut self, attempt: &mut Attempt, plan: GenerationPlan, node: usize) {
@@ -400,8 +457,32 @@ impl World {
                 }));
                 machine.start_campaign();
                 self.coverage.generations += 1;
+                self.coverage.partial_generations += u64::from(!attempt.missing.is_empty());
             }
         }
+    }
+}
+
+fn create_frozen_report(machine: &Machine) -> FrozenReport {
+    let Machine { raft_id, disk, .. } = machine;
+    let marker = machine
+        .marker
+        .clone()
+        .map(|runs| Attestation::Marker { runs });
+    FrozenReport {
+        raft_id: *raft_id,
+        log: LogReport {
+            node: raft_id.get_node(),
+            generation: rules::get_generation(disk.vote.0),
+            last_log_id: disk.get_last_log_id(),
+            voter_sets: disk
+                .get_config()
+                .map_or(Vec::new(), |config| config.voter_sets.clone()),
+            attestation: machine
+                .is_attested_by_operator
+                .then_some(Attestation::Operator)
+                .or(marker),
+        },
     }
 }
 
@@ -409,10 +490,7 @@ fn create_node_report(machine: &Machine) -> NodeReport {
     NodeReport {
         raft_id: machine.raft_id,
         group: BTreeSet::new(),
-        voter_sets: machine
-            .disk
-            .get_config()
-            .map_or(Vec::new(), |config| config.voter_sets.clone()),
+        log: create_frozen_report(machine).log,
         is_leader: false,
         leaderless_ms: 0,
         is_damaged: false,

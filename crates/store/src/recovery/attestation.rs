@@ -1,0 +1,127 @@
+//! Whether this node holds the disk with which it was last a voter.
+
+use std::io;
+use std::path::Path;
+
+use nilhaven_attestation::{AttestationError, DiskState, Marker, RecoveryWait};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::rules::Attestation;
+use crate::raft_types::{LogId, RaftId, Vote};
+
+const MAX_RECORDED_RUNS: usize = 16;
+
+/// What the log held at its last sync. The state needs no record: it is rebuilt from the log, or
+/// else quarantined together with it.
+#[derive(Default, Serialize, Deserialize)]
+struct SyncedLog {
+    vote: Option<Vote>,
+    last_log_id: Option<LogId>,
+    /// The run that last became a voter, and the latest runs since.
+    runs: Vec<RaftId>,
+}
+
+/// The state that ends when storage is reopened.
+#[derive(Default)]
+struct Incarnation {
+    id: u64,
+    is_attested_by_operator: bool,
+    wait: Option<RecoveryWait>,
+}
+
+/// A data directory's marker, and its operator's attestation.
+pub(crate) struct Attestor {
+    marker: Mutex<Marker<SyncedLog>>,
+    incarnation: Mutex<Incarnation>,
+}
+
+impl Attestor {
+    pub(crate) fn open(
+        runtime_directory: Option<&Path>,
+        data_directory: &Path,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            marker: Mutex::new(Marker::open(runtime_directory, data_directory)?),
+            incarnation: Mutex::default(),
+        })
+    }
+
+    /// Compares a log that has just been opened with the marker, and starts an incarnation.
+    pub(crate) fn verify_log(
+        &self,
+        vote: Option<Vote>,
+        last_log_id: Option<LogId>,
+    ) -> io::Result<()> {
+        *self.incarnation.lock() = Incarnation {
+            id: rand::random(),
+            ..Incarnation::default()
+        };
+        self.marker.lock().update(|state, synced| {
+            if !(vote >= synced.vote && last_log_id >= synced.last_log_id) {
+                tracing::warn!("the store's log lacks data that this node had synced; it will be fetched from the other nodes");
+                *state = DiskState::Altered;
+            }
+            (synced.vote, synced.last_log_id) = (vote, last_log_id);
+        })
+    }
+
+    pub(crate) fn record_vote(&self, vote: Vote) -> io::Result<()> {
+        self.marker
+            .lock()
+            .update(|_, synced| synced.vote = Some(vote))
+    }
+
+    pub(crate) fn record_last_log_id(&self, log_id: Option<LogId>) -> io::Result<()> {
+        self.marker
+            .lock()
+            .update(|_, synced| synced.last_log_id = log_id)
+    }
+
+    pub(crate) fn record_run(&self, raft_id: RaftId) -> io::Result<()> {
+        self.marker.lock().update(|_, synced| {
+            if synced.runs.len() >= MAX_RECORDED_RUNS {
+                synced.runs.remove(1);
+            }
+            synced.runs.push(raft_id);
+        })
+    }
+
+    pub(crate) fn record_admission(&self, raft_id: RaftId) -> io::Result<()> {
+        self.incarnation.lock().is_attested_by_operator = false;
+        self.marker
+            .lock()
+            .update(|state, synced| (*state, synced.runs) = (DiskState::Intact, vec![raft_id]))
+    }
+
+    pub(crate) fn get_attestation(&self) -> Option<Attestation> {
+        if self.incarnation.lock().is_attested_by_operator {
+            return Some(Attestation::Operator);
+        }
+        let marker = self.marker.lock();
+        let runs = marker.get_summary().runs.clone();
+        (marker.get_state() == DiskState::Intact).then_some(Attestation::Marker { runs })
+    }
+
+    pub(crate) fn get_wait(&self) -> Option<RecoveryWait> {
+        self.incarnation.lock().wait
+    }
+
+    pub(crate) fn clear_wait(&self) {
+        self.incarnation.lock().wait = None;
+    }
+
+    /// Publishes the result of `create_wait`, which gets the incarnation and the disk's state.
+    pub(crate) fn set_wait(&self, create_wait: impl FnOnce(u64, DiskState) -> RecoveryWait) {
+        let state = self.marker.lock().get_state();
+        let mut incarnation = self.incarnation.lock();
+        incarnation.wait = Some(create_wait(incarnation.id, state));
+    }
+
+    pub(crate) fn attest_disk(&self, incarnation_id: u64) -> Result<(), AttestationError> {
+        let mut incarnation = self.incarnation.lock();
+        RecoveryWait::check_attestation(incarnation.wait, incarnation_id)?;
+        incarnation.is_attested_by_operator = true;
+        Ok(())
+    }
+}
