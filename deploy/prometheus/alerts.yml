@@ -162,6 +162,12 @@ groups:
         annotations:
           summary: "Member {{ $labels.member }} has been absent for {{ $value | humanizeDuration }}"
 
+      - alert: NilhavenHoldersDisagree
+        expr: increase(nilhaven_standby_mismatches_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} got different standby answers from holders of one member"
+
       - alert: NilhavenWatermarkAhead
         expr: nilhaven_acceptor_watermark_ahead == 1
         labels: {severity: critical}

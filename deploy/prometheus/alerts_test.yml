@@ -68,6 +68,7 @@ tests:
       - {series: nilhaven_transport_rejected_connections_total, values: 0+1x20}
       - {series: nilhaven_store_storage_failures_total, values: 0+1x20}
       - {series: nilhaven_acceptor_disk_errors_total, values: 0+1x20}
+      - {series: nilhaven_standby_mismatches_total, values: 0x15 1x4}
       - {series: nilhaven_acceptor_watermark_ahead, values: 1x20}
       - {series: nilhaven_sums_out_of_range_total, values: 0x15 1x4}
       - {series: nilhaven_member_absent_seconds, values: 0+60x20}
@@ -97,6 +98,7 @@ tests:
           - {labels: '{alertname="NilhavenMemberUncovered"}', value: 1}
           - {labels: '{alertname="NilhavenPeersRejected"}', value: 1}
           - {labels: '{alertname="NilhavenStorageFailure"}', value: 1}
+          - {labels: '{alertname="NilhavenHoldersDisagree"}', value: 1}
           - {labels: '{alertname="NilhavenWatermarkAhead"}', value: 1}
           - {labels: '{alertname="NilhavenDecisionDiskFailure"}', value: 1}
 
