@@ -1,5 +1,6 @@
 //! What failures and slow networks cost, in virtual time. `examples/load.rs` runs more seeds.
 
+use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_simulator::{Failure, Load, LoadResult, run_load};
 
@@ -27,9 +28,42 @@ fn count_lost_queries(load: &Load) -> f64 {
 
 #[test]
 fn successors_finish_the_queries_of_two_silent_coordinators() {
-    let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
-    let lost_count = count_lost_queries(&load);
-    assert!(lost_count <= 2.0, "{lost_count}");
+    let mut load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
+    // Batching uses time that a second attempt would need.
+    for (batching_ms, max_lost_count) in [(0, 2.0), (load.tuning.batching_ms, 6.0)] {
+        load.tuning.batching_ms = batching_ms;
+        let lost_count = count_lost_queries(&load);
+        assert!(
+            lost_count <= max_lost_count,
+            "{lost_count} with batching_ms {batching_ms}"
+        );
+    }
+}
+
+#[test]
+fn a_partial_partition_causes_no_final_refusal() {
+    let losses = run_load(&create_load(Failure::PartitionAggregators(2, 27)), 0)
+        .unwrap()
+        .losses;
+    assert!(losses.len() <= 20, "{}", losses.len());
+    assert!(
+        losses
+            .iter()
+            .all(|loss| matches!(loss.outcome, Some(Outcome::Rejected(_))))
+    );
+}
+
+#[test]
+fn twice_the_capacity_is_refused_instead_of_queued() {
+    // Four cores serve 5,500 queries/s.
+    let mut load = Load {
+        rate: 11_000.0,
+        warm_up_time: 0,
+        ..Load::default()
+    };
+    load.cores.count = 4;
+    let verdict_count = run_load(&load, 0).unwrap().verdicts.len();
+    assert!(verdict_count >= 3_500, "{verdict_count}");
 }
 
 #[test]
