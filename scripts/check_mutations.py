@@ -18,7 +18,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 MUTATIONS_FILE = ROOT / "testing/simulator/mutations.toml"
-TARGET_DIRECTORY = ROOT / "target/mutations"
+TARGET_DIRECTORY = ROOT / os.environ.get("CARGO_TARGET_DIR", "target/mutations")
 PACKAGE_OPTIONS = [f"--package=nilhaven-{name}" for name in ["simulator", "protocol", "publishing"]]
 # The simulator's traces, the wire format's tests, and the publishing crate's own simulation.
 TEST_TARGETS = ["traces", "wire", "simulation"]
@@ -49,7 +49,7 @@ def run_cargo(workspace: Path, command: str, *arguments: str) -> str:
     result = subprocess.run(
         ["cargo", command, "--quiet", *PACKAGE_OPTIONS, *arguments],
         cwd=workspace,
-        env={"CARGO_TARGET_DIR": str(TARGET_DIRECTORY), **os.environ},
+        env={**os.environ, "CARGO_TARGET_DIR": str(TARGET_DIRECTORY)},
         capture_output=True,
         text=True,
         check=False,
@@ -71,12 +71,14 @@ def run_tests(workspace: Path, targets: list[str]) -> str:
 
 def run_schedules(workspace: Path, schedule_count: int, thread_count: int) -> str:
     """Returns the first seed with a violation and its kind, or an empty string."""
+    run_cargo(workspace, "build", "--example", "simulate")
+    program = TARGET_DIRECTORY / "debug/examples/simulate"
     for mode, options in [
         ("registers", [f"--count={schedule_count}"]),
         ("system", ["--system", f"--count={schedule_count // 20}"]),
     ]:
-        arguments = ["--example", "simulate", "--", f"--threads={thread_count}", *options]
-        output = run_cargo(workspace, "run", *arguments)
+        command = [str(program), f"--threads={thread_count}", *options]
+        output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
         violations = re.findall(r"^seed (\d+): (\w+)", output, re.MULTILINE)
         if violations:
             seed, kind = min(violations, key=lambda violation: int(violation[0]))

@@ -181,9 +181,11 @@ impl Pacer {
         interval.max(scaled.min(self.budget.get_spare_time()))
     }
 
-    /// Returns the same if a query cannot wait. Extra batches would feed an overload, so it grows with the load.
+    /// Returns the same if a query cannot wait. Extra batches would feed an overload or a congested
+    /// network, so it is shorter only if the load is low and the links alone leave no spare time.
     pub fn get_min_batch_interval(&self, member_count: usize) -> Micros {
-        (self.get_batch_interval(member_count) * 2 / 3).min(8 * self.local_queue_time)
+        self.get_batch_interval(member_count)
+            .min(self.budget.get_spare_time().max(8 * self.local_queue_time))
     }
 
     /// Returns the fraction of new queries to refuse: none at the target queue time, and nearly all
