@@ -65,7 +65,7 @@ impl Coordinator {
         // A query waits for the next batch only while k members can still answer by its cut-off.
         let member_count = self.versions.get_newest().manifest.members.len();
         let mut min_interval = self.pacer.get_min_batch_interval(member_count);
-        if submit.failed_coordinators != 0 {
+        if submit.failed_coordinators & self.proposer.failed_peers != 0 && !self.is_isolated() {
             min_interval = min_interval.min(HEARTBEAT_INTERVAL);
         }
         let due_at = submit.cut_off.saturating_sub(self.scoring_times.quorum);
