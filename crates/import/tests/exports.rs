@@ -1,9 +1,12 @@
 //! Files as databases, scripts and interrupted transfers leave them.
 
+mod common;
+
 use std::{fs, path::Path};
 
+use common::read_with;
 use nilhaven_api::{Category, IdentifierType, ValidReport};
-use nilhaven_import::{ImportError, ReadOptions, ReportReader};
+use nilhaven_import::{ImportError, ReadOptions};
 
 fn load_sample(name: &str) -> String {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/exports");
@@ -15,22 +18,13 @@ fn read_content(
     content: &str,
     identifier_type: Option<IdentifierType>,
 ) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, content).unwrap();
     let options = ReadOptions {
         identifier_type,
         category: Some(Category::Other),
         confirmed_at: Some("2024-01-05T00:00:00Z".parse().unwrap()),
         ..ReadOptions::default()
     };
-    let (mut reports, mut messages) = (Vec::new(), Vec::new());
-    for result in ReportReader::open(file.path(), options)? {
-        match result? {
-            Ok(parsed) => reports.push(parsed.report),
-            Err(rejections) => messages.extend(rejections.iter().map(ToString::to_string)),
-        }
-    }
-    Ok((reports, messages))
+    read_with(content, options)
 }
 
 fn list_values(reports: &[ValidReport]) -> Vec<&str> {

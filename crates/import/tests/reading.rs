@@ -1,30 +1,14 @@
 //! Files as banks save them give the clean file's reports, or a message that names the cause.
 
-use std::fs;
+mod common;
 
+use common::read_with;
 use nilhaven_api::{Category, IdentifierType, ReportRequest, ValidReport};
-use nilhaven_import::{ImportError, ReadOptions, ReportReader};
+use nilhaven_import::ReadOptions;
 use proptest::prelude::*;
 
 const CLEAN: &str = include_str!("data/reports.csv");
 const HEADER: &str = "report_id,type,value,category,confirmed_at";
-
-/// Returns the reports and the rejection messages.
-fn read_with(
-    content: impl AsRef<[u8]>,
-    options: ReadOptions,
-) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, content).unwrap();
-    let (mut reports, mut messages) = (Vec::new(), Vec::new());
-    for result in ReportReader::open(file.path(), options)? {
-        match result? {
-            Ok(parsed) => reports.push(parsed.report),
-            Err(rejections) => messages.extend(rejections.iter().map(ToString::to_string)),
-        }
-    }
-    Ok((reports, messages))
-}
 
 #[track_caller]
 fn read_reports(content: impl AsRef<[u8]>) -> Vec<ValidReport> {
