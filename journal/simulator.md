@@ -20,7 +20,7 @@ the same network, disks, checker and schedule generator; the simulator makes the
 | a scheduler that picks any pending event, with no time | not built: recovery and the watermark are driven by timers |
 | virtual time, with long delays and held frames | chosen |
 
-Tokens are given to the gateway, since the OPRF alone would cost more than the rest of a schedule. A key ceremony runs once
+A key ceremony runs once
 for each scenario and is cached.
 
 ## No violation proves little
@@ -77,3 +77,15 @@ Seeds mean other schedules after any change to the protocol or the generator.
 
 At 24dc440, 500,000 register schedules and 20,000 system schedules, the latter with 13,395 takeovers, had no violation.
 Before them, at e145e8d, 1,000,000 and 50,000 schedules had none.
+
+## Whole nodes
+
+System mode first had its own copies of both nodes, which gave tokens to the gateway and had no admission or key checks. It now
+drives `MemberNode`, `AggregatorNode` and both publishing state machines. Registers mode still runs a bare proposer and acceptor,
+because its traces must choose each ballot. At c36d1c7, 20,000 register and 1,500 system schedules had no violation; 1,290 of
+their values had a covered member, and 52 were refusals.
+
+Fixed tables from `build_version` would have been simpler, but could never be stale. The checker instead decodes the version
+that the holders used, and requires levels that the owner once had, no older than its writes acknowledged 3 s before.
+
+[Heuristics](heuristics.md) has what the CPU model showed.

@@ -10,6 +10,8 @@ Cluster runs give one failure in 20 s and much noise, so the simulator got a mod
 As in a local cluster, frames that a failed node still had on their way are lost with it. A jitter of 6 ms stands for
 busy nodes; it raises the median latency by about 16 ms.
 
+[Heuristics](heuristics.md) has later measurements, after which late preemption and the hedge on one successor's suspicion were deleted.
+
 ## Design
 
 The gateway names two successors, and the coordinator sends each a copy of the query. The first working successor starts

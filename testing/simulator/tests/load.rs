@@ -85,7 +85,7 @@ fn retries_at_a_sibling_gateway_finish_within_the_first_deadline() {
 fn a_delay_of_all_links_causes_few_hedges() {
     let count_requests = |failure| {
         measure_mean(&create_load(failure), |result| {
-            result.statistics.batch_request_count as f64
+            result.statistics.score_request_count as f64
         })
     };
     let usual_count = count_requests(Failure::None);
