@@ -68,7 +68,9 @@ pub fn run_config(command: ConfigCommand) -> anyhow::Result<()> {
             let organization = organization.open()?;
             let node = organization.renew_node(&node_dir)?;
             warn_of_unaccepted_enrolment(&organization)?;
-            println!("renewed the keys of {node}; restart it to use them");
+            println!(
+                "renewed the keys of {node}; restart it to use them (a staged key share needs no restart)"
+            );
         }
         ConfigCommand::Check { config } => {
             parse_tuning(NodeConfig::load(&config)?.get_tuning())?;
