@@ -133,7 +133,7 @@ has a test. No attack was run against a cluster.
 ## Third review: the curve kernel and deferred verification
 
 By a model that wrote none of the code. It covered `crates/curve`, `crates/crypto/src/oprf`, the tokenizer and the OPRF server,
-from reading and from the runs named below. It is not an external audit. No finding was in the arithmetic, and none exposed
+up to `5028192`, from reading and from the runs named below. It is not an external audit. No finding was in the arithmetic, and none exposed
 a key share, a blind or an identifier.
 
 ### Found and fixed
@@ -162,8 +162,9 @@ fourth once the first fix had moved a repetition to the next step.
 - **Unsafe code.** A `Backend` comes only from feature detection, and each `target_feature` list equals the detected one. No
   output of a multi-instruction `asm!` block is `late`, so none can share a register with an input that is read afterwards.
 - **Constant time.** Variable-base selection reads every entry, and fixed-base selection permutes registers. The only
-  coefficients that reach `combine_rows` are public. At a load average near 90, `check_timing` gave |t| of at most 2.8 for its
-  21 cases, and 10 to 35 for the controls. Valgrind passed on `avx2-fma` and `portable`, and detected its control.
+  coefficients that reach `combine_rows` are public. In runs before and after the last two optimizations, `check_timing`
+  gave |t| of at most 2.8 for its 21 cases, and 7 to 45 for the controls.
+  Valgrind passed on `avx2-fma` and `portable`, and detected its control.
 - **Blinds.** They leave the pool under its lock, and only a private function turns them into elements. Every attempt takes new
   ones. A node's generator has a fresh 256-bit seed.
 - **Challenges.** The weights are drawn after the log is closed, and the sum has its own blind. Sending an unanswered challenge
