@@ -92,6 +92,7 @@ pub struct Cluster {
     origin_unix_ms: u64,
     first_violation: Option<Violation>,
     corruption_probability: f64,
+    has_frozen_plans: bool,
     alter_frame: Option<FrameEditor>,
     /// The nodes' tuning and reply delays; `None` draws a tuning for each start.
     load: Option<Load>,
@@ -122,6 +123,7 @@ impl Cluster {
             origin_unix_ms: START_UNIX_MS,
             first_violation: None,
             corruption_probability: 0.0,
+            has_frozen_plans: false,
             alter_frame: None,
             load,
             fixture,

@@ -75,6 +75,11 @@ impl Cluster {
         self.notify_publishing(leader, PublishingInput::Write(position));
     }
 
+    /// Gives coordinators no later cover plan, as if their publishing threads had stalled.
+    pub fn freeze_cover_plans(&mut self) {
+        self.has_frozen_plans = true;
+    }
+
     /// Returns whether every write of `member` has been acknowledged.
     pub fn is_acknowledged(&self, member: MemberId) -> bool {
         self.member_stores[usize::from(member.0)]
@@ -303,7 +308,7 @@ impl Cluster {
             self.network
                 .schedule_event(node, Some(machine.run), delay, Event::Publishing(input));
         }
-        if let Some(plan) = state.poll_cover_plan() {
+        if let Some(plan) = state.poll_cover_plan().filter(|_| !self.has_frozen_plans) {
             driver.node.set_cover_plan(plan);
         }
         Ok((

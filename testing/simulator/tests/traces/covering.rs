@@ -133,6 +133,16 @@ fn a_coordinator_that_cannot_read_the_minimums_stops_covering() {
 }
 
 #[test]
+fn a_plan_that_is_not_renewed_expires() {
+    let mut cluster = start_system(1);
+    kill_member(&mut cluster, OWNER);
+    cluster.freeze_cover_plans();
+    assert_eq!(get_sums(run_query(&mut cluster, 3)).0, COVERED);
+    cluster.run_for(3 * SECOND);
+    assert!(get_sums(run_query(&mut cluster, 3)).0.counted < 7);
+}
+
+#[test]
 fn a_relay_with_an_empty_disk_does_not_revive_a_withdrawn_version() {
     let mut cluster = start_system(1);
     withdraw_owner(&mut cluster, |sender, receiver| {
@@ -180,6 +190,17 @@ fn alter_words(cluster: &mut Cluster, holder_index: usize) {
     });
 }
 
+fn list_holders_of_same_kind(cluster: &Cluster, holder_index: usize) -> Vec<usize> {
+    let Holders { table, key } = get_holders(cluster);
+    let mut others = if key.contains(&holder_index) {
+        key
+    } else {
+        table
+    };
+    others.retain(|&other| other != holder_index);
+    others
+}
+
 /// Calls `check` for each holder, with a cluster whose owner has stopped, and the sums from before that.
 fn check_each_holder(mut check: impl FnMut(&mut Cluster, usize, Vec<Tally>)) {
     let holders = get_holders(&start_system(1));
@@ -215,15 +236,26 @@ fn a_holder_that_alters_or_withholds_its_words_changes_nothing_in_its_own_query(
 }
 
 #[test]
+fn altered_words_are_not_used_while_their_confirmation_is_late() {
+    check_each_holder(|cluster, holder_index, tallies| {
+        alter_words(cluster, holder_index);
+        let others = list_holders_of_same_kind(cluster, holder_index);
+        cluster.hold_frames(move |frame| is_standby_reply(frame, &others));
+        let querier = if holder_index == 3 { 4 } else { 3 };
+        cluster.submit_request(Request::new(querier, cluster.get_unix_ms(), SERIAL), 0);
+        cluster.run_for(30 * MILLISECOND);
+        assert!(cluster.answers.is_empty());
+        cluster.hold_frames(|_| false);
+        cluster.run_for(QUERY_DEADLINE);
+        let (counts, sums) = get_sums(cluster.answers.pop().unwrap().outcome);
+        assert!(counts.counted == counts.live || sums == tallies);
+    });
+}
+
+#[test]
 fn a_holders_own_words_alone_never_cover_the_owner_in_its_query() {
     check_each_holder(|cluster, holder_index, tallies| {
-        let holders = get_holders(cluster);
-        let mut others = if holders.key.contains(&holder_index) {
-            holders.key
-        } else {
-            holders.table
-        };
-        others.retain(|&other| other != holder_index);
+        let others = list_holders_of_same_kind(cluster, holder_index);
         let other_index = others[0];
         cluster.hold_frames(move |frame| is_standby_reply(frame, &others));
         // Otherwise the holder could choose, for each query, whether the owner is in the sum.
