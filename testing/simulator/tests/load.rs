@@ -28,16 +28,9 @@ fn count_lost_queries(load: &Load) -> f64 {
 
 #[test]
 fn successors_finish_the_queries_of_two_silent_coordinators() {
-    let mut load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
-    // Batching uses time that a second attempt would need.
-    for (batching_ms, max_lost_count) in [(0, 2.0), (load.tuning.batching_ms, 6.0)] {
-        load.tuning.batching_ms = batching_ms;
-        let lost_count = count_lost_queries(&load);
-        assert!(
-            lost_count <= max_lost_count,
-            "{lost_count} with batching_ms {batching_ms}"
-        );
-    }
+    let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
+    let lost_count = count_lost_queries(&load);
+    assert!(lost_count <= 2.0, "{lost_count}");
 }
 
 #[test]
@@ -85,7 +78,7 @@ fn retries_at_a_sibling_gateway_finish_within_the_first_deadline() {
 fn a_delay_of_all_links_causes_few_hedges() {
     let count_requests = |failure| {
         measure_mean(&create_load(failure), |result| {
-            result.statistics.score_request_count as f64
+            result.statistics.batch_request_count as f64
         })
     };
     let usual_count = count_requests(Failure::None);

@@ -90,8 +90,8 @@ pub struct Statistics {
     pub byte_count: u64,
     /// The microseconds of CPU time that a [`crate::Load`] has used.
     pub cpu_time: u64,
-    /// Requests in them for a member's own scores.
-    pub score_request_count: u64,
+    /// Batches in them.
+    pub batch_request_count: u64,
     /// OPRF requests in them.
     pub oprf_request_count: u64,
     /// Registers with a chosen value.
@@ -123,7 +123,7 @@ impl std::ops::AddAssign for Statistics {
         self.cpu_time += other.cpu_time;
         self.cover_count += other.cover_count;
         self.refusal_count += other.refusal_count;
-        self.score_request_count += other.score_request_count;
+        self.batch_request_count += other.batch_request_count;
         self.oprf_request_count += other.oprf_request_count;
         self.chosen_count += other.chosen_count;
         self.rival_count += other.rival_count;

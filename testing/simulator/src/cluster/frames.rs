@@ -122,7 +122,7 @@ impl Cluster {
                     .record_response(member.0.into(), scores.nonce, *levels);
             }
             (Message::Aggregator(AggregatorMessage::Batch(request)), ..) => {
-                self.checker.statistics.score_request_count += u64::from(request.needs_scores);
+                self.checker.statistics.batch_request_count += 1;
                 self.covers.observe_request(request, self.network.now);
             }
             (
