@@ -63,7 +63,9 @@ rules of the takeover lost them, but no change to those helped much. Making quer
 | `batching_ms = 4` | 2.8 | 65% more CPU at this rate |
 | hedging members after 2 spreads instead of 4 | 3.9 | 48% more bytes |
 
-Neither is the default.
+Neither is the default. On 24 topologies at 1,000 queries/s, from 2.17 ms: keeping a takeover's ballot when a hedge joins it gave
+2.12, and a least suspicion timeout of 8 ms instead of 10 then 1.75, with 2% more batch requests after a delay of all links.
+Neither was kept.
 
 ## Result
 
