@@ -71,3 +71,28 @@ Small inputs, medians on the same loaded machine without link delay: `query` 35 
 import of 6 rows 60 ms, and export, backup and restore of 35 reports 33, 43 and 96 ms, each including
 the start of the process. From Python, a query took 11 ms, a report 17 ms, and a batch of 1,000 took
 870 ms, of which 20 ms was the client's CPU.
+
+## Release 0.3.0: 200,000 identifiers/s is missed
+
+1,000,000 rows of `measure_bulk_commands.py` went into a new cluster of 8 members with 3 nodes, in alternating runs on 32 shared
+cores. "After" is a release build without LTO. It also has other commits than "before".
+
+| seconds | 0.2.0 | before | after |
+|---|---|---|---|
+| elapsed, load average 24 to 34 | 9.2, 8.8, 9.3 | 12.3 | 11.5, 11.8, 12.4 |
+| elapsed, load average 70 to 130 | 17.8, 24.3, 27.3 | 13.8, 20.0, 17.9 | 14.9, 19.6, 17.6 |
+| CPU of all nodes, from their start | 197 to 227 | 87 to 98 | 84 to 95 |
+| CPU of the command | 8.4 to 9.6 | 12.6 to 14.2 | 9.5 to 10.4 |
+| CPU of `--dry-run` | 5.5, 6.6 | 8.9, 9.6 | 6.4, 5.6 |
+
+The changes were measured only together.
+
+- The pass that finds non-adjacent rows maps only the report ID, and compares content in a further pass only if an ID recurs.
+  A record is validated as UTF-8 once, and SQL timestamps skip the regular expression. These save a quarter of the command's CPU time.
+- A transaction compares row keys by an inline prefix. `memcmp` and `BTreeMap::insert` had 17% of a member node's samples,
+  but the gain is within the noise.
+
+With spare cores 0.2.0 is faster, because its extra CPU time is in the OPRF, which is parallel. Each replica's disk threads add
+up to one busy core, and applying entries is serial. It has grown by the search rows and the tracking of level changes.
+More batches in flight do not help: 56 took 11.9 s, and with 96 on a loaded machine nine batches were sent twice.
+Writing the search rows on another thread is untried.

@@ -133,3 +133,22 @@ and `aggregator_wake_interval_us = 1000` go the other way. The highest rate is n
 The rule has a second cost, found in the final measurements. `hot-queries.toml` raises the committee's rate to 22,000, so the
 other queries' p99.9 rose from 151 to 183 ms. With the longer base intervals it had risen from 170 to 173. Whether the cores
 would carry that workload at short intervals was not tried; if so, cached identifiers should count for less in the rate.
+
+## An idle cluster with standby tables
+
+Each held version woke the query thread only to store a pointer. A step now takes the latest holdings or cover plan itself.
+These are cores used by 40 members of 3 nodes and 5 aggregators, from each thread's `schedstat`, in release builds on a busy machine.
+"After" also has one worker thread per aggregator instead of 8.
+
+| threads | 0.2.0, 3 runs | before, 2 runs | after, 4 runs |
+|---|---|---|---|
+| members' standby | | 0.24 | 0.23 to 0.29 |
+| aggregators' standby | | 0.13 to 0.14 | 0.14 to 0.18 |
+| members' query path | 0.13 to 0.21 | 0.21 to 0.23 | 0.18 to 0.21 |
+| aggregators' query path | 0.15 to 0.29 | 0.20 | 0.12 to 0.18 |
+| stores | 0.14 to 0.22 | 0.16 to 0.18 | 0.18 to 0.24 |
+| all | 0.43, 0.54, 0.73 | 1.01, 0.97 | 0.91, 1.04, 0.93, 1.04 |
+
+Wake-ups of the members' query threads fell from 2,900 to 1,600 a second, but the total is within the noise. The removed ones
+followed other work at once, so they were probably cheap. The difference from 0.2.0 is publishing itself: a version per owner and an
+inventory per node, every second. Its profile has no function above 5%.
