@@ -300,9 +300,9 @@ impl StandbyMember {
         (self.context.relays).get_coverage(self.context.topology.majority, now)
     }
 
-    /// Returns the number of owners of which this node has a complete version.
-    pub fn count_held_owners(&self) -> usize {
-        self.holder.count_owners()
+    /// Returns the number of owners of which this node has a complete version, and has no newer one to fetch.
+    pub fn count_held_owners(&self, now: Micros) -> usize {
+        self.holder.count_owners(now)
     }
 
     /// Returns the size of the shards and versions that this node holds.

@@ -35,6 +35,9 @@ pub(crate) const STATUS_INTERVAL: Micros = 3_500 * MILLISECOND;
 pub const STATUS_TIMEOUT: Micros = 6 * SECOND;
 /// How long a holder waits for a payload before it requests it again.
 pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
+/// An offered version may be superseded, yet allowed until its lease ends. The offer of the newer
+/// version then follows within this time.
+pub(crate) const CATCH_UP_DELAY: Micros = MINIMUM_LEASE + 2 * INVENTORY_INTERVAL;
 
 /// The least time between an aggregator's disk syncs. Each covers all owners.
 pub(crate) const SYNC_INTERVAL: Micros = 125 * MILLISECOND;

@@ -12,7 +12,7 @@ use crate::member::Context;
 use crate::message::{Inventory, MemberMessage, Receipt, VersionList};
 use crate::minimum::Session;
 use crate::payload::{Opener, PayloadId, SealedPayload};
-use crate::timing::{FETCH_TIMEOUT, INVENTORY_TIMEOUT, Micros};
+use crate::timing::{CATCH_UP_DELAY, FETCH_TIMEOUT, INVENTORY_TIMEOUT, Micros};
 use crate::topology::get_relay_id;
 use replica::Replica;
 
@@ -24,7 +24,7 @@ const MAX_FETCHES: usize = 2;
 struct Offer {
     id: PayloadId,
     relay: u8,
-    expires_at: Micros,
+    received_at: Micros,
 }
 
 struct OwnerState {
@@ -37,7 +37,10 @@ struct OwnerState {
 
 impl OwnerState {
     fn send_fetches(&mut self, owner: MemberId, context: &mut Context, now: Micros) {
-        let Some(offer) = self.offer.filter(|offer| now < offer.expires_at) else {
+        let Some(offer) = self
+            .offer
+            .filter(|offer| now < offer.received_at + INVENTORY_TIMEOUT)
+        else {
             return;
         };
         self.fetches.retain(|_, deadline| now < *deadline);
@@ -131,7 +134,7 @@ impl Holder {
             state.offer = Some(Offer {
                 id,
                 relay,
-                expires_at: now + INVENTORY_TIMEOUT,
+                received_at: now,
             });
             state.send_fetches(owner, context, now);
         }
@@ -171,9 +174,13 @@ impl Holder {
         })
     }
 
-    pub fn count_owners(&self) -> usize {
-        let owners = self.owners.keys();
-        owners.filter_map(|&owner| self.get_session(owner)).count()
+    pub fn count_owners(&self, now: Micros) -> usize {
+        let owners = self.owners.iter().filter(|(_, state)| {
+            (state.offer).is_none_or(|offer| now >= offer.received_at + CATCH_UP_DELAY)
+        });
+        owners
+            .filter_map(|(&owner, _)| self.get_session(owner))
+            .count()
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -51,6 +51,26 @@ fn dead_owner_stays_covered_through_rolling_restarts() {
 }
 
 #[test]
+fn restarted_holder_does_not_count_a_superseded_version_as_held() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(seed);
+        cluster.write_level(0, 4, false);
+        cluster.run_until(2 * SECOND, Cluster::is_acknowledged);
+        cluster.kill_nodes(&list_nodes(OWNER));
+        let (few, many) = split_holders(&cluster);
+        for nodes in [many, few] {
+            cluster.restart_nodes(&nodes);
+            cluster.run_until(10 * SECOND, |cluster| {
+                (nodes.iter())
+                    .all(|&node| cluster.get_member(node).count_held_owners(cluster.now) == 1)
+            });
+        }
+        cluster.run_for(2 * MINIMUM_LEASE);
+        assert!(cluster.is_covered(), "seed {seed}");
+    }
+}
+
+#[test]
 fn new_leader_publishes_without_rebuilding_shards() {
     let mut cluster = Cluster::start(2);
     cluster.kill_nodes(&list_nodes(OWNER)[..1]);

@@ -196,9 +196,9 @@ impl Driver {
         // First, so that no inventory lists a version that the query path cannot have yet.
         if let Some(holdings) = state.poll_holdings() {
             metrics::gauge!("nilhaven_standby_held_bytes").set(state.count_held_bytes() as f64);
-            metrics::gauge!("nilhaven_standby_held_owners").set(state.count_held_owners() as f64);
             self.holdings.send_replace(holdings);
         }
+        metrics::gauge!("nilhaven_standby_held_owners").set(state.count_held_owners(now) as f64);
         while let Some(transmit) = state.poll_transmit() {
             self.links.send_frame(transmit);
         }
