@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-Every run is listed, in order; the [second series](#second-series-with-takeover-hedge-budgets-and-write-pacing) has the newer code. Each is a single run
+Every run is listed, in order; the [third series](#third-series-with-standby-answers) has the newest code. Each is a single run
 on shared hosts, so differences of a few tenths of a percent can be noise. The checker recomputed every final answer.
 
 ## The machines
@@ -259,3 +259,81 @@ As before, with 4 aggregator threads. In both runs a0 and a1 lost 0.8 to 1.4 cor
 | 35 ms batches, pacing 3 and 2 ms | 92.835% | 152, 203 | 176 | 2,582 + 896 | 24,600 |
 
 In the first, two seconds had 79% of the misses and eight had none. The hedge budget did not end these bursts, so the reading above is at best incomplete.
+
+## Third series: with standby answers
+
+The sites, round trips and machine sizes are those of "ten times the peak", on new machines. Every run has scoring delays
+(`--scoring-delays`), which the earlier runs at high rates and with 200 members lacked. Unless noted, there are 40 members, one
+committee, 200 million identifiers, seed 1 and default settings. "Small" is a history of 1 million, and no retractions. "Steal" is the
+range of the aggregators' means, in cores; all machines together lost 15 to 25. No run had a violation.
+
+### Finding a congestion collapse
+
+| nodes and settings | queries/s | s | verdicts in time | p50 ms | recall | bytes per query | steal |
+|---|---|---|---|---|---|---|---|
+| before 804fb5c, 8 aggregator threads; a0 partitioned, then without power | 17,000 | 30 | 95.73% | 162 | 0.78 | 9,000 | 0.4 to 1.4 |
+| the same, no fault | 60,000 | 15 | 3.6% | 193 | 0.63 | 18,200 | 0.2 to 1.3 |
+| the same | 6,000 | 12 | 99.91% | 153 | 0.93 | 13,600 | 0.2 to 1.4 |
+| the same, CUBIC requested instead of Reno | 17,000 | 12 | 99.92% | 142 | 0.97 | 9,400 | 0.0 to 0.7 |
+| 23c3824, 8 threads, `max_batching_ms` 14 | 17,000 | 12 | 73.4% | 183 | 0.65 | 11,400 | 0.3 to 1.5 |
+| 931ef6f, so 1 thread | 17,000 | 12 | 30.5% | 195 | 0.72 | 18,400 | 0.1 to 0.9 |
+| the same | 36,000 | 12 | 12.0% | 195 | 0.68 | 18,900 | 0.3 to 0.7 |
+| the same | 17,000 | 10 | 86.6% | 152 | 0.95 | 10,500 | 0.3 to 1.3 |
+| the same, 3 aggregator threads | 17,000 | 12 | 38.1% | 195 | 0.84 | 15,800 | 0.2 to 1.5 |
+| the same, and `batching_ms` 40 | 17,000 | 12 | 20.2% | 193 | 0.64 | 20,200 | 0.0 to 1.3 |
+| **release 0.2.0**, with scoring services | 17,000 | 15 | 99.39% | 156 | 0.88 | 5,800 | 0.0 to 1.6 |
+| 5028192, urgent batches at least 2/3 of an interval apart; small, 10 reports/s | 17,000 | 9 | 99.32% | 151 | 0.995 | 7,600 | 0.0 to 1.2 |
+| the same, with changes C and D below | 17,000 | 9 | 97.74% | 155 | 0.99 | 7,100 | 0.2 to 1.2 |
+| the same, with D and no covers | 17,000 | 9 | 99.54% | 142 | 0.96 | 6,700 | 0.1 to 1.1 |
+| 5028192 with that floor; small, `queue_target_ms` 30 | 17,000 | 10 | 97.10% | 159 | 0.97 | 8,000 | 0.1 to 1.0 |
+| the same | 30,000 | 10 | 69.7% | 187 | 0.83 | 13,500 | 0.1 to 1.0 |
+| the same | 45,000 | 10 | 48.4% | 193 | 0.76 | 13,000 | 0.0 to 0.8 |
+| 864c48a; small, `queue_target_ms` 30 | 30,000 | 9 | 47.3% | 194 | 0.79 | 11,700 | 0.3 to 1.2 |
+| the same, with A | 30,000 | 9 | 68.9% | 187 | 0.85 | 9,900 | 0.2 to 1.2 |
+| the same, with A, B and C | 30,000 | 9 | 95.99% | 173 | 0.95 | 7,100 | 0.0 to 0.8 |
+
+**Covers lengthen the queue that causes them.** Most lost queries time out as `quorum_unreachable`. At 30,000 queries/s and above, round trips
+were up to 25 ms longer than configured, and the tunnel threads 63 to 85% busy. A covered member costs several times the bytes of a live one,
+and a late holder is replaced by another without any budget. At 45,000 queries/s one coordinator received 985 Mbit/s. f47bca3 budgets
+covers while a quarter of the members are late. With it and the floor on urgent batches, 17,000 queries/s no longer collapse; higher rates do.
+
+The experimental changes, none of which is in 864c48a:
+
+- A: replace a holder only once it is stalled, not when it is late. A trace of the simulator then fails, because withheld words cost a cover.
+- B: hedge no late member while the median response takes 12 ms longer than its round trip.
+- C: request a cover only once the member's other nodes are late too.
+- D: cap the service time that a coordinator announces at 8 ms.
+
+**Wrong guess: the single I/O thread.** It was at most 73% busy, and three threads did not help. **Wrong guess: too much batching;** less was worse.
+**Wrong guess: false refusals.** With `queue_target_ms` 30, `overloaded` vanished at 17,000 queries/s, and more queries timed out instead.
+
+**Gateways choose the same coordinator.** In one run a0 had over 99% of the queries; with 0.2.0 the shares were 53, 36 and 10%. With 864c48a, a2 got
+no query for four minutes, although it is one site's nearest. My reading, not confirmed: an idle coordinator's service time keeps its last, high value,
+and is part of its rank.
+
+### The targets, at 864c48a
+
+The build had 16 code generation units in the node crates, and the experimental changes compiled in but disabled.
+
+| situation | queries/s | s | verdicts in time | p50, p99.9 ms | recall | lost: `quorum_unreachable`, `overloaded`, other | steal |
+|---|---|---|---|---|---|---|---|
+| failures 1 to 3; then four member machines lose power | 17,000 | 100 | 96.06% | 155, 227 | 0.972 | 43,826, 18,791, 4,401 | 0.1 to 1.2 |
+| | 12,000 | 60 | 99.70% | 144, 199 | 0.997 | 1,606, 272, 275 | 0.2 to 1.2 |
+| failure 4 | 17,000 | 14 | 92.59% | 169, 203 | 0.945 | 9,235, 8,169, 265 | 0.2 to 1.2 |
+| | 60,000 | 10 | 19.8% | 192, 208 | 0.808 | 299,561, 179,857, 958 | 0.2 to 0.8 |
+| 3 committees | 120,000 | 10 | 45.4% | 184, 210 | 0.935 | 512,786, 140,665, 1,667 | 0.0 to 0.9 |
+| 3 committees | 36,000 | 10 | 99.89% | 137, 194 | 0.999 | 111, 203, 79 | 0.1 to 0.8 |
+| 200 members | 6,000 | 30 | 52.1% | 191, 211 | 0.867 | 71,832, 13,685, 715 | 0.1 to 0.3 |
+
+**Every target is missed.** In each failure a0 is partitioned, loses power after 3 s, and starts again after 8 s. The target is under 100 lost queries.
+
+| failure | a0's share of queries | lost in the second of the partition and the next two | lost in nine seconds |
+|---|---|---|---|
+| 1 | 49% | 9,326 | 11,402 |
+| 2 | 0% | 4,006 | 19,310 |
+| 3 | 59% | 1,529 | 15,391 |
+| 4 | 66% | 5,970 | 16,564 |
+
+Failure 2 shows that takeover is not the main cost. Without a0, the largest site's quorum is farther away, the median rises to about 180 ms, and
+the tail passes the deadline. The member machines were one of the second largest member and all three of a small one, whose clients
+kept sending; 1,247 queries were unanswered.
