@@ -265,7 +265,7 @@ In the first, two seconds had 79% of the misses and eight had none. The hedge bu
 The sites, round trips and machine sizes are those of "ten times the peak", on new machines. Every run has scoring delays
 (`--scoring-delays`), which the earlier runs at high rates and with 200 members lacked. Unless noted, there are 40 members, one
 committee, 200 million identifiers, seed 1 and default settings. "Small" is a history of 1 million, and no retractions. "Steal" is the
-range of the aggregators' means, in cores; all machines together lost 15 to 25. No run had a violation.
+range of the aggregators' means, in cores; all machines together lost 11 to 25. No run had a violation.
 
 ### Finding a congestion collapse
 
@@ -291,9 +291,15 @@ range of the aggregators' means, in cores; all machines together lost 15 to 25. 
 | 864c48a; small, `queue_target_ms` 30 | 30,000 | 9 | 47.3% | 194 | 0.79 | 11,700 | 0.3 to 1.2 |
 | the same, with A | 30,000 | 9 | 68.9% | 187 | 0.85 | 9,900 | 0.2 to 1.2 |
 | the same, with A, B and C | 30,000 | 9 | 95.99% | 173 | 0.95 | 7,100 | 0.0 to 0.8 |
+| 864c48a; small | 24,000 | 9 | 74.2% | 185 | 0.87 | 9,600 | 0.2 to 1.1 |
+| with C | 24,000 | 9 | 97.96% | 166 | 0.97 | 7,100 | 0.1 to 1.2 |
+| with B and C | 24,000 | 9 | 99.61% | 151 | 0.99 | 6,800 | 0.0 to 0.8 |
+| 864c48a; small | 24,000 | 9 | 85.5% | 180 | 0.91 | 9,100 | 0.4 to 1.1 |
+| with C | 24,000 | 9 | 94.88% | 174 | 0.95 | 7,300 | 0.1 to 0.9 |
+| with B and C | 24,000 | 9 | 94.67% | 173 | 0.95 | 7,100 | 0.2 to 0.8 |
 
 **Covers lengthen the queue that causes them.** Most lost queries time out as `quorum_unreachable`. At 30,000 queries/s and above, round trips
-were up to 25 ms longer than configured, and the tunnel threads 63 to 85% busy. A covered member costs several times the bytes of a live one,
+were up to 33 ms longer than configured, and the tunnel threads 62 to 85% busy. A covered member costs several times the bytes of a live one,
 and a late holder is replaced by another without any budget. At 45,000 queries/s one coordinator received 985 Mbit/s. f47bca3 budgets
 covers while a quarter of the members are late. With it and the floor on urgent batches, 17,000 queries/s no longer collapse; higher rates do.
 
@@ -301,7 +307,8 @@ The experimental changes, none of which is in 864c48a:
 
 - A: replace a holder only once it is stalled, not when it is late. A trace of the simulator then fails, because withheld words cost a cover.
 - B: hedge no late member while the median response takes 12 ms longer than its round trip.
-- C: request a cover only once the member's other nodes are late too.
+- C: request a cover only once the member's other nodes are late too. It has most of the gain at 24,000 queries/s. Its covers start a
+  round trip later, and the simulator's `a_false_alarm_loses_nothing` then loses 0.33 queries per run instead of none.
 - D: cap the service time that a coordinator announces at 8 ms.
 
 **Wrong guess: the single I/O thread.** It was at most 73% busy, and three threads did not help. **Wrong guess: too much batching;** less was worse.
@@ -324,6 +331,8 @@ The build had 16 code generation units in the node crates, and the experimental 
 | 3 committees | 120,000 | 10 | 45.4% | 184, 210 | 0.935 | 512,786, 140,665, 1,667 | 0.0 to 0.9 |
 | 3 committees | 36,000 | 10 | 99.89% | 137, 194 | 0.999 | 111, 203, 79 | 0.1 to 0.8 |
 | 200 members | 6,000 | 30 | 52.1% | 191, 211 | 0.867 | 71,832, 13,685, 715 | 0.1 to 0.3 |
+| 2 billion identifiers, seed 55, the largest member down | 17,000 | 60 | 97.63% | 155, 201 | 0.986 | 8,942, 14,575, 696 | 0.1 to 1.2 |
+| | 6,000 | 60 | **99.95%** | 132, 193 | 0.999 | 99, 15, 71 | 0.0 to 1.1 |
 
 **Every target is missed.** In each failure a0 is partitioned, loses power after 3 s, and starts again after 8 s. The target is under 100 lost queries.
 
@@ -337,3 +346,6 @@ The build had 16 code generation units in the node crates, and the experimental 
 Failure 2 shows that takeover is not the main cost. Without a0, the largest site's quorum is farther away, the median rises to about 180 ms, and
 the tail passes the deadline. The member machines were one of the second largest member and all three of a small one, whose clients
 kept sending; 1,247 queries were unanswered.
+
+With 2 billion identifiers, some holder nodes were still fetching the largest member's tables 20 s after it was covered, just before the run. Half of the
+run's losses fell in its first 11 s.
