@@ -211,3 +211,57 @@ Under schedule B, a lone restart took 3 to 7 s until the acceptor voted, and a r
 therefore left no majority voting for about half of that phase. Of four recoveries from an old or empty disk, one finished within 12 s,
 for under 4 minutes of decisions. The power loss of two others then refused nearly every query for 20 s. No answer was wrong.
 Operators must wait for `/readyz` between restarts. Recovery of a full retention period at the peak rate was not measured here.
+
+## Release 0.3.0
+
+Everything above describes 0.2.0. The checker now makes no exception for a fresh lane: a sum holds exactly the counted members'
+reports, live or covered. It also checks `members_counted`, `complete`, erasure from files, and consistency. Every member flags a probe,
+so consistency means that no verdict is incomplete while one member at a time stalls or stops, or single links fail.
+
+All runs were on one 32-core machine, with release builds without LTO. *Delayed* means round trips of 10 to 40 ms.
+
+| commit | members × nodes | scenarios | load average | sums | reports | P2 to P6 | late | changed verdicts |
+|---|---|---|---|---|---|---|---|---|
+| 462a7ed | 8 × 5 | the first 18 | 84 to 204 | 117,493 | 6,437 | 0 | 1, at 201 ms | 0 of 2,924 |
+| 462a7ed | 10 × 3, delayed | consistency, stale tables, import | 90 to 116 | 52,889 | 2,630 | 0 | 0 | 16 of 4,349 |
+| 76b6f03 | 10 × 5, delayed | consistency, majority restarts | 81 to 150 | 39,227 | 2,329 | 0 | 0 | 7 of 2,879 |
+| 9c2247b | 6 × 5 | majority restarts | 26 to 43 | 17,453 | 1,578 | 0 | 0 | not run |
+| 9c2247b | 5 × 3, 3 aggregators | majority restarts, stale tables | 28 to 43 | 18,297 | 1,607 | 0 | 0 | not run |
+| 9c2247b | 10 × 3, delayed | as in the second row | 14 to 26 | 51,778 | 2,676 | 0 | 0 | 1 of 4,268 |
+| 7c3d5ed | 8 × 5 | all 22 | 3 to 8 | 133,810 | 7,058 | 0 | 0 | 0 of 2,909 |
+| 7c3d5ed | 10 × 3, delayed | as in the second row | 5 to 7 | 52,540 | 2,537 | 0 | 0 | 1 of 4,437 |
+
+In that order, 32, 91, 210, 3, 5, 0, 4 and 0 further responses were `late_by_client_stall`.
+
+### 7. A node that has just started answers queries with 503 (P1; accepted)
+
+It cannot check a token before it reaches its siblings. The first run counted 29 such responses as violations, and the last full
+run had 37, all within about 2 s of a whole member's restart. The checker was changed to treat them like a refused connection, which
+it already allowed for 5 s after a start. Later ones are violations. No scenario keeps a restarted node from its siblings for longer.
+
+### 8. A query that reaches its cut-off gets a final, incomplete verdict (consistency; not fixed)
+
+In the second and third runs, changed verdicts took 154 to 192 ms. Most came within 1.3 s of a link's failure or repair, from the gateways
+that had lost it, and often lacked healthy members. Others coincided with process starts; in the one case examined, the client stalled too.
+The second run's audit, a burst of 64 concurrent queries without any fault, got 108 incomplete verdicts. The first guess was that
+slow syncs move the cut-off, but the opening time excludes them. The cause is unknown, and the three later bursts had none.
+Both the code and the machine's load changed before the last runs, so those do not show that the code improved.
+
+### 9. Two single verdicts lacked a coverable member (consistency; not fixed)
+
+Both took about 103 ms, so no cut-off was involved, and no query near them was affected. That fits words that fail to decode: at
+3.6 per million tokens, all runs together should have about 0.6. It was not confirmed.
+
+### 10. A restart of the committee uncovers an absent member for about a second (availability)
+
+The last run had 67 incomplete verdicts then, presumably because restarted relays count in no read for 1.5 s.
+
+### The upgrade from 0.2.0
+
+0.2.0 founded 6 members of 3 nodes and 3 aggregators with the ceremony, and got four built-in scorers, its example scoring service,
+17,941 reports, 132 retractions and 126 final answers, 46 of them during outages. After the upgrade, every node had every report and
+retraction, and every answer had its values. Of 79 identifiers, 74 kept their sums, two aliases merged, and three placeholders became
+invalid. The result was the same with six SIGKILLs during the first start. 0.2.0's 16 Python tests passed with both releases' packages.
+
+The changelog had omitted the new protocol version, standby answers, the removed `[tuning]` keys, the slower saves, and how a
+declaration reaches nodes that 0.2.0 cannot pass it to.
