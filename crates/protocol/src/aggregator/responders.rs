@@ -262,7 +262,7 @@ impl Responders {
 
     /// Makes `node` the first to get the later batches of `member`.
     pub fn prefer_node(&mut self, member: MemberId, node: u8) {
-        self.members.entry(member).or_default().preferred = usize::from(node).min(0);
+        self.members.entry(member).or_default().preferred = node.into();
     }
 
     /// Records that `node` has been sent a batch.

@@ -118,7 +118,8 @@ impl Gateway {
     ) -> Option<&[Identifier]> {
         let time = now.monotonic;
         let has_quorums = context.has_quorums(now);
-        let may_forward = self.queries.get(&ticket)?.sibling.is_none();
+        let is_cut_off = !has_quorums || !context.links.has_oprf_quorum(|link| !link.is_silent);
+        let may_forward = is_cut_off && self.queries.get(&ticket)?.sibling.is_none();
         let sibling = may_forward
             .then(|| context.siblings.select_sibling(ticket, time))
             .flatten();

@@ -27,11 +27,7 @@ impl Siblings {
 
     /// Returns a sibling that reaches the committee. `spread` picks among several.
     pub fn select_sibling(&self, spread: u64, now: Micros) -> Option<NodeId> {
-        let mut working = self
-            .0
-            .iter()
-            .filter(|(_, until)| now < **until)
-            .filter(|(sibling, _)| matches!(sibling, NodeId::Member { node: 0, .. }));
+        let mut working = self.0.iter().filter(|(_, until)| now < **until);
         let index = (spread as usize).checked_rem(working.clone().count())?;
         working.nth(index).map(|(sibling, _)| *sibling)
     }
