@@ -49,6 +49,8 @@ const MIN_BATCHING_TIME: Micros = QUERY_DEADLINE / 32;
 const BATCHING_GAIN: Micros = 40;
 /// A generous count of the times that a request and its reply wait for a step.
 const WAITS_PER_ROUND_TRIP: Micros = 12;
+/// The most refusals for each timeout beyond one in a hundred queries.
+const REFUSALS_PER_TIMEOUT: f64 = 12.0;
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
@@ -109,6 +111,8 @@ pub struct Pacer {
     evaluation_queue_time: Micros,
     /// Its last sample.
     last_evaluation_queue_time: Micros,
+    /// The fraction of recent queries that missed their deadline.
+    timeout_fraction: f64,
     idle_batching_time: Micros,
     max_batching_time: Micros,
     queue_target: Micros,
@@ -123,6 +127,7 @@ impl Pacer {
             local_queue_time: 0,
             evaluation_queue_time: 0,
             last_evaluation_queue_time: 0,
+            timeout_fraction: 0.0,
             idle_batching_time: Micros::from(tuning.batching_ms) * MILLISECOND,
             max_batching_time: Micros::from(tuning.max_batching_ms) * MILLISECOND,
             queue_target: Micros::from(tuning.queue_target_ms) * MILLISECOND,
@@ -143,6 +148,12 @@ impl Pacer {
             .min(2 * self.queue_target);
         self.last_evaluation_queue_time = sample;
         self.evaluation_queue_time = (15 * self.evaluation_queue_time + sample) / 16;
+    }
+
+    /// Takes the end of one query.
+    pub fn observe_query(&mut self, has_timed_out: bool) {
+        self.timeout_fraction +=
+            (f64::from(u8::from(has_timed_out)) - self.timeout_fraction) / 128.0;
     }
 
     /// Returns the node's own smoothed queue time.
@@ -196,7 +207,10 @@ impl Pacer {
             .evaluation_queue_time
             .min(WAITS_PER_ROUND_TRIP * self.get_queue_time());
         let excess = queue_time.saturating_sub(self.queue_target);
+        // Nor do they help while the queries still finish in time.
+        let limit = REFUSALS_PER_TIMEOUT * (self.timeout_fraction - 0.01).max(0.0);
         (2.0 * excess as f64 / self.queue_target as f64)
+            .min(limit)
             .max(self.get_surge_fraction())
             .min(0.95)
     }
@@ -257,11 +271,14 @@ mod tests {
     fn a_standing_queue_refuses_queries_and_a_pause_does_not() {
         let mut pacer = create_pacer(25, MILLISECOND);
         let delay_requests = |pacer: &mut Pacer, count| {
+            (0..20).for_each(|_| pacer.observe_query(true));
             (0..count).for_each(|_| pacer.observe_evaluation_delay(SECOND));
             pacer.get_refusal_fraction()
         };
         assert_eq!(delay_requests(&mut pacer, 8), 0.0);
         assert_eq!(delay_requests(&mut pacer, 200), 0.95);
+        (0..1_000).for_each(|_| pacer.observe_query(false));
+        assert_eq!(pacer.get_refusal_fraction(), 0.0, "queries finish in time");
         let idle = &mut create_pacer(25, MILLISECOND / 4);
         assert_eq!(
             delay_requests(idle, 200),

@@ -258,6 +258,7 @@ impl Gateway {
             if let Some(submission) = self.get_submission(ticket)
                 && let Some(outcome) = submission.add_shares(sender, shares, &context.versions)
             {
+                context.pacer.observe_query(false);
                 if let Some(time) = submission.measure_excess_time(shares, &context.links, now) {
                     context.links.opening_margin.add_sample(time);
                 }
@@ -295,6 +296,7 @@ impl Gateway {
                 if time < timeout_at {
                     break;
                 }
+                context.pacer.observe_query(time >= state.deadline);
                 if let Stage::Submitted(submission) = &state.stage
                     && time >= state.deadline
                 {
