@@ -90,3 +90,21 @@ two for each of about 380 busy links in each 5 ms step: 4.5 per query at 60,000/
 
 0.2.0 dropped a late member. A batch now waits for its answer or its cover, and closes after 55 to 60 ms on average, so the median at
 12,000/s is about 129 ms against 123.
+
+## The least batching time
+
+All runs above had `batching_ms = 14`. With it, two of the simulator's tests missed the limits that 0.2.0 met. Traces of the queries lost to
+two silent coordinators showed three causes. A gateway's hedge made the successor repeat a prepare that already overrode both. The
+successor's own acceptor promised before a forwarded accept reached it. Most were simply a few milliseconds short.
+
+| 24 seeds, 1,000 queries/s | lost traffic, ms | cores | kB per query |
+|---|---|---|---|
+| before | 2.17 | 1.70 | 7.4 |
+| the first two causes fixed | 2.08 | 1.70 | 7.3 |
+| and `batching_ms = 6` | 1.92 | 2.06 | 7.8 |
+| and late after 3 spreads instead of 4 | 0.83 | 2.14 | 9.0 |
+| **`batching_ms = 4`**, and takeovers up to 32 ms past the cut-off | 1.17 | 2.22 | 8.0 |
+
+Earlier hedges add bytes, which congested links cannot afford, so the floor was lowered and the load signal now sets the batching time
+at the peak rate too. The two fixes and the later takeovers show no clear gain of their own; they stay because each case is in a trace.
+A smaller hedge budget and a later gateway timeout did not help.

@@ -23,7 +23,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batching_ms: 14,
+            batching_ms: 4,
             max_batching_ms: 40,
             queue_target_ms: 6,
             coordinator_query_limit: 16_384,

@@ -213,6 +213,8 @@ fn restarted_store_nodes_recover_without_a_missing_one_which_then_rejoins() {
         kill_nodes(&cluster, restarted);
         cluster.restart_nodes(restarted);
         assert_report_is_served(&cluster, "m02-1");
+        // A node is attested only once it has voted in the new generation.
+        assert_report_is_served(&cluster, "m02-2");
     }
     cluster.processes.resume_node("m02-0").unwrap();
     cluster.save_report("m02-0", "case-2", &["mule"]);

@@ -50,6 +50,9 @@ struct Attempt {
     replied: NodeBits,
     sent_at: Micros,
     is_blocked: bool,
+    /// A preempting prepare that the local acceptor gets with the first promise. Until then it can still vote
+    /// for an accept of the failed coordinator that a peer forwards, which opens the query sooner.
+    local_prepare: Option<Prepare>,
 }
 
 /// The part of a [`Coordinator`](super::Coordinator) that runs Paxos.
@@ -131,7 +134,13 @@ impl Proposer {
         };
         query.gateways |= 1 << node;
         query.share_slacks = ShareSlacks::default();
-        if submit.failed_coordinators & !query.failed_coordinators != 0 {
+        // A takeover already overrides the peers that look failed, and a new prepare would only delay it.
+        let overridden = if query.failed_coordinators != 0 && self.failed_peers != NodeBits::MAX {
+            self.failed_peers
+        } else {
+            0
+        };
+        if submit.failed_coordinators & !(query.failed_coordinators | overridden) != 0 {
             // The gateway has tried another coordinator meanwhile, which may hold the promises.
             query.failed_coordinators |= submit.failed_coordinators;
             query.preemption_count = 2;
@@ -209,23 +218,29 @@ impl Proposer {
                 continue;
             }
             self.ballot = ballot;
-            let attempt = Attempt {
+            let mut attempt = Attempt {
+                local_prepare: None,
                 keys: keys.clone(),
                 replied: 0,
                 sent_at: now,
                 is_blocked: false,
             };
-            self.attempts.insert(ballot, attempt);
+
             let prepare = Prepare {
                 roster: self.roster,
                 ballot,
                 preempts,
                 keys,
             };
-            outbox.send_to_all(
-                self.position.list_nodes(),
-                AcceptorMessage::Prepare(prepare),
-            );
+            let defers_local = preempts && self.position.aggregator_count > 1;
+            attempt.local_prepare = defers_local.then(|| prepare.clone());
+            self.attempts.insert(ballot, attempt);
+            let local = self.position.get_node(self.position.aggregator);
+            let nodes = self
+                .position
+                .list_nodes()
+                .filter(|&node| !defers_local || node != local);
+            outbox.send_to_all(nodes, AcceptorMessage::Prepare(prepare));
         }
     }
 
@@ -245,6 +260,12 @@ impl Proposer {
             return;
         }
         attempt.replied |= 1 << sender;
+        if let Some(prepare) = attempt.local_prepare.take() {
+            outbox.send(
+                self.position.get_node(self.position.aggregator),
+                AcceptorMessage::Prepare(prepare),
+            );
+        }
         let threshold = self.position.get_threshold();
         let mut exceptions = promise.exceptions.into_iter().peekable();
         let (mut prepared, mut is_complete) = (Vec::new(), true);

@@ -65,7 +65,7 @@ impl Coordinator {
             for mut query in self.received_handoffs.take_orphans(peer, failed) {
                 // Preempting a query that cannot be saved would only lose it if the peer resumes.
                 let is_in_time = time + self.scoring_times.quorum
-                    < query.submit.cut_off.saturating_add(2 * MIN_MARGIN);
+                    < query.submit.cut_off.saturating_add(4 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
                     // The gateway's cut-off is for an opening through the failed coordinator and its acceptor.
                     query.submit.cut_off = query.submit.cut_off.saturating_sub(2 * MIN_MARGIN);
