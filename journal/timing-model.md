@@ -108,3 +108,5 @@ successor's own acceptor promised before a forwarded accept reached it. Most wer
 Earlier hedges add bytes, which congested links cannot afford, so the floor was lowered and the load signal now sets the batching time
 at the peak rate too. The two fixes and the later takeovers show no clear gain of their own; they stay because each case is in a trace.
 A smaller hedge budget and a later gateway timeout did not help.
+
+On real processes the lower floor showed no gain: `peak.toml` for 36 s gave 0.99998, p50 130.6 ms and 982 us with 0.8 cores stolen.
