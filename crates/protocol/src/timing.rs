@@ -2,11 +2,11 @@
 //!
 //! - A [`Budget`] gives each hop its measured time, and reserves a round trip for a
 //!   hedge. The rest of the deadline is spare.
-//! - The *queue time*, how long work waits for a processor, is the only load signal.
-//! - A [`Pacer`] spends spare time on batching in proportion to the queue time. Once the queue time
-//!   passes its target, it refuses a proportion of new queries.
+//! - The *queue time*, how long work waits for a processor, is the load signal.
+//! - A [`Pacer`] spends spare time on batching in proportion to the queue time. It refuses a
+//!   proportion of new queries by the queue time, the delay of OPRF requests and recent timeouts.
 //!
-//! `journal/timing-model.md` has the measurements behind each value.
+//! `journal/timing-model.md` has the measurements behind the model.
 
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::tuning::Tuning;
