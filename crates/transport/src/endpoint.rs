@@ -98,6 +98,8 @@ pub(crate) struct Shared {
     local: NodeId,
     local_address: Option<SocketAddr>,
     pub(crate) protocol: &'static str,
+    /// In order of preference. The last is `protocol`.
+    pub(crate) offered_protocols: Vec<&'static str>,
     pub(crate) runtime: Handle,
     pub(crate) handler: Arc<dyn Handler>,
     pub(crate) server_config: Arc<ServerConfig>,
@@ -123,7 +125,18 @@ pub(crate) struct Shared {
 impl Endpoint {
     /// Starts the endpoint on the current Tokio runtime. Its methods may be called from any thread.
     pub fn start(config: EndpointConfig, handler: Arc<dyn Handler>) -> Result<Self, StartError> {
+        Self::start_with_newer_protocols(config, &[], handler)
+    }
+
+    /// Like [`Self::start`], but each connection uses the first of `newer_protocols` that its peer
+    /// supports, and otherwise [`EndpointConfig::protocol`]. See [`Self::get_peer_protocol`].
+    pub fn start_with_newer_protocols(
+        config: EndpointConfig,
+        newer_protocols: &[&'static str],
+        handler: Arc<dyn Handler>,
+    ) -> Result<Self, StartError> {
         let local = config.local;
+        let offered_protocols = [newer_protocols, &[config.protocol]].concat();
         let named = read_node_id(
             config
                 .certificate_chain
@@ -137,7 +150,7 @@ impl Endpoint {
         let (server_config, connector) = crate::tls::configure_tls(
             config.certificate_chain,
             config.private_key,
-            config.protocol,
+            &offered_protocols,
             trust.clone(),
         )?;
         let listener = config.listen.map(|address| {
@@ -150,6 +163,7 @@ impl Endpoint {
                 .as_ref()
                 .and_then(|socket| socket.local_addr().ok()),
             protocol: config.protocol,
+            offered_protocols,
             runtime: Handle::current(),
             handler,
             server_config,
@@ -287,6 +301,11 @@ impl Endpoint {
     pub fn is_connected(&self, peer: NodeId) -> bool {
         let links = self.0.links.read();
         links.get(&peer).is_some_and(|link| link.is_open())
+    }
+
+    /// Returns the ALPN name of the current connection to `peer`, if there is one.
+    pub fn get_peer_protocol(&self, peer: NodeId) -> Option<&'static str> {
+        Some(self.0.links.read().get(&peer)?.protocol)
     }
 
     /// Returns the size of the send queue of `peer`, by which a bulk sender can limit its rate.

@@ -281,12 +281,13 @@ async fn complete_handshake<T>(
 }
 
 /// rustls completes a handshake with a peer that sends no ALPN extension at all.
-fn check_protocol(shared: &Shared, tls: &rustls::CommonState) -> Result<(), ConnectionError> {
-    if tls.alpn_protocol() == Some(shared.protocol.as_bytes()) {
-        Ok(())
-    } else {
-        Err(ConnectionError::WrongProtocol(shared.protocol))
-    }
+fn check_protocol(
+    shared: &Shared,
+    tls: &rustls::CommonState,
+) -> Result<&'static str, ConnectionError> {
+    let mut protocols = shared.offered_protocols.iter().copied();
+    (protocols.find(|protocol| tls.alpn_protocol() == Some(protocol.as_bytes())))
+        .ok_or(ConnectionError::WrongProtocol(shared.protocol))
 }
 
 fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'static>, TrustError> {
@@ -344,6 +345,7 @@ async fn register_link(
     let waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let link = Arc::new(Link::new(
         peer,
+        check_protocol(shared, tls)?,
         sequence,
         certificate,
         delay.unwrap_or_default(),

@@ -27,6 +27,8 @@ pub(crate) enum SendError {
 
 pub(crate) struct Link {
     pub(crate) peer: NodeId,
+    /// The negotiated ALPN name.
+    pub(crate) protocol: &'static str,
     /// Orders an endpoint's connections by when their sockets were opened.
     pub(crate) sequence: u64,
     pub(crate) certificate: CertificateDer<'static>,
@@ -50,6 +52,7 @@ impl Link {
     /// `waker` wakes the task that drives the connection.
     pub(crate) fn new(
         peer: NodeId,
+        protocol: &'static str,
         sequence: u64,
         certificate: CertificateDer<'static>,
         (outbound_delay, inbound_delay): (LinkDelay, LinkDelay),
@@ -57,6 +60,7 @@ impl Link {
     ) -> Self {
         Self {
             peer,
+            protocol,
             sequence,
             certificate,
             outbound_delay,

@@ -44,7 +44,7 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
 pub(crate) fn configure_tls(
     certificate_chain: Vec<CertificateDer<'static>>,
     private_key: PrivateKeyDer<'static>,
-    protocol: &str,
+    protocols: &[&str],
     trust: Arc<RwLock<Trust>>,
 ) -> Result<(Arc<ServerConfig>, TlsConnector), Error> {
     let verifier = Arc::new(PeerVerifier { trust });
@@ -52,7 +52,7 @@ pub(crate) fn configure_tls(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier.clone())
         .with_single_cert(certificate_chain.clone(), private_key.clone_key())?;
-    server.alpn_protocols = vec![protocol.into()];
+    server.alpn_protocols = protocols.iter().map(|&name| name.into()).collect();
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
 
@@ -61,7 +61,7 @@ pub(crate) fn configure_tls(
         .dangerous()
         .with_custom_certificate_verifier(verifier)
         .with_client_auth_cert(certificate_chain, private_key)?;
-    client.alpn_protocols = vec![protocol.into()];
+    client.alpn_protocols = server.alpn_protocols.clone();
     client.resumption = Resumption::disabled();
     Ok((Arc::new(server), Arc::new(client).into()))
 }
