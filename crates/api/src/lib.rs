@@ -42,7 +42,7 @@ pub use status::{
     TrafficWindow,
 };
 pub use token::{
-    CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, RECOVERY_TOKEN_NAME, Scope, ScopeSet,
-    TokenError, TokenFreshness, TokenInfo, TokenList, TokenName, TokenRequest, TokenSecret,
-    parse_token_name,
+    CONFIG_TOKEN_NAME, Caller, CreatedToken, Credential, HashedToken, RECOVERY_TOKEN_NAME, Scope,
+    ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,
+    TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };

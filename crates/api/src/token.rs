@@ -44,11 +44,21 @@ pub enum Scope {
     Report,
     /// Every route.
     Admin,
+    /// Read and search for single reports.
+    Read,
+    /// Save reports, without reading or retracting any.
+    Submit,
 }
 
 impl Scope {
     /// All scopes, in declaration order.
-    pub const ALL: [Self; 3] = [Self::Query, Self::Report, Self::Admin];
+    pub const ALL: [Self; 5] = [
+        Self::Query,
+        Self::Report,
+        Self::Admin,
+        Self::Read,
+        Self::Submit,
+    ];
 
     /// Returns the scope as it appears in JSON.
     pub fn as_str(self) -> &'static str {
@@ -56,11 +66,18 @@ impl Scope {
             Self::Query => "query",
             Self::Report => "report",
             Self::Admin => "admin",
+            Self::Read => "read",
+            Self::Submit => "submit",
         }
+    }
+
+    /// Returns the scope below [`Self::Admin`] that includes this one, if there is one.
+    pub fn get_parent(self) -> Option<Self> {
+        matches!(self, Self::Read | Self::Submit).then_some(Self::Report)
     }
 }
 
-/// A set of scopes, one bit each.
+/// A set of scopes, one bit each. A node grants nothing for a bit that its release does not define.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScopeSet(u8);
 
@@ -74,9 +91,13 @@ impl ScopeSet {
         )
     }
 
-    /// Returns whether the set has `scope` or [`Scope::Admin`].
+    /// Returns whether the set has `scope`, its parent or [`Scope::Admin`].
     pub fn permits(self, scope: Scope) -> bool {
-        self.contains(scope) || self.contains(Scope::Admin)
+        self.contains(scope)
+            || self.contains(Scope::Admin)
+            || scope
+                .get_parent()
+                .is_some_and(|parent| self.contains(parent))
     }
 
     /// Returns the scopes in declaration order.
@@ -170,6 +191,42 @@ pub struct TokenList {
     pub tokens: Vec<TokenInfo>,
 }
 
+/// A token with the hash of its secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HashedToken {
+    /// The token's name.
+    pub name: String,
+    /// What the token permits.
+    pub scopes: Vec<Scope>,
+    /// Whether the token is revoked.
+    pub revoked: bool,
+    /// The BLAKE3 hash of the secret, or zeros for [`CONFIG_TOKEN_NAME`]. In JSON it is hexadecimal.
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+}
+
+/// The answer to `GET /v1/token-backup`, and the body of `POST /v1/token-backup`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenBackup {
+    /// Identifies the member and its consortium. No other owner accepts the tokens.
+    pub owner: String,
+    /// The member's tokens, revoked ones included.
+    pub tokens: Vec<HashedToken>,
+}
+
+/// The answer to `POST /v1/token-backup`. It describes the backup's tokens that are not revoked.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRestoreReceipt {
+    /// Whether the backup is of this member. If it is not, no token has changed.
+    pub same_owner: bool,
+    /// The names of the tokens that work at the member.
+    pub active: Vec<String>,
+    /// The names of the tokens that the member has revoked, or whose name has another secret there.
+    pub rejected: Vec<String>,
+}
+
 /// Why the tokens are unchanged. The order of the variants is part of the store's wire format.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum TokenError {
@@ -200,6 +257,16 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Creates the holder of a token. Fails if `name` is invalid or `scopes` is empty.
+    pub fn new(name: &str, scopes: &[Scope]) -> Result<Self, FieldError> {
+        let name = parse_token_name(name)?;
+        if scopes.is_empty() {
+            return Err(FieldError::new("scopes", "expected at least one scope"));
+        }
+        let scopes = ScopeSet::new(scopes);
+        Ok(Self { name, scopes })
+    }
+
     /// Creates the holder of [`CONFIG_TOKEN_NAME`] or [`RECOVERY_TOKEN_NAME`].
     pub fn from_reserved_name(name: &'static str) -> Self {
         Self {
@@ -227,4 +294,23 @@ pub enum TokenFreshness {
     Confirmed,
     /// The store's leader has confirmed it within the last few seconds.
     Current,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Release 0.3.0 tests bits 0 to 2, so it grants a token with only later bits none of its scopes.
+    #[test]
+    fn each_scope_keeps_its_bit() {
+        let bits = Scope::ALL.map(|scope| (scope.as_str(), ScopeSet::new(&[scope]).0));
+        let expected = [
+            ("query", 1),
+            ("report", 2),
+            ("admin", 4),
+            ("read", 8),
+            ("submit", 16),
+        ];
+        assert_eq!(bits, expected);
+    }
 }

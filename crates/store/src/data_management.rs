@@ -8,6 +8,7 @@ use crate::raft_types::{Operation, Outcome};
 use crate::report::{ReportRecord, validate_report_id};
 use crate::storage::schema::ExpiryEntry;
 use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
+use crate::writer::commit_ungated_operation;
 
 impl Store {
     /// Returns the first `limit` reports on `identifier` whose IDs follow `after` in byte order.
@@ -64,7 +65,10 @@ impl Store {
     /// Asks every node to remove erased content from its files, with the durability of a save.
     /// A node has finished once its [`crate::StoreStatus::compacted_index`] reaches the result.
     pub async fn request_compaction(&self) -> Result<u64, StoreError> {
-        match self.write_operation(Operation::Compact).await? {
+        let commit = self.run_on_store_thread(|node| async move {
+            commit_ungated_operation(&node, Operation::Compact).await
+        });
+        match commit.await? {
             Outcome::Compact { log_index } => Ok(log_index),
             _ => Err(Unavailability::InvalidMessage.into()),
         }

@@ -35,6 +35,7 @@ mod supervisor;
 mod test_data;
 mod writer;
 
+pub use api_tokens::table::TokenTable;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
 pub use lease::LEASE_DURATION;

@@ -17,7 +17,8 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::api_tokens::cache::{TokenCache, exchange_tokens};
+use crate::api_tokens::cache::TokenCache;
+use crate::api_tokens::exchange::exchange_tokens;
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
 use crate::lease::{Lease, read_current_state};
@@ -246,6 +247,21 @@ impl Store {
             .write(&self.inner.node, [operation].into_iter(), false)
             .await?;
         outcomes.pop().ok_or(Unavailability::InvalidMessage)
+    }
+
+    /// Runs the result of `create_task` to completion, even if the returned future is dropped.
+    pub(crate) async fn run_on_store_thread<T: Send + 'static, F>(
+        &self,
+        create_task: impl FnOnce(Arc<Node>) -> F,
+    ) -> Result<T, Unavailability>
+    where
+        F: Future<Output = Result<T, Unavailability>> + Send + 'static,
+    {
+        let task = self
+            .inner
+            .runtime
+            .spawn(create_task(self.inner.node.clone()));
+        task.await.map_err(|_| Unavailability::Stopped)?
     }
 
     /// Reads one report. The result reflects every write acknowledged before the call.

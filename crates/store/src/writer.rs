@@ -159,36 +159,12 @@ async fn write_batch(
         .map(|write| write.deadline)
         .min()
         .unwrap_or(started_at);
-    let attempt = |replica: Arc<Replica>| {
-        let request = Request::Write(operations.clone());
-        async move {
-            replica
-                .call_leader(|leader| {
-                    node.links.call::<(LogPosition, Vec<Outcome>)>(
-                        leader,
-                        request,
-                        node.get_request_timeout(),
-                    )
-                })
-                .await
-        }
-    };
-    let response = node.retry_until(deadline, attempt).await;
+    let response = commit_operations(node, operations.clone(), deadline).await;
     drop(in_flight);
-    // A revocation must not wait for other members.
-    let is_local = operations
-        .iter()
-        .all(|operation| matches!(operation, Operation::Compact | Operation::ChangeApiToken(_)));
     let mut result = match response {
-        Ok((_, outcomes)) if is_local && outcomes.len() == operations.len() => {
-            Ok(outcomes.into_iter())
-        }
-        Ok((position, outcomes)) if outcomes.len() == operations.len() => {
-            pass_gate(node, position, is_import)
-                .await
-                .map(|()| outcomes.into_iter())
-        }
-        Ok(_) => Err(Unavailability::InvalidMessage),
+        Ok((position, outcomes)) => pass_gate(node, position, is_import)
+            .await
+            .map(|()| outcomes.into_iter()),
         Err(cause) => Err(cause),
     };
     let outcome = if result.is_ok() {
@@ -207,6 +183,45 @@ async fn write_batch(
         // The caller may have gone.
         let _ = write.caller.send(outcomes);
     }
+}
+
+/// Has the leader write `operations` as one log entry, retrying across leader changes until
+/// `deadline`. Returns the entry's position and an outcome for each operation.
+pub(crate) async fn commit_operations(
+    node: &Node,
+    operations: Arc<Vec<Operation>>,
+    deadline: Instant,
+) -> Result<(LogPosition, Vec<Outcome>), Unavailability> {
+    let attempt = |replica: Arc<Replica>| {
+        let request = Request::Write(operations.clone());
+        async move {
+            replica
+                .call_leader(|leader| {
+                    node.links.call::<(LogPosition, Vec<Outcome>)>(
+                        leader,
+                        request,
+                        node.get_request_timeout(),
+                    )
+                })
+                .await
+        }
+    };
+    let (position, outcomes) = node.retry_until(deadline, attempt).await?;
+    if outcomes.len() != operations.len() {
+        return Err(Unavailability::InvalidMessage);
+    }
+    Ok((position, outcomes))
+}
+
+/// Writes an operation that changes no level. It bypasses the queues and the write gate, so it
+/// waits neither for reports nor for other members.
+pub(crate) async fn commit_ungated_operation(
+    node: &Node,
+    operation: Operation,
+) -> Result<Outcome, Unavailability> {
+    let deadline = Instant::now() + node.get_request_timeout();
+    let (_, outcomes) = commit_operations(node, Arc::new(vec![operation]), deadline).await?;
+    Ok(outcomes[0])
 }
 
 /// Waits until the write gate of the current leader passes `position`.

@@ -23,7 +23,7 @@ Verdict = Literal["clear", "suspicious", "known_fraud"]
 RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
 ReportOutcome = Literal["created", "duplicate", "conflict", "retracted"]
 ReportState = Literal["live", "expired", "retracted"]
-Scope = Literal["query", "report", "admin"]
+Scope = Literal["query", "report", "admin", "read", "submit"]
 JsonObject = dict[str, Any]
 
 

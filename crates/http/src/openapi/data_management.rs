@@ -19,7 +19,7 @@ pub(super) fn build_paths() -> Value {
         "searchReports",
         "List the member's reports on one identifier",
     )
-    .with_scope(Scope::Report)
+    .with_scope(Scope::Read)
     .with_body("ReportSearchRequest")
     .with_json(200, "One page, in ID order.", "ReportPage")
     .with_problems(&[InvalidIdentifier, NotReady]);

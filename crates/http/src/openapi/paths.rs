@@ -35,7 +35,9 @@ impl Operation {
     }
 
     pub(super) fn with_scope(self, scope: Scope) -> Self {
-        self.with_field("security", json!([{"bearer": [scope]}]))
+        let scopes = scope.get_parent().into_iter().chain([scope]);
+        let alternatives = scopes.map(|scope| json!({"bearer": [scope]}));
+        self.with_field("security", alternatives.collect())
             .with_problems(&[Forbidden])
     }
 
@@ -147,7 +149,7 @@ fn build_query_paths() -> Value {
 
 fn build_report_paths() -> Value {
     let mut save = Operation::new("saveReport", "Report confirmed fraud")
-        .with_scope(Scope::Report)
+        .with_scope(Scope::Submit)
         .with_body("ReportRequest")
         .with_json(201, "Saved on three nodes.", "ReportReceipt")
         .with_json(
@@ -167,7 +169,7 @@ fn build_report_paths() -> Value {
         "saveReportBatch",
         "Save many reports; none if one is invalid",
     )
-    .with_scope(Scope::Report)
+    .with_scope(Scope::Submit)
     .with_body("ReportBatchRequest")
     .with_json(
         200,
@@ -189,7 +191,7 @@ fn build_report_paths() -> Value {
         .with_json(200, "One page.", "ReportPage")
         .with_problems(&[InvalidRequest, NotReady]);
     let get = Operation::new("getReport", "Read a report")
-        .with_scope(Scope::Report)
+        .with_scope(Scope::Read)
         .with_json(200, "A live or expired report.", "ReportRecord")
         .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);
     let retract = Operation::new("retractReport", "Retract a report permanently")

@@ -75,10 +75,12 @@ impl<B: NodeBackend> Authorizer<B> {
         };
         match (self.backend.find_caller(credential, freshness).await, scope) {
             (Ok(Some(caller)), Some(scope)) if !caller.scopes.permits(scope) => {
+                let scopes = scope.get_parent().into_iter().chain([scope]);
+                let names: Vec<_> = scopes.map(Scope::as_str).collect();
                 let detail = format!(
                     "the token {} lacks the scope {}",
                     caller.name,
-                    scope.as_str()
+                    names.join(" or ")
                 );
                 Err(Rejection::new(ProblemCode::Forbidden, detail))
             }

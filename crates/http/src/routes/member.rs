@@ -47,7 +47,7 @@ impl<B: MemberBackend> MemberRouter<B> {
         }
         match (request.method(), path, id_segment) {
             (&Method::POST, "/v1/reports", _) => {
-                authorize(Access::Write(Scope::Report)).await?;
+                authorize(Access::Write(Scope::Submit)).await?;
                 self.reports.save_report(request.into_body()).await
             }
             (&Method::GET, "/v1/reports", _) => {
@@ -55,12 +55,12 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.reports.export_reports(caller, request.uri()).await
             }
             (&Method::POST, "/v1/reports/batch", _) => {
-                authorize(Access::Write(Scope::Report)).await?;
+                authorize(Access::Write(Scope::Submit)).await?;
                 self.reports.save_batch(request.into_body()).await
             }
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
-                authorize(Access::Read(Scope::Report)).await?;
+                authorize(Access::Read(Scope::Read)).await?;
                 self.reports.get_report(&decode_report_id(segment)?).await
             }
             (&Method::DELETE, _, Some(segment)) => {
@@ -75,7 +75,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/normalizations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/report-searches", _) => {
-                let caller = authorize(Access::Read(Scope::Report)).await?;
+                let caller = authorize(Access::Read(Scope::Read)).await?;
                 self.reports
                     .search_reports(caller, request.into_body())
                     .await

@@ -3,8 +3,8 @@
 use hyper::StatusCode;
 use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{
-    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, ScopeSet, TokenError,
-    TokenList, TokenRequest, TokenSecret, parse_token_name,
+    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenError, TokenList,
+    TokenRequest, TokenSecret, parse_token_name,
 };
 
 use super::AUDIT_TARGET;
@@ -19,23 +19,17 @@ pub(super) async fn create_token(
     body: RequestBody,
 ) -> Result<Response, Rejection> {
     let request: TokenRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
-    let name = parse_token_name(&request.name)?;
+    let holder = Caller::new(&request.name, &request.scopes)?;
     if request.name == RECOVERY_TOKEN_NAME {
         return Err(TokenError::AlreadyUsed.into());
-    }
-    if request.scopes.is_empty() {
-        return Err(FieldError::new("scopes", "expected at least one scope").into());
     }
     let token = request.token.unwrap_or_else(TokenSecret::generate);
     if !TokenSecret::is_well_formed(token.as_str().as_bytes()) {
         let cause = "expected `nh_` and 48 random lower-case hexadecimal digits";
         return Err(FieldError::new("token", cause).into());
     }
-    let scopes = ScopeSet::new(&request.scopes);
-    backend
-        .create_token(Caller { name, scopes }, &token)
-        .await??;
-    let scopes = scopes.to_vec();
+    backend.create_token(holder, &token).await??;
+    let (name, scopes) = (holder.name, holder.scopes.to_vec());
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token created");
     let mut response = create_json_response(&CreatedToken {
         name: request.name,

@@ -23,7 +23,8 @@ enum Action {
     Create {
         /// A name that no token has had before, such as payments-2027.
         name: String,
-        /// query, report or admin. Repeat it, or separate scopes with commas.
+        /// query; read (reports); submit (reports); report (read, submit and retract); or admin.
+        /// Repeat it, or separate scopes with commas.
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_scope)]
         scope: Vec<Scope>,
     },
@@ -37,7 +38,7 @@ fn parse_scope(text: &str) -> anyhow::Result<Scope> {
     Scope::ALL
         .into_iter()
         .find(|scope| scope.as_str() == text)
-        .context("expected query, report or admin")
+        .context("expected query, read, submit, report or admin")
 }
 
 pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {

@@ -140,9 +140,11 @@ fn a_search_pages_through_the_members_own_reports_without_aggregators() {
 fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
     let cluster = TestCluster::start();
     let config = &cluster.file.members[0].api_token;
-    let [payments, analysts, operator] = [
+    let [payments, analysts, auditors, feed, operator] = [
         "payments --scope query",
         "analysts --scope report",
+        "auditors --scope read",
+        "feed --scope submit",
         "operator --scope admin",
     ]
     .map(|arguments| run_command(&cluster, config, &format!("token create {arguments}")));
@@ -158,24 +160,24 @@ fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
     let report = build_report("case-1", &["d-1"]).to_string();
     let search = r#"{"identifier": {"type": "device", "value": "d-1"}}"#;
     for (method, path, body, expected) in [
-        ("GET", "/v1/status", "", [200, 200]),
-        ("POST", "/v1/verdicts", &query, [200, 403]),
-        ("POST", "/v1/reports", &report, [403, 201]),
-        ("POST", "/v1/reports/batch", "{}", [403, 422]),
-        ("POST", "/v1/report-searches", search, [403, 200]),
-        ("GET", "/v1/reports/case-1", "", [403, 200]),
-        ("DELETE", "/v1/reports/case-1", "", [403, 200]),
-        ("GET", "/v1/reports", "", [403; 2]),
-        ("POST", "/v1/report-purges", "{}", [403; 2]),
-        ("POST", "/v1/compactions", "{}", [403; 2]),
-        ("GET", "/v1/tokens", "", [403; 2]),
-        ("POST", "/v1/tokens", "{}", [403; 2]),
-        ("DELETE", "/v1/tokens/config", "", [403; 2]),
-        ("PUT", "/v1/manifest", "{}", [403; 2]),
-        ("PUT", "/v1/injection", "{}", [403; 2]),
+        ("GET", "/v1/status", "", [200; 4]),
+        ("POST", "/v1/verdicts", &query, [200, 403, 403, 403]),
+        ("POST", "/v1/reports", &report, [403, 201, 403, 200]),
+        ("POST", "/v1/reports/batch", "{}", [403, 422, 403, 422]),
+        ("POST", "/v1/report-searches", search, [403, 200, 200, 403]),
+        ("GET", "/v1/reports/case-1", "", [403, 200, 200, 403]),
+        ("DELETE", "/v1/reports/case-1", "", [403, 200, 403, 403]),
+        ("GET", "/v1/reports", "", [403; 4]),
+        ("POST", "/v1/report-purges", "{}", [403; 4]),
+        ("POST", "/v1/compactions", "{}", [403; 4]),
+        ("GET", "/v1/tokens", "", [403; 4]),
+        ("POST", "/v1/tokens", "{}", [403; 4]),
+        ("DELETE", "/v1/tokens/config", "", [403; 4]),
+        ("PUT", "/v1/manifest", "{}", [403; 4]),
+        ("PUT", "/v1/injection", "{}", [403; 4]),
     ] {
-        let statuses =
-            [&payments, &analysts].map(|token| get_status("m00-1", token, method, path, body));
+        let statuses = [&payments, &analysts, &auditors, &feed]
+            .map(|token| get_status("m00-1", token, method, path, body));
         assert_eq!(statuses, expected, "{method} {path}");
     }
     assert_eq!(get_status("m01-0", &operator, "GET", "/v1/status", ""), 401);

@@ -1,43 +1,44 @@
 //! A node's copy of the token table, which stays readable while its storage is closed or stale.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use nilhaven_api::TokenFreshness;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::table::{SecretHash, TokenRecord, TokenTable};
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
-use crate::network::messages::Request;
 use crate::node::Node;
 use crate::replica::Replica;
 
-/// How often a node without a lease fetches its peers' tables.
-const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-/// The same until its table is first confirmed, during which it refuses queries.
-const STARTUP_EXCHANGE_INTERVAL: Duration = Duration::from_millis(50);
-const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds the heartbeat rounds that requests with unknown tokens can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The response to `Request::ApiTokens`.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct KnownTokens {
-    table: TokenTable,
+pub(super) struct KnownTokens {
+    pub table: TokenTable,
     /// `None` until the node has read its disk or has a confirmation. Never `Current`, which
     /// depends on the lease.
-    freshness: Option<TokenFreshness>,
+    pub freshness: Option<TokenFreshness>,
 }
 
-/// Any thread may read it without a lock. Only the store's thread writes it.
+/// Any thread may read it without a lock.
 #[derive(Default)]
 pub(crate) struct TokenCache {
     known: ArcSwap<KnownTokens>,
+    /// Serializes the updates of `known`.
+    update_lock: Mutex<()>,
+    /// Notified when the table has changed.
+    pub(super) changes: Notify,
+    /// Whether the peers have had the time to correct the table from this node's disk.
+    pub(super) has_asked_peers: AtomicBool,
     /// When the last successful refresh started. It is locked during a refresh.
     refreshed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -47,8 +48,16 @@ impl TokenCache {
         &self,
         hash: &SecretHash,
     ) -> (Option<TokenRecord>, Option<TokenFreshness>) {
+        // The flag is read first, so that `known` includes the tables that were merged before it was set.
+        let has_asked_peers = self.has_asked_peers.load(Ordering::Acquire);
         let known = self.known.load();
-        (known.table.find_record(hash), known.freshness)
+        let freshness = (known.freshness)
+            .filter(|&freshness| has_asked_peers || freshness > TokenFreshness::Local);
+        (known.table.find_record(hash), freshness)
+    }
+
+    pub(super) fn get_table(&self) -> TokenTable {
+        self.known.load().table.clone()
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
@@ -63,7 +72,7 @@ impl TokenCache {
         });
     }
 
-    fn merge_table(&self, other: &TokenTable, freshness: Option<TokenFreshness>) {
+    pub(super) fn merge_table(&self, other: &TokenTable, freshness: Option<TokenFreshness>) {
         self.update_table(other, freshness, |table| table.merge_table(other));
     }
 
@@ -73,12 +82,17 @@ impl TokenCache {
         freshness: Option<TokenFreshness>,
         update: impl FnOnce(&mut TokenTable),
     ) {
+        let _guard = self.update_lock.lock();
         let known = self.known.load_full();
         if known.table != *source || known.freshness < freshness {
             let mut table = known.table.clone();
             update(&mut table);
             let freshness = known.freshness.max(freshness);
+            let is_changed = table != known.table;
             self.known.store(Arc::new(KnownTokens { table, freshness }));
+            if is_changed {
+                self.changes.notify_one();
+            }
         }
     }
 }
@@ -117,42 +131,12 @@ pub(crate) async fn follow_stored_tokens(node: &Node, replica: &Replica) {
     }
 }
 
-/// While the node has no lease, merges its peers' tables, so that it learns of revocations without
-/// a leader. One confirmed peer confirms the result, and so do the disks of a majority.
-pub(crate) async fn exchange_tokens(node: &Node) {
-    let cache = &node.api_tokens;
-    let confirmed = Some(TokenFreshness::Confirmed);
-    loop {
-        if !node.has_lease() {
-            let mut disk_count = usize::from(cache.known.load().freshness.is_some());
-            let peers = node.links.list_connected_peers().into_iter();
-            let mut calls: FuturesUnordered<_> = peers
-                .map(|peer| {
-                    node.links
-                        .call::<KnownTokens>(peer, Request::ApiTokens, EXCHANGE_TIMEOUT)
-                })
-                .collect();
-            let mut has_confirmed_peer = false;
-            while let Some(response) = calls.next().await {
-                let KnownTokens { table, freshness } = response.unwrap_or_default();
-                cache.merge_table(&table, None);
-                disk_count += usize::from(freshness.is_some());
-                has_confirmed_peer |= freshness == confirmed;
-            }
-            if has_confirmed_peer || disk_count > node.group.len() / 2 {
-                cache.merge_table(&cache.known.load_full().table, confirmed);
-            }
-        }
-        tokio::time::sleep(if cache.is_confirmed() {
-            EXCHANGE_INTERVAL
-        } else {
-            STARTUP_EXCHANGE_INTERVAL
-        })
-        .await;
-    }
-}
-
-/// Returns the response to `Request::ApiTokens`.
+/// Returns the response to `Request::ApiTokens`. It has no freshness below `Confirmed`, because a
+/// peer of release 0.3.0 would count this disk towards a majority that confirms its own table.
 pub(crate) fn get_known_tokens(node: &Node) -> impl Serialize {
-    node.api_tokens.known.load_full()
+    let mut known = KnownTokens::clone(&node.api_tokens.known.load());
+    known
+        .freshness
+        .take_if(|freshness| *freshness < TokenFreshness::Confirmed);
+    known
 }

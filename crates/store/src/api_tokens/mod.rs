@@ -1,8 +1,10 @@
 //! The bearer tokens of a member's HTTP API: replicated like reports, and checked from memory.
 
 pub(crate) mod cache;
+pub(crate) mod exchange;
 pub(crate) mod table;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use nilhaven_api::{
@@ -10,10 +12,13 @@ use nilhaven_api::{
 };
 
 use self::cache::refresh_tokens;
-use self::table::{TokenChange, TokenRecord, hash_credential};
+use self::exchange::{reconcile_tokens, wait_for_revocation};
+use self::table::{TokenChange, TokenRecord, TokenTable, hash_credential};
 use crate::error::{StoreError, Unavailability};
+use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
 use crate::store::Store;
+use crate::writer::commit_ungated_operation;
 
 /// How long a request with an unknown token waits to learn whether another node just created it.
 const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,12 +53,8 @@ impl Store {
             _ => return Err(Unavailability::Recovering),
         };
         if let Some(timeout) = refresh_timeout {
-            let task_node = node.clone();
-            let refresh = self
-                .inner
-                .runtime
-                .spawn(async move { refresh_tokens(&task_node, timeout).await });
-            refresh.await.map_err(|_| Unavailability::Stopped)??;
+            self.run_on_store_thread(|node| async move { refresh_tokens(&node, timeout).await })
+                .await?;
             (record, _) = node.api_tokens.find_record(&hash);
         }
         Ok(record
@@ -77,7 +78,7 @@ impl Store {
             .await
     }
 
-    /// Revokes a token permanently, with the durability of a save.
+    /// Revokes a token permanently, with the durability of a save. It waits for no other member.
     pub async fn revoke_api_token(
         &self,
         name: TokenName,
@@ -87,8 +88,33 @@ impl Store {
 
     /// Returns the tokens by name. The result reflects every change acknowledged before the call.
     pub async fn list_api_tokens(&self) -> Result<Vec<TokenInfo>, StoreError> {
-        self.read_records(|state| Ok(state.api_tokens.load().list_tokens()))
-            .await
+        Ok(self
+            .restore_api_tokens(TokenTable::default())
+            .await?
+            .list_tokens())
+    }
+
+    /// Adds the tokens and revocations of `restored`, with the durability of a save, and returns the
+    /// member's table. A revoked token stays revoked, and a name keeps its secret.
+    pub async fn restore_api_tokens(&self, restored: TokenTable) -> Result<TokenTable, StoreError> {
+        let task = |node: Arc<Node>| async move { reconcile_tokens(&node, &restored).await };
+        Ok(self.run_on_store_thread(task).await?)
+    }
+
+    /// Returns every token and revocation that this node knows of, without asking another node.
+    pub fn get_known_api_tokens(&self) -> TokenTable {
+        self.inner.node.api_tokens.get_table()
+    }
+
+    /// Adds an earlier result of [`Self::get_known_api_tokens`]. Its revocations apply at once and
+    /// are replicated later; so are its tokens if the replicated table has never been changed.
+    pub fn add_known_api_tokens(&self, table: &TokenTable) {
+        self.inner.node.api_tokens.merge_table(table, None);
+    }
+
+    /// Returns once [`Self::get_known_api_tokens`] has changed since the previous call returned.
+    pub async fn wait_for_api_token_change(&self) {
+        self.inner.node.api_tokens.changes.notified().await;
     }
 
     async fn change_api_token(
@@ -96,13 +122,21 @@ impl Store {
         name: TokenName,
         change: TokenChange,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
-        let Outcome::ChangeApiToken(result) = self
-            .write_operation(Operation::ChangeApiToken(change))
-            .await?
-        else {
-            return Err(Unavailability::InvalidMessage.into());
-        };
         let is_revoked = matches!(change, TokenChange::Revoke(_));
+        let task = |node: Arc<Node>| async move {
+            reconcile_tokens(&node, &TokenTable::default()).await?;
+            let operation = Operation::ChangeApiToken(change);
+            let Outcome::ChangeApiToken(result) =
+                commit_ungated_operation(&node, operation).await?
+            else {
+                return Err(Unavailability::InvalidMessage);
+            };
+            if is_revoked && result.is_ok() {
+                wait_for_revocation(&node, name).await;
+            }
+            Ok(result)
+        };
+        let result = self.run_on_store_thread(task).await?;
         Ok(result.map(|scopes| {
             TokenRecord {
                 holder: Caller { name, scopes },

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use nilhaven_api::limits::MAX_TOKENS;
 use nilhaven_api::{
-    CONFIG_TOKEN_NAME, Caller, Credential, Scope, ScopeSet, TokenError, TokenInfo, TokenName,
+    CONFIG_TOKEN_NAME, Caller, Credential, FieldError, HashedToken, Scope, ScopeSet, TokenError,
+    TokenInfo, TokenName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +47,9 @@ pub(crate) enum TokenChange {
     Revoke(TokenName),
 }
 
+/// A member's API tokens, revoked ones included.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TokenTable(BTreeMap<SecretHash, TokenRecord>);
+pub struct TokenTable(BTreeMap<SecretHash, TokenRecord>);
 
 impl Default for TokenTable {
     fn default() -> Self {
@@ -66,6 +68,47 @@ impl Default for TokenTable {
 }
 
 impl TokenTable {
+    /// Creates the table of `tokens`. Fails if one has an invalid name or no scope.
+    pub fn from_hashed_tokens(tokens: &[HashedToken]) -> Result<Self, FieldError> {
+        if tokens.len() > MAX_TOKENS {
+            let cause = format!("expected at most {MAX_TOKENS} tokens, got {}", tokens.len());
+            return Err(FieldError::new("tokens", cause));
+        }
+        let mut table = Self::default();
+        for token in tokens {
+            let record = TokenRecord {
+                holder: Caller::new(&token.name, &token.scopes)?,
+                is_revoked: token.revoked,
+            };
+            table.merge_record(token.hash, record);
+        }
+        Ok(table)
+    }
+
+    /// Returns the tokens in the order of their hashes.
+    pub fn to_hashed_tokens(&self) -> Vec<HashedToken> {
+        let convert_record = |(&hash, &record)| {
+            let TokenInfo {
+                name,
+                scopes,
+                revoked,
+            } = TokenInfo::from(record);
+            HashedToken {
+                name,
+                scopes,
+                revoked,
+                hash,
+            }
+        };
+        self.0.iter().map(convert_record).collect()
+    }
+
+    pub(super) fn is_revoked(&self, name: TokenName) -> bool {
+        let has_name = |record: &&TokenRecord| record.holder.name == name;
+        let mut records = self.0.values().filter(has_name).peekable();
+        records.peek().is_some() && records.all(|record| record.is_revoked)
+    }
+
     pub(super) fn find_record(&self, hash: &SecretHash) -> Option<TokenRecord> {
         self.0.get(hash).copied()
     }
@@ -129,16 +172,62 @@ impl TokenTable {
 
     /// Adds the tokens and the revocations of `other`.
     pub(super) fn merge_table(&mut self, other: &Self) {
-        for (hash, record) in &other.0 {
-            self.0.entry(*hash).or_insert(*record).is_revoked |= record.is_revoked;
+        for (&hash, &record) in &other.0 {
+            self.merge_record(hash, record);
         }
     }
 
+    /// Revokes the tokens that `other` has revoked, even the last with the scope `admin`.
+    pub(super) fn adopt_revocations(&mut self, other: &Self) {
+        for (hash, record) in &mut self.0 {
+            record.is_revoked |= other
+                .find_record(hash)
+                .is_some_and(|other| other.is_revoked);
+        }
+    }
+
+    fn merge_record(&mut self, hash: SecretHash, record: TokenRecord) {
+        self.0.entry(hash).or_insert(record).is_revoked |= record.is_revoked;
+    }
+
+    /// Applies the tokens and revocations of `source` that this table lacks and accepts, and returns
+    /// those changes. The changes of one inner vector must be committed together.
+    ///
+    /// Active tokens come first: they keep a name that a revoked token also has, and they let the
+    /// previous last `admin` token be revoked.
+    pub(super) fn apply_table(&mut self, source: &Self) -> Vec<Vec<TokenChange>> {
+        let (revoked, active): (Vec<_>, Vec<_>) =
+            source.0.iter().partition(|(_, record)| record.is_revoked);
+        let mut groups = Vec::new();
+        for (&hash, record) in active.into_iter().chain(revoked) {
+            let stored = self.find_record(&hash);
+            let name = stored.unwrap_or(*record).holder.name;
+            let creation = stored
+                .is_none()
+                .then_some(TokenChange::Create(record.holder, hash));
+            let revocation = (record.is_revoked && stored.is_none_or(|stored| !stored.is_revoked))
+                .then_some(TokenChange::Revoke(name));
+            let changes: Vec<_> = creation.into_iter().chain(revocation).collect();
+            if !changes.is_empty()
+                && changes
+                    .iter()
+                    .all(|&change| self.apply_change(change).is_ok())
+            {
+                groups.push(changes);
+            }
+        }
+        groups
+    }
+
     /// Removes the active tokens that `current` lacks. They are from a history that the group has
-    /// abandoned, and could otherwise be neither listed nor revoked.
+    /// abandoned, which may have revoked them later.
+    ///
+    /// A `current` without any change is that of a group on empty disks, which inherits the tokens.
     pub(super) fn remove_abandoned_tokens(&mut self, current: &Self) {
-        self.0
-            .retain(|hash, record| record.is_revoked || current.0.contains_key(hash));
+        if *current != Self::default() {
+            self.0
+                .retain(|hash, record| record.is_revoked || current.0.contains_key(hash));
+        }
     }
 }
 
@@ -200,6 +289,50 @@ mod tests {
         let mut merged = table.clone();
         merged.merge_table(&TokenTable::default());
         assert_eq!(merged.list_tokens(), table.list_tokens());
+    }
+
+    fn build_table(changes: &[TokenChange]) -> TokenTable {
+        let mut table = TokenTable::default();
+        for &change in changes {
+            table.apply_change(change).unwrap();
+        }
+        table
+    }
+
+    #[test]
+    fn applying_a_table_revives_no_token_and_revokes_no_namesake() {
+        let source = build_table(&[
+            create_token("operator", Scope::Admin, "1"),
+            create_token("leaked", Scope::Admin, "2"),
+            create_token("renewed", Scope::Query, "3"),
+            create_token("revoked-later", Scope::Query, "4"),
+            revoke_token("config"),
+            revoke_token("leaked"),
+            revoke_token("renewed"),
+        ]);
+        let initial = build_table(&[
+            create_token("renewed", Scope::Query, "5"),
+            create_token("revoked-later", Scope::Query, "4"),
+            revoke_token("revoked-later"),
+        ]);
+        let (mut table, mut replica) = (initial.clone(), initial);
+        for change in table.apply_table(&source).concat() {
+            replica.apply_change(change).unwrap();
+        }
+        let tokens = replica.list_tokens();
+        let states: Vec<_> = tokens
+            .iter()
+            .map(|token| (&*token.name, token.revoked))
+            .collect();
+        let expected = [
+            ("config", true),
+            ("leaked", true),
+            ("operator", false),
+            ("renewed", false),
+            ("revoked-later", true),
+        ];
+        assert_eq!(states, expected);
+        assert!(table == replica && table.apply_table(&source).is_empty());
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! API tokens on nodes that are stale, waiting for their group, or started from an old disk.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use futures::FutureExt;
 use nilhaven_api::TokenFreshness::{Confirmed, Current, Local};
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
@@ -41,6 +44,17 @@ async fn create_token(group: &Group, name: &str) -> TokenSecret {
     secret
 }
 
+/// Revokes the token `name`, retrying as a client would.
+async fn revoke_token(group: &Group, name: &str) {
+    let store = group.get_store(0);
+    for _ in 0..20 {
+        if let Ok(result) = store.revoke_api_token(name.parse().unwrap()).await {
+            return assert!(result.unwrap().revoked);
+        }
+    }
+    panic!("20 attempts to revoke {name} failed");
+}
+
 #[tokio::test]
 async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
     let group = Group::start(3).await;
@@ -75,20 +89,17 @@ async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
 }
 
 #[tokio::test]
-async fn an_old_or_empty_disk_revives_no_token() {
+async fn two_old_or_empty_disks_revive_no_token() {
     let mut group = Group::start(3).await;
     let old_secret = create_token(&group, "old").await;
-    group.kill_node(2);
-    group.save_disk(2);
-    group.start_all().await;
+    for node in [1, 2] {
+        group.kill_node(node);
+        group.save_disk(node);
+        group.start_all().await;
+    }
     let new_secret = create_token(&group, "new").await;
     for name in ["config", "old"] {
-        group
-            .get_store(0)
-            .revoke_api_token(name.parse().unwrap())
-            .await
-            .unwrap()
-            .unwrap();
+        revoke_token(&group, name).await;
     }
     let tokens = group.get_store(1).list_api_tokens().await.unwrap();
     let states: Vec<_> = tokens
@@ -98,25 +109,99 @@ async fn an_old_or_empty_disk_revives_no_token() {
     assert_eq!(states, [("config", true), ("new", false), ("old", true)]);
 
     let revoked = [Credential::Config, to_credential(&old_secret)];
+    let check_revoked = |store: &Store| revoked.map(|token| check_token(store, token, Confirmed));
     for replace_disk in [Group::restore_disk, Group::erase_disk] {
         group.kill_all();
-        replace_disk(&group, 2);
-        group.start_node(2);
-        let is_loaded = || check_token(group.get_store(2), Credential::Config, Local).is_some();
-        wait_until("the node has read its disk", is_loaded).await;
-        let check_revoked =
-            |store: &Store| revoked.map(|token| check_token(store, token, Confirmed));
-        assert_eq!(check_revoked(group.get_store(2)), [None; 2]);
+        for node in [1, 2] {
+            replace_disk(&group, node);
+            group.start_node(node);
+        }
+        for node in [1, 2] {
+            let store = group.get_store(node);
+            wait_until("the group waits for node 0", || {
+                store.get_recovery_wait().is_some()
+            })
+            .await;
+            assert_eq!(check_revoked(store), [None; 2]);
+        }
 
-        // Without node 0 the group has no leader.
-        group.start_node(1);
-        let store = group.get_store(2);
-        wait_until("the new token works", || {
-            assert!(!check_revoked(store).contains(&Some(true)));
-            check_token(store, to_credential(&new_secret), Confirmed) == Some(true)
+        group.start_node(0);
+        wait_until("the new token works on every node", || {
+            group.list_running().all(|(_, store)| {
+                assert!(!check_revoked(store).contains(&Some(true)));
+                check_token(store, to_credential(&new_secret), Confirmed) == Some(true)
+            })
         })
         .await;
-        assert_eq!(check_revoked(store), [Some(false); 2]);
-        assert!(!store.is_ready());
+        assert_eq!(check_revoked(group.get_store(2)), [Some(false); 2]);
+        group.wait_until_ready().await;
+    }
+}
+
+#[tokio::test]
+async fn one_running_node_confirms_tokens_without_a_leader() {
+    let mut group = Group::start(3).await;
+    let secret = create_token(&group, "operator").await;
+    revoke_token(&group, "config").await;
+    for node in [0, 1] {
+        group.kill_node(node);
+    }
+    group.erase_disk(1);
+    let started_at = Instant::now();
+    group.start_node(1);
+    let store = group.get_store(1);
+    wait_until("the named token works", || {
+        // After 2 s without its peers, a node uses its own table for diagnosis.
+        let is_valid = check_token(store, Credential::Config, Local) == Some(true);
+        assert!(!is_valid || started_at.elapsed() > Duration::from_secs(2));
+        check_token(store, to_credential(&secret), Confirmed) == Some(true)
+    })
+    .await;
+    assert!(!store.is_ready());
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_revocation_confirms_no_other_node() {
+    let mut group = Group::start(5).await;
+    create_token(&group, "operator").await;
+    group.set_partition(4, true, true);
+    revoke_token(&group, "config").await;
+    for node in 0..4 {
+        group.kill_node(node);
+    }
+    group.erase_disk(3);
+    group.start_node(3);
+    group.set_partition(4, false, false);
+    let store = group.get_store(3);
+    wait_until("nodes 3 and 4 wait for the others", || {
+        store.get_recovery_wait().is_some() && store.get_status().connected_peers == [4]
+    })
+    .await;
+    // Several exchanges of tables follow the connection.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_ne!(
+        check_token(store, Credential::Config, Confirmed),
+        Some(true)
+    );
+}
+
+#[tokio::test]
+async fn a_revocation_beside_reports_does_not_wait_for_publication() {
+    let group = Group::start(3).await;
+    create_token(&group, "operator").await;
+    for (_, store) in group.list_running() {
+        store.set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
+    }
+    let store = group.get_store(0);
+    // More saves than batches in flight, so that the write queue merges the later calls.
+    let saves = (0..200).map(|number| store.save_reports(create_reports(number..number + 1)));
+    let revocation = store.revoke_api_token("config".parse().unwrap());
+    tokio::select! {
+        biased;
+        _ = futures::future::select_all(saves.map(Box::pin)) => panic!("a save ended first"),
+        result = revocation => assert!(result.unwrap().unwrap().revoked),
+    }
+    for (_, store) in group.list_running() {
+        assert_eq!(check_token(store, Credential::Config, Local), Some(false));
     }
 }

@@ -1,0 +1,154 @@
+//! Spreads tokens and revocations between a member's nodes, and into a replicated table that lacks them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use nilhaven_api::{TokenFreshness, TokenName};
+use tokio::time::{Instant, sleep};
+
+use super::cache::KnownTokens;
+use super::table::TokenTable;
+use crate::error::Unavailability;
+use crate::lease::read_current_state;
+use crate::network::messages::Request;
+use crate::node::Node;
+use crate::raft_types::Operation;
+use crate::recovery::rules::get_required_copy_count;
+use crate::replica::Replica;
+use crate::writer::commit_operations;
+
+/// How often a node without a lease fetches its peers' tables.
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same until its table is first confirmed, during which it refuses queries.
+const STARTUP_EXCHANGE_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while a committed revocation is being applied.
+const REVOCATION_EXCHANGE_INTERVAL: Duration = Duration::from_millis(10);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a starting node waits for missing peers before it uses its own table for diagnosis.
+const MISSING_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Tokens whose changes share a log entry. That is at most 200 KB.
+const MAX_TOKENS_PER_ENTRY: usize = 1000;
+
+/// Merges the tables of the connected peers into the cache, and returns their responses.
+async fn fetch_peer_tables(node: &Node) -> Vec<KnownTokens> {
+    let peers = node.links.list_connected_peers().into_iter();
+    peers
+        .map(|peer| {
+            node.links
+                .call::<KnownTokens>(peer, Request::ApiTokens, EXCHANGE_TIMEOUT)
+        })
+        .collect::<FuturesUnordered<_>>()
+        .filter_map(async |response| response.ok())
+        .inspect(|known| node.api_tokens.merge_table(&known.table, None))
+        .collect()
+        .await
+}
+
+/// Without a lease, merges the peers' tables, so that the node learns of revocations without a
+/// leader. With one, commits what the replicated table lacks.
+pub(crate) async fn exchange_tokens(node: &Node) {
+    let (cache, started_at) = (&node.api_tokens, Instant::now());
+    // Any set of this many nodes includes one that holds each acknowledged revocation. Only confirmed
+    // nodes count: any other may have started from an old or empty disk.
+    let quorum_size = node.group.len() + 1 - get_required_copy_count(node.group.len());
+    loop {
+        match node.lease.read_state(|state| state.api_tokens.load_full()) {
+            Ok(stored)
+                if TokenTable::clone(&stored)
+                    .apply_table(&cache.get_table())
+                    .is_empty() => {}
+            Ok(_) => {
+                if let Err(cause) = reconcile_tokens(node, &TokenTable::default()).await {
+                    tracing::debug!(%cause, "cannot replicate the API tokens that this node knows");
+                }
+            }
+            Err(_) => {
+                let responses = fetch_peer_tables(node).await;
+                let confirmed = Some(TokenFreshness::Confirmed);
+                let is_confirmed = |known: &&KnownTokens| known.freshness == confirmed;
+                if responses.iter().filter(is_confirmed).count() >= quorum_size {
+                    cache.merge_table(&TokenTable::default(), confirmed);
+                }
+                if responses.len() + 1 == node.group.len()
+                    || started_at.elapsed() > MISSING_PEER_TIMEOUT
+                {
+                    cache.has_asked_peers.store(true, Ordering::Release);
+                }
+            }
+        }
+        sleep(if cache.is_confirmed() {
+            EXCHANGE_INTERVAL
+        } else {
+            STARTUP_EXCHANGE_INTERVAL
+        })
+        .await;
+    }
+}
+
+/// Commits the tokens and revocations of the cache and of `restored` that the replicated table
+/// lacks. Returns the resulting table, which includes every change acknowledged before the call.
+pub(super) async fn reconcile_tokens(
+    node: &Node,
+    restored: &TokenTable,
+) -> Result<TokenTable, Unavailability> {
+    let deadline = Instant::now() + node.get_request_timeout();
+    let attempt =
+        |replica: Arc<Replica>| async move { read_current_state(node, &replica, true).await };
+    let stored = node
+        .retry_until(deadline, attempt)
+        .await?
+        .api_tokens
+        .load_full();
+    let plan_changes = || {
+        let (mut source, mut table) = (node.api_tokens.get_table(), TokenTable::clone(&stored));
+        source.merge_table(restored);
+        let groups = table.apply_table(&source);
+        table.adopt_revocations(&source);
+        (table, groups)
+    };
+    let (table, groups) = plan_changes();
+    if groups.is_empty() {
+        return Ok(table);
+    }
+    // The first change ends the inheritance of tokens, so it must include those of every peer.
+    fetch_peer_tables(node).await;
+    let (table, groups) = plan_changes();
+    for chunk in groups.chunks(MAX_TOKENS_PER_ENTRY) {
+        let operations = chunk
+            .iter()
+            .flatten()
+            .copied()
+            .map(Operation::ChangeApiToken);
+        let deadline = Instant::now() + node.get_request_timeout();
+        commit_operations(node, Arc::new(operations.collect()), deadline).await?;
+    }
+    let token_count = groups.len();
+    tracing::info!(
+        token_count,
+        "replicated the API tokens and revocations that the store lacked"
+    );
+    node.api_tokens.merge_table(&table, None);
+    Ok(table)
+}
+
+/// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it,
+/// or for the request timeout. A follower that has only logged it would not apply it without a leader.
+pub(super) async fn wait_for_revocation(node: &Node, name: TokenName) {
+    let deadline = Instant::now() + node.get_request_timeout();
+    while Instant::now() < deadline {
+        let responses = fetch_peer_tables(node).await;
+        let peer_count = responses
+            .iter()
+            .filter(|known| known.table.is_revoked(name))
+            .count();
+        if node.api_tokens.get_table().is_revoked(name)
+            && peer_count + 1 >= get_required_copy_count(node.group.len())
+        {
+            return;
+        }
+        sleep(REVOCATION_EXCHANGE_INTERVAL).await;
+    }
+}
