@@ -4,11 +4,17 @@ use crate::sizing::{Layout, Sizing};
 use crate::timing::Micros;
 
 /// Both follow from the owner's capacity alone, until its changes overflow the delta. Each
-/// *doubling* then doubles both, for four times the rate of changes, and lasts a rotation period.
+/// *doubling* then doubles both, for four times the rate of changes.
+///
+/// The doubling count falls only at the end of a *window*, which is one rotation at the current
+/// speed. So every window costs the same bytes, and a burst costs a few windows whatever its
+/// size. A steady rate keeps one count, which reveals that rate only within a factor of four.
 #[derive(Default)]
 pub(super) struct ChangeBudget {
     doubling_count: u32,
-    shrink_at: Micros,
+    window_ends_at: Micros,
+    /// The most changes that a delta of the current window had.
+    peak_change_count: usize,
 }
 
 impl ChangeBudget {
@@ -20,22 +26,96 @@ impl ChangeBudget {
         sizing: &Sizing,
         now: Micros,
     ) -> usize {
-        if now >= self.shrink_at {
-            self.doubling_count = self.doubling_count.saturating_sub(1);
-            self.shrink_at = now + sizing.rotation_period;
+        self.peak_change_count = self.peak_change_count.max(change_count);
+        let is_overflow = change_count > layout.delta_capacity << self.doubling_count;
+        if is_overflow || now >= self.window_ends_at {
+            self.doubling_count = if is_overflow {
+                let factor = change_count.div_ceil(layout.delta_capacity);
+                factor.next_power_of_two().ilog2()
+            } else {
+                self.compute_sufficient_count(layout)
+            };
+            self.window_ends_at = now + (sizing.rotation_period >> self.doubling_count);
+            self.peak_change_count = change_count;
         }
-        while change_count > layout.delta_capacity << self.doubling_count {
-            self.doubling_count += 1;
-        }
-        let capacity = layout.delta_capacity << self.doubling_count;
-        if change_count > capacity / 4 {
-            self.shrink_at = now + sizing.rotation_period;
-        }
-        capacity.min(sizing.max_delta_capacity)
+        (layout.delta_capacity << self.doubling_count).min(sizing.max_delta_capacity)
+    }
+
+    /// Returns the lowest doubling count that has room for the rate of the window that has ended.
+    fn compute_sufficient_count(&self, layout: Layout) -> u32 {
+        // A short window can miss a low rate, which would then overflow at intervals that reveal it.
+        let min_count = u32::from(self.doubling_count > 1);
+        let has_room = |&count: &u32| {
+            let expected_peak = self.peak_change_count << (self.doubling_count - count);
+            expected_peak <= layout.delta_capacity << count
+        };
+        ((min_count..self.doubling_count).find(has_room)).unwrap_or(self.doubling_count)
     }
 
     /// Returns the time between two shards of the rotation.
     pub fn get_rotation_interval(&self, layout: Layout, sizing: &Sizing) -> Micros {
         ((sizing.rotation_period >> self.doubling_count) / Micros::from(layout.shard_count)).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::SECOND;
+
+    const HOUR_S: usize = 3_600;
+
+    /// Returns the entries that an owner of `token_count` tokens sends in each second, shards included.
+    fn simulate_owner(token_count: u64, count_changes: impl Fn(usize) -> f64) -> Vec<usize> {
+        let sizing = Sizing::default();
+        let layout = sizing.compute_layout(token_count);
+        let mut budget = ChangeBudget::default();
+        let mut shards = vec![0.0; layout.shard_count.into()];
+        let (mut next_shard, mut rotated_at) = (0, 0);
+        let simulate_second = |second| {
+            let now = second as Micros * SECOND;
+            let share = count_changes(second) / f64::from(layout.shard_count);
+            shards.iter_mut().for_each(|count| *count += share);
+            let change_count = shards.iter().sum::<f64>() as usize;
+            let capacity = budget.fit_changes(change_count, layout, &sizing, now);
+            let interval = budget.get_rotation_interval(layout, &sizing);
+            if now >= rotated_at + interval {
+                shards[next_shard] = 0.0;
+                (next_shard, rotated_at) = ((next_shard + 1) % shards.len(), now);
+            }
+            capacity + layout.shard_capacity * SECOND as usize / interval as usize
+        };
+        (0..12 * HOUR_S).map(simulate_second).collect()
+    }
+
+    #[test]
+    fn burst_costs_at_most_five_hours_of_idle_traffic_and_ends_within_an_hour() {
+        for token_count in [65_536, 500_000, 20_000_000] {
+            for burst_s in [1, 60] {
+                let entries = simulate_owner(token_count, |second| {
+                    f64::from((100..100 + burst_s).contains(&second)) * 140_000.0 / burst_s as f64
+                });
+                let idle = entries[0];
+                let extra: usize = entries.iter().map(|count| count - idle).sum();
+                assert!(extra <= 5 * HOUR_S * idle, "{token_count}: {extra}");
+                assert!(
+                    entries[HOUR_S / 2..]
+                        .iter()
+                        .all(|&count| count <= 2 * idle + 1)
+                );
+                assert!(entries[HOUR_S..].iter().all(|&count| count == idle));
+            }
+        }
+    }
+
+    #[test]
+    fn steady_rate_gives_constant_traffic() {
+        for token_count in [65_536, 20_000_000] {
+            for rate in [0.1, 0.4, 1.0, 3.0, 10.0, 40.0, 300.0, 1_000.0] {
+                let entries = simulate_owner(token_count, |_| rate);
+                let settled = &entries[4 * HOUR_S..];
+                assert!(settled.iter().all(|&count| count == settled[0]), "{rate}/s");
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Coverage, latency and traffic without failures.
 
 use nilhaven_manifest::NamedHolders;
-use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, Micros, SECOND};
 use nilhaven_publishing::{HolderCounts, Uncovered};
 use nilhaven_standby::HolderKind;
 use rand::RngExt;
@@ -64,6 +64,30 @@ fn traffic_is_independent_of_writes_within_the_change_budget() {
         record_traffic(5) != idle_traffic,
         "5 writes/s overflow the delta"
     );
+}
+
+/// Runs the cluster for `duration`, and returns the length of the longest frame in that time.
+fn measure_longest_frame(cluster: &mut Cluster, duration: Micros) -> usize {
+    cluster.traffic.clear();
+    cluster.run_for(duration);
+    cluster.traffic.iter().map(|frame| frame.2).max().unwrap()
+}
+
+#[test]
+fn traffic_is_back_to_idle_one_rotation_after_a_burst_of_reports_or_expiries() {
+    let mut cluster = Cluster::start(1);
+    let idle_bytes = measure_longest_frame(&mut cluster, SIZING.rotation_period);
+    for level in [3, 0] {
+        (0..250).for_each(|index| cluster.write_level(index, level, false));
+        assert!(measure_longest_frame(&mut cluster, SIZING.rotation_period) > idle_bytes + 1_000);
+        cluster.shard_build_count = 0;
+        let frame_bytes = measure_longest_frame(&mut cluster, SIZING.rotation_period);
+        assert!(frame_bytes < idle_bytes + 10, "{frame_bytes} bytes");
+        assert!(cluster.shard_build_count <= 5);
+    }
+    cluster.run_for(SECOND);
+    assert!(cluster.is_acknowledged());
+    assert_eq!(cluster.gap_count, 0);
 }
 
 #[test]
