@@ -20,6 +20,8 @@ mod store;
 pub mod testing;
 pub mod timing;
 mod topology;
+mod witness;
+mod witness_reader;
 
 pub use aggregator::StandbyAggregator;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
@@ -33,3 +35,4 @@ pub use store::{
     BUCKET_COUNT, Changes, LeaderTerm, LogPosition, ShardLabel, StoreReply, StoreRequest,
 };
 pub use topology::{RELAY_COMMITTEE, Topology};
+pub use witness::Witness;

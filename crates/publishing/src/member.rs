@@ -23,12 +23,15 @@ use crate::sizing::Sizing;
 use crate::store::{LeaderTerm, LogPosition, StoreReply, StoreRequest};
 use crate::timing::{INVENTORY_INTERVAL, Micros, URGENT_INVENTORY_DELAY};
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
+use crate::witness::{Witness, WitnessKey};
+use crate::witness_reader::WitnessReader;
 
 /// What the holder and the publisher share.
 pub(crate) struct Context {
     pub member: MemberId,
     pub topology: Arc<Topology>,
     pub authenticator: Arc<dyn Authenticator>,
+    pub witness_key: WitnessKey,
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
@@ -66,7 +69,10 @@ pub struct StandbyMember {
     context: Context,
     holder: Holder,
     publisher: Option<Publisher>,
-    session_nonce: u64,
+    /// Starts at random in each process, because a restored store repeats terms.
+    session_count: u32,
+    witness: Witness,
+    witness_reader: WitnessReader,
     aggregators: BTreeSet<NodeId>,
     next_inventory_at: Micros,
 }
@@ -86,6 +92,7 @@ impl StandbyMember {
             relays: Relays::new((member.0 % u16::from(topology.aggregator_count)) as u8),
             topology,
             authenticator,
+            witness_key: WitnessKey::new(&secret_key),
             sizing,
             rng: StdRng::from_seed(seed),
             outbox: Outbox::default(),
@@ -93,7 +100,9 @@ impl StandbyMember {
         };
         Self {
             holder: Holder::new(secret_key, &context),
-            session_nonce: context.rng.random::<u32>().into(),
+            session_count: context.rng.random::<u32>() >> 16,
+            witness: Witness::default(),
+            witness_reader: WitnessReader::default(),
             context,
             publisher: None,
             aggregators: BTreeSet::new(),
@@ -115,12 +124,38 @@ impl StandbyMember {
     pub fn set_leader_term(&mut self, term: Option<LeaderTerm>, now: Micros) {
         if term != self.get_leader_term() {
             self.context.store_requests.clear();
-            self.session_nonce += 1;
-            let nonce = self.session_nonce;
-            self.publisher =
-                term.map(|term| Publisher::new(Session { term, nonce }, &mut self.context));
+            self.session_count += 1;
+            self.publisher = term.map(|term| {
+                let session = Session::new(term, self.session_count, self.witness);
+                Publisher::new(session, self.witness, &mut self.context)
+            });
             self.update_publisher(now, |_, _| {});
         }
+    }
+
+    /// Sets the newest entry that survives the store's bad disks, for the next minimum. It is from
+    /// the current leader, or else the result of a read during its term. Set it before the term.
+    pub fn set_witness(&mut self, witness: Witness) {
+        self.witness = witness;
+        if let Some(publisher) = &mut self.publisher {
+            publisher.set_witness(witness);
+        }
+    }
+
+    /// Returns whether the session has no stamps left. The driver then ends the term, and sets it again.
+    pub fn is_session_exhausted(&self) -> bool {
+        (self.publisher.as_ref()).is_some_and(|publisher| publisher.gate.is_exhausted())
+    }
+
+    /// Asks the relays for the witness of this member's highest minimum.
+    pub fn start_witness_read(&mut self, now: Micros) {
+        self.witness_reader.start_read(&mut self.context, now);
+    }
+
+    /// Returns the result of [`Self::start_witness_read`] once. It is the default if the member has
+    /// never stored a minimum.
+    pub fn poll_witness(&mut self, now: Micros) -> Option<Witness> {
+        self.witness_reader.poll_witness(&self.context, now)
     }
 
     /// Returns the argument of the last [`Self::set_leader_term`].
@@ -138,6 +173,9 @@ impl StandbyMember {
     /// Handles a new connection to the aggregator node `peer`.
     pub fn handle_connect(&mut self, peer: NodeId) {
         self.aggregators.insert(peer);
+        if let Some(relay) = get_relay_index(peer) {
+            self.witness_reader.handle_connect(relay, &mut self.context);
+        }
         let inventory = MemberMessage::Inventory(self.holder.create_inventory());
         self.context.outbox.push_message(peer, &inventory);
     }
@@ -147,6 +185,7 @@ impl StandbyMember {
         self.aggregators.remove(&peer);
         if let Some(relay) = get_relay_index(peer) {
             self.context.relays.handle_disconnect(relay);
+            self.witness_reader.handle_disconnect(relay);
         }
     }
 
@@ -164,6 +203,7 @@ impl StandbyMember {
         match decode_value(frame)? {
             RelayMessage::Status(status) => {
                 self.context.relays.handle_status(relay, &status, now);
+                self.witness_reader.handle_status(relay, &status);
                 for offer in status.offers {
                     (self.holder).handle_offer(relay, offer, &mut self.context, now);
                 }
@@ -173,6 +213,7 @@ impl StandbyMember {
                 self.update_publisher(now, |publisher, context| {
                     publisher.handle_superseded(&signed, context)
                 });
+                self.witness_reader.handle_minimum(relay, signed);
             }
             RelayMessage::Payload {
                 receipt_node,
@@ -263,6 +304,7 @@ impl StandbyMember {
     pub fn handle_timeout(&mut self, now: Micros) {
         if now >= self.next_inventory_at {
             self.next_inventory_at = now + INVENTORY_INTERVAL;
+            self.witness_reader.send_checks(&mut self.context);
             let frame = encode_value(&MemberMessage::Inventory(self.holder.create_inventory()));
             for &aggregator in &self.aggregators {
                 self.context.outbox.push_frame(aggregator, frame.clone());

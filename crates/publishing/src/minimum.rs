@@ -20,11 +20,11 @@ pub trait Authenticator: Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub term: LeaderTerm,
-    /// Starts at random in each process, because a restored store repeats terms, and then counts.
+    /// Orders the sessions of one term. [`crate::witness`] gives its bits.
     pub nonce: u64,
 }
 
-/// Orders an owner's versions and minimums. Unlike a log position, it does not count writes.
+/// Orders an owner's versions and minimums. Unlike a log position, it does not show writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub session: Session,

@@ -69,8 +69,8 @@ pub enum StoreRequest {
     /// Remove all labels, because the member does not publish. There is no reply.
     ClearLabels,
     /// A relay has a minimum that supersedes this publisher's. If a quorum confirms that this node
-    /// still leads, the store was restored to an earlier term: commit an epoch above the given
-    /// term's, which starts a new leader term.
+    /// still leads, and the store has the relays' [`crate::Witness`], only a later term is lost:
+    /// commit an epoch above the given term's, which starts a new leader term.
     AdvanceEpoch(LeaderTerm),
 }
 

@@ -10,7 +10,7 @@ use nilhaven_standby::{LevelChange, select_shard};
 
 use crate::{
     Authenticator, BUCKET_COUNT, Changes, LeaderTerm, LogPosition, PayloadId, ShardLabel,
-    StoreReply, StoreRequest,
+    StoreReply, StoreRequest, Witness,
 };
 
 /// Signs as a member with an unkeyed hash, which detects corruption but not forgery.
@@ -53,6 +53,11 @@ impl MemoryStore {
     /// Returns the current leader's term.
     pub fn get_term(&self) -> LeaderTerm {
         self.position.term
+    }
+
+    /// Returns the newest entry, which counts as being on every disk.
+    pub fn get_witness(&self) -> Witness {
+        self.position.into()
     }
 
     /// Commits a write, and returns its position.

@@ -1,7 +1,8 @@
 //! Stores minimums at the relays, and decides when a write may be acknowledged.
 //!
 //! Invariant: when a write is released, a majority has synced a minimum that allows no version
-//! without the write, and no later minimum allows such a version either.
+//! without the write, and no later minimum allows such a version either. The minimum's
+//! [`Witness`] is at or after the write, unless it is a withdrawal of the last [`WITNESS_LAG`].
 
 use std::collections::VecDeque;
 
@@ -11,7 +12,12 @@ use crate::member::Context;
 use crate::message::MemberMessage;
 use crate::minimum::{Minimum, Session, SignedMinimum, Stamp};
 use crate::store::LogPosition;
-use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT};
+use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT, SECOND};
+use crate::witness::{MAX_MINIMUM_COUNT, Witness};
+
+/// For this long after it sent a withdrawal, an owner releases writes ahead of their witness. An
+/// import then waits for no disk of a relay.
+const WITNESS_LAG: Micros = SECOND;
 
 /// A version that holders of both kinds have.
 #[derive(Clone, Copy)]
@@ -26,6 +32,7 @@ struct Request {
     deadline: Micros,
     stamp: Stamp,
     version: Option<ConfirmedVersion>,
+    witness_index: u64,
     /// A bitmap of the relays that have replied.
     relays: u32,
 }
@@ -34,13 +41,22 @@ struct LatestMinimum {
     signed: SignedMinimum,
     /// `None` for a withdrawal.
     version: Option<ConfirmedVersion>,
+    witness_index: u64,
     /// `None` once a majority has stored it.
     retry_at: Option<Micros>,
 }
 
 #[derive(Default)]
 pub(crate) struct WriteGate {
-    next_sequence: u64,
+    minimum_count: u64,
+    /// The witness of the next minimum.
+    witness: Witness,
+    /// Writes up to this index wait for no further witness.
+    witnessed_index: u64,
+    /// The index of the newest write.
+    write_index: u64,
+    /// When the newest stored withdrawal was sent. `None` if a later minimum names a version.
+    withdrawal_sent_at: Option<Micros>,
     latest: Option<LatestMinimum>,
     requests: VecDeque<Request>,
     /// The writes that the latest minimum excludes, each with the time at which to withdraw for it.
@@ -53,8 +69,25 @@ pub(crate) struct WriteGate {
 }
 
 impl WriteGate {
+    pub(super) fn new(witness: Witness) -> Self {
+        Self {
+            witness,
+            ..Self::default()
+        }
+    }
+
     pub fn is_released(&self, position: LogPosition) -> bool {
-        position <= self.released
+        position <= self.released && position.index <= self.witnessed_index
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.minimum_count > MAX_MINIMUM_COUNT / 2
+    }
+
+    pub(super) fn raise_witness(&mut self, witness: Witness, session: Session) {
+        if witness.index > self.witness.index && session.can_record(witness) {
+            self.witness = witness;
+        }
     }
 
     pub(super) fn get_stored_sequence(&self) -> Option<u64> {
@@ -62,6 +95,7 @@ impl WriteGate {
     }
 
     pub(super) fn add_write(&mut self, position: LogPosition, withdraw_at: Micros) {
+        self.write_index = self.write_index.max(position.index);
         self.unpublished_writes.push((position, withdraw_at));
     }
 
@@ -83,11 +117,11 @@ impl WriteGate {
         session: Session,
         context: &Context,
     ) {
-        let sequence = self.next_sequence;
-        self.next_sequence += 1;
+        self.minimum_count += 1;
+        self.withdrawal_sent_at.take_if(|_| version.is_some());
         let minimum = Minimum {
             owner: context.member,
-            stamp: Stamp { session, sequence },
+            stamp: (context.witness_key).create_stamp(session, self.minimum_count, self.witness),
             version_sequence: version.map(|version| version.sequence),
             min_responders: context.topology.min_responders,
             cohort_size: context.topology.cohort_size,
@@ -95,6 +129,7 @@ impl WriteGate {
         self.latest = Some(LatestMinimum {
             signed: minimum.sign_with(&*context.authenticator, &context.topology),
             version,
+            witness_index: self.witness.index,
             retry_at: Some(0),
         });
     }
@@ -112,7 +147,10 @@ impl WriteGate {
         }
         if latest.signed.minimum.stamp == request.stamp {
             latest.retry_at = None;
+            let sent_at = request.deadline - QUORUM_TIMEOUT;
+            self.withdrawal_sent_at = latest.version.is_none().then_some(sent_at);
         }
+        self.witnessed_index = self.witnessed_index.max(request.witness_index);
         if let Some(version) = request.version {
             self.released = self.released.max(version.position);
             self.stored_sequence = self.stored_sequence.max(Some(version.sequence));
@@ -122,7 +160,12 @@ impl WriteGate {
     pub(super) fn advance_state(&mut self, session: Session, context: &mut Context, now: Micros) {
         let version = self.latest.as_ref().and_then(|latest| latest.version);
         let published = version.map_or(self.released, |version| version.position);
-        (self.unpublished_writes).retain(|&(position, _)| position > published);
+        let signed_index = (self.latest.as_ref()).map_or(0, |latest| latest.witness_index);
+        let unsigned_indexes = signed_index + 1..=self.witness.index;
+        self.unpublished_writes.retain(|&(position, _)| {
+            position > published
+                || (version.is_some() && unsigned_indexes.contains(&position.index))
+        });
         let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at;
         if self.unpublished_writes.iter().any(is_overdue) || !context.has_holders() {
             self.is_resuming = false;
@@ -130,17 +173,26 @@ impl WriteGate {
                 self.sign_minimum(None, session, context);
             }
         }
-        let Some(latest) = &self.latest else {
-            return;
-        };
-        match latest.retry_at {
-            Some(retry_at) if now >= retry_at => self.send_minimum(context, now),
-            None if latest.version.is_none() && !self.is_resuming => {
-                let positions = self.unpublished_writes.drain(..).map(|write| write.0);
-                self.released = positions.fold(self.released, Ord::max);
-            }
-            _ => {}
+        if (self.withdrawal_sent_at).is_some_and(|sent_at| now < sent_at + WITNESS_LAG) {
+            self.witnessed_index = self.witnessed_index.max(self.write_index);
         }
+        let is_withdrawn = self.withdrawal_sent_at.is_some();
+        if is_withdrawn && !self.is_resuming {
+            let positions = self.unpublished_writes.drain(..).map(|write| write.0);
+            self.released = positions.fold(self.released, Ord::max);
+        }
+        // A withdrawn owner has no periodic minimum that would carry the witness of its writes.
+        let is_witness_due = signed_index < self.write_index.min(self.witness.index);
+        if is_withdrawn && is_witness_due && self.get_retry_time().is_none() {
+            self.sign_minimum(None, session, context);
+        }
+        if self.get_retry_time().is_some_and(|time| now >= time) {
+            self.send_minimum(context, now);
+        }
+    }
+
+    fn get_retry_time(&self) -> Option<Micros> {
+        self.latest.as_ref()?.retry_at
     }
 
     fn send_minimum(&mut self, context: &mut Context, now: Micros) {
@@ -155,6 +207,7 @@ impl WriteGate {
             deadline: now + QUORUM_TIMEOUT,
             stamp: latest.signed.minimum.stamp,
             version: latest.version,
+            witness_index: latest.witness_index,
             relays: 0,
         });
         let signed = latest.signed.clone();
@@ -163,6 +216,6 @@ impl WriteGate {
 
     pub(super) fn list_deadlines(&self) -> impl Iterator<Item = Micros> {
         let withdrawals = self.unpublished_writes.iter().map(|write| write.1);
-        withdrawals.chain(self.latest.as_ref().and_then(|latest| latest.retry_at))
+        withdrawals.chain(self.get_retry_time())
     }
 }

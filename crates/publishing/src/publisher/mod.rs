@@ -22,6 +22,7 @@ use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
 use crate::timing::{
     IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, VERSION_RECEIPT_TIMEOUT, WITHDRAWAL_TIMEOUT,
 };
+use crate::witness::Witness;
 use budget::ChangeBudget;
 pub use build::{BuiltShard, ShardBuild};
 use delivery::Delivery;
@@ -75,9 +76,9 @@ fn create_sealers(context: &mut Context) -> Parts<Arc<Sealer>> {
 }
 
 impl Publisher {
-    pub fn new(session: Session, context: &mut Context) -> Self {
+    pub fn new(session: Session, witness: Witness, context: &mut Context) -> Self {
         Self {
-            gate: WriteGate::default(),
+            gate: WriteGate::new(witness),
             session,
             is_advancing_epoch: false,
             sealers: create_sealers(context),
@@ -98,6 +99,10 @@ impl Publisher {
 
     pub fn get_term(&self) -> LeaderTerm {
         self.session.term
+    }
+
+    pub fn set_witness(&mut self, witness: Witness) {
+        self.gate.raise_witness(witness, self.session);
     }
 
     pub fn get_next_timeout(&self) -> Micros {
@@ -125,6 +130,7 @@ impl Publisher {
     }
 
     pub fn handle_write(&mut self, position: LogPosition, is_import: bool, now: Micros) {
+        self.set_witness(position.into());
         if is_import {
             self.import_ends_at = Some(now + IMPORT_IDLE_TIMEOUT);
             self.sent_versions.clear();

@@ -72,12 +72,13 @@ enum Input {
     Topology,
     LeaderTerm(Option<LeaderTerm>),
     Write(LogPosition, bool),
+    WitnessRead,
 }
 
 pub struct Write {
     token: Token,
     level: u8,
-    position: LogPosition,
+    pub position: LogPosition,
     pub started_at: Micros,
     pub acknowledged_at: Option<Micros>,
 }
@@ -245,6 +246,21 @@ impl Cluster {
         (self.writes.iter()).all(|write| write.acknowledged_at.is_some())
     }
 
+    /// Reads the owner's witness on its `node`, or returns `None` after `timeout`.
+    pub fn read_witness(&mut self, node: u8, timeout: Micros) -> Option<Witness> {
+        let (node, deadline) = (list_nodes(OWNER)[usize::from(node)], self.now + timeout);
+        self.schedule_input(self.now, node, Input::WitnessRead);
+        while self.now < deadline {
+            self.run_for(MILLISECOND);
+            if let Some(Process::Member(state, _)) = self.processes.get_mut(&node)
+                && let Some(witness) = state.poll_witness(self.now)
+            {
+                return Some(witness);
+            }
+        }
+        None
+    }
+
     pub fn get_coverage(&self) -> Coverage {
         self.get_member(list_nodes(OWNER)[0]).get_coverage(self.now)
     }
@@ -344,6 +360,12 @@ impl Cluster {
         input: Input,
     ) {
         let now = self.now;
+        if state
+            .get_leader_term()
+            .is_none_or(|term| term == self.store.get_term())
+        {
+            state.set_witness(self.store.get_witness());
+        }
         match input {
             Input::Timeout => state.handle_timeout(now),
             Input::Connect(peer) => state.handle_connect(peer),
@@ -351,6 +373,7 @@ impl Cluster {
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
             Input::Topology => state.set_topology(self.topology.clone(), now),
             Input::LeaderTerm(term) => state.set_leader_term(term, now),
+            Input::WitnessRead => state.start_witness_read(now),
             Input::Write(position, is_import) => state.handle_write(position, is_import, now),
             Input::Store(term, reply) if state.get_leader_term() == Some(term) => {
                 state.handle_store_reply(reply, now);

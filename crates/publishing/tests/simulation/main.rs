@@ -4,3 +4,4 @@ mod cluster;
 mod faults;
 mod random_faults;
 mod steady_state;
+mod witness;

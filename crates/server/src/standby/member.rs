@@ -155,7 +155,9 @@ impl Driver {
     }
 
     fn update_leader_term(&mut self) {
-        let term = self.store_tasks.get_leader_term();
+        let leadership = self.store_tasks.get_leadership();
+        let (term, witness) = (leadership.filter(|_| !self.state.is_session_exhausted())).unzip();
+        self.state.set_witness(witness.unwrap_or_default());
         if term != self.state.get_leader_term() {
             self.store_tasks.cancel_requests();
             self.state.set_leader_term(term, read_monotonic());

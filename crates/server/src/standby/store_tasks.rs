@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context as _;
 use nilhaven_publishing::{
     BuiltShard, Changes, LeaderTerm, LogPosition, PayloadId, ShardBuild, StoreReply, StoreRequest,
+    Witness,
 };
 use nilhaven_standby::LevelChange;
 use nilhaven_store::{ShardScan, Store, StoreError};
@@ -46,8 +47,10 @@ impl StoreTasks {
         }
     }
 
-    pub fn get_leader_term(&self) -> Option<LeaderTerm> {
-        Some(convert_position(self.store.get_leader_position()?).term)
+    /// Returns the term in which this node may publish, and the witness for its next minimum.
+    pub fn get_leadership(&self) -> Option<(LeaderTerm, Witness)> {
+        let position = convert_position(self.store.get_leader_position()?);
+        Some((position.term, position.into()))
     }
 
     pub fn cancel_requests(&mut self) {

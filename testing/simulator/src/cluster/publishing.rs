@@ -264,6 +264,9 @@ impl Cluster {
             }
             state.set_leader_term(Some(store.get_term()), now);
         }
+        if state.get_leader_term() == Some(store.get_term()) {
+            state.set_witness(store.get_witness());
+        }
         for (_, index) in
             pending_writes.extract_if(.., |write| state.get_write_outcome(write.0) == Some(true))
         {

@@ -1,0 +1,115 @@
+//! Reads the member's own highest minimum from the relays, for the witness in its stamp.
+//!
+//! A relay answers the check of the lowest session with the minimum, or with nothing if it has none.
+//! So a check precedes every inventory until a minimum has arrived, and a status without one shows
+//! that the relay has none. The quorum is that of the aggregators' own reads.
+
+use std::collections::BTreeMap;
+
+use crate::coverage::Uncovered;
+use crate::member::Context;
+use crate::message::{MemberMessage, Status};
+use crate::minimum::{Session, SignedMinimum};
+use crate::store::LeaderTerm;
+use crate::timing::{Micros, SECOND};
+use crate::topology::get_relay_id;
+use crate::witness::Witness;
+
+/// After this long, a read also counts the minimums of relays that have not recovered.
+const RELAY_RECOVERY_TIMEOUT: Micros = 3 * SECOND;
+
+/// What one connection has shown.
+#[derive(Default)]
+struct RelayState {
+    /// Whether the relay has the result of a read. `None` before its first status.
+    is_recovered: Option<bool>,
+    minimum: Option<SignedMinimum>,
+    /// Whether `minimum` arrived before the current read started.
+    is_outdated: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct WitnessReader {
+    relays: BTreeMap<u8, RelayState>,
+    /// `None` while no read is running.
+    started_at: Option<Micros>,
+}
+
+impl WitnessReader {
+    pub fn start_read(&mut self, context: &mut Context, now: Micros) {
+        self.started_at = Some(now);
+        for state in self.relays.values_mut() {
+            state.is_outdated = state.minimum.is_some();
+        }
+        for &relay in self.relays.keys() {
+            self.send_check(relay, context);
+        }
+    }
+
+    pub fn handle_connect(&mut self, relay: u8, context: &mut Context) {
+        self.relays.insert(relay, RelayState::default());
+        self.send_check(relay, context);
+    }
+
+    pub fn handle_disconnect(&mut self, relay: u8) {
+        self.relays.remove(&relay);
+    }
+
+    /// Call this before each round of inventories.
+    pub fn send_checks(&self, context: &mut Context) {
+        for (&relay, state) in &self.relays {
+            if self.started_at.is_some() || state.minimum.is_none() {
+                self.send_check(relay, context);
+            }
+        }
+    }
+
+    fn send_check(&self, relay: u8, context: &mut Context) {
+        let check = MemberMessage::CheckSession(Session {
+            term: LeaderTerm::default(),
+            nonce: 0,
+        });
+        context.outbox.push_message(get_relay_id(relay), &check);
+    }
+
+    pub fn handle_status(&mut self, relay: u8, status: &Status) {
+        if let Some(state) = self.relays.get_mut(&relay) {
+            state.is_recovered = Some(status.coverage != Err(Uncovered::AggregatorsUnavailable));
+        }
+    }
+
+    pub fn handle_minimum(&mut self, relay: u8, signed: SignedMinimum) {
+        if let Some(state) = self.relays.get_mut(&relay) {
+            (state.minimum, state.is_outdated) = (Some(signed), false);
+        }
+    }
+
+    /// Ends the read if a quorum has replied.
+    pub fn poll_witness(&mut self, context: &Context, now: Micros) -> Option<Witness> {
+        // Relays that restarted together recover only once all are up, which must not stop the member.
+        let is_overdue = now >= self.started_at? + RELAY_RECOVERY_TIMEOUT;
+        let replies = (self.relays.values())
+            .filter(|state| state.is_recovered.is_some() && !state.is_outdated);
+        let reliable_replies = replies.clone().filter(|state| {
+            state.is_recovered == Some(true) || (is_overdue && state.minimum.is_some())
+        });
+        let (topology, majority) = (&context.topology, context.topology.majority as usize);
+        if reliable_replies.count() < majority && replies.count() < topology.aggregator_count.into()
+        {
+            return None;
+        }
+        self.started_at = None;
+        let minimums = (self.relays.values())
+            .filter_map(|state| state.minimum.as_ref())
+            .filter(|signed| signed.minimum.owner == context.member);
+        // The signer's certificate may have expired, or be under a CA that an old manifest lacks.
+        let is_trusted = |signed: &&SignedMinimum| {
+            let session = signed.minimum.stamp.session;
+            let copies = (minimums.clone()).filter(|other| other.minimum.stamp.session == session);
+            signed.is_authentic(&*context.authenticator, topology) || copies.count() >= majority
+        };
+        let stamps = (minimums.clone().filter(is_trusted)).map(|signed| signed.minimum.stamp);
+        let witness = (stamps.max()).map(|stamp| context.witness_key.read_witness(stamp));
+        Some(witness.unwrap_or_default())
+    }
+}

@@ -1,0 +1,73 @@
+//! The relays show a restarted owner which writes its store must have.
+
+use nilhaven_publishing::Witness;
+use nilhaven_publishing::timing::{MILLISECOND, SECOND};
+use nilhaven_standby::HolderKind;
+
+use crate::cluster::*;
+
+/// Returns the index of a write that was acknowledged just before the owner's nodes restarted.
+fn write_and_restart_owner(cluster: &mut Cluster) -> u64 {
+    cluster.write_level(0, 1, false);
+    cluster.run_until(3 * SECOND, Cluster::is_acknowledged);
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.writes.last().unwrap().position.index
+}
+
+#[test]
+fn witness_includes_the_last_write_of_a_covered_and_of_a_withdrawn_owner() {
+    let mut cluster = Cluster::start(1);
+    let index = write_and_restart_owner(&mut cluster);
+    assert!(cluster.read_witness(1, 100 * MILLISECOND).unwrap().index >= index);
+
+    cluster.kill_nodes(&cluster.list_holder_nodes(HolderKind::Key));
+    cluster.elect_leader(0);
+    cluster.write_level(1, 1, false);
+    cluster.run_for(5 * SECOND);
+    let index = write_and_restart_owner(&mut cluster);
+    let witness = cluster.read_witness(1, 100 * MILLISECOND);
+    assert_eq!(witness.unwrap().index, index);
+}
+
+#[test]
+fn witness_follows_an_import() {
+    let mut cluster = Cluster::start(2);
+    for token_index in 0..300 {
+        cluster.write_level(token_index, 1, true);
+        cluster.run_for(10 * MILLISECOND);
+    }
+    cluster.run_for(400 * MILLISECOND);
+    let witness = cluster.read_witness(1, 100 * MILLISECOND);
+    assert_eq!(witness, Some(cluster.store.get_witness()));
+}
+
+#[test]
+fn read_waits_for_a_relay_that_has_the_minimum() {
+    let mut cluster = Cluster::start(3);
+    let index = write_and_restart_owner(&mut cluster);
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    cluster.kill_nodes(&relays);
+    assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
+
+    cluster.disks.retain(|relay, _| relays[3..].contains(relay));
+    cluster.restart_nodes(&relays[..3]);
+    assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
+
+    // No majority can recover without the last relay, but the empty ones copy the minimum.
+    cluster.restart_nodes(&relays[3..4]);
+    assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
+}
+
+#[test]
+fn owner_that_never_published_reads_no_witness() {
+    let mut cluster = Cluster::start(4);
+    cluster.disks.clear();
+    cluster.restart_nodes(&list_all_nodes());
+    let expected = Some(Witness::default());
+    assert_eq!(cluster.read_witness(0, 100 * MILLISECOND), expected);
+
+    cluster.run_for(3 * SECOND);
+    cluster.kill_nodes(&[get_relay(0), get_relay(1)]);
+    cluster.restart_nodes(&list_nodes(OWNER));
+    assert_eq!(cluster.read_witness(0, 100 * MILLISECOND), expected);
+}
