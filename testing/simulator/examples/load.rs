@@ -1,64 +1,64 @@
-//! Runs traffic over several random topologies, and prints its latency and losses.
+//! Runs named loads on several seeds each, and prints one line for each load.
 
 use clap::Parser;
 use itertools::Itertools as _;
 use nilhaven_protocol::time::{MILLISECOND, Micros};
-use nilhaven_simulator::{Cores, Failure, Load, LoadResult, Violation, run_load};
+use nilhaven_simulator::{Failure, Load, LoadResult, Summary, list_named_loads, run_seeds};
+use rayon::prelude::*;
 
-/// Simulates open-loop traffic with the scorers of workloads/peak.toml.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates open-loop traffic. Options without a default change every selected load.
 #[derive(Parser)]
 struct Arguments {
-    /// The number of seeds, each with its own topology.
+    /// Run only the loads whose names start with one of these.
+    prefixes: Vec<String>,
+    /// The number of seeds of each load.
     #[arg(long, default_value_t = 8)]
     count: u64,
-    /// The number of threads.
-    #[arg(long, default_value_t = 4)]
-    threads: usize,
-    /// The number of members.
-    #[arg(long, default_value_t = 40)]
-    members: u16,
-    /// Members that are down throughout.
-    #[arg(long, default_value_t = 2)]
-    members_down: usize,
-    /// Members that reply 300 ms late.
+    /// The first seed.
     #[arg(long, default_value_t = 0)]
-    members_slow: u16,
-    /// The cores that all nodes share.
-    #[arg(long, default_value_t = 28)]
-    cores: usize,
-    /// The fraction of each core's time that other tenants take.
-    #[arg(long, default_value_t = 0.0)]
-    stolen: f64,
-    /// The mean time for which they take it.
-    #[arg(long, default_value_t = 4)]
-    stolen_ms: Micros,
-    /// The rate at which each node can send.
-    #[arg(long, default_value_t = 10_000)]
-    mbit_s: u64,
-    /// The traffic before the measured interval.
-    #[arg(long, default_value_t = 1_000)]
-    warm_up_ms: Micros,
+    first_seed: u64,
+    /// The number of threads.
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+    /// How many queries each simulated query stands for. 1 is the most faithful, and the slowest.
+    #[arg(long, default_value_t = 16.0)]
+    scale: f64,
     /// Print the messages of this many lost queries of each seed.
     #[arg(long, default_value_t = 0)]
     trace: usize,
-    /// Aggregators that are down throughout.
-    #[arg(long, default_value_t = 0)]
-    aggregators_down: usize,
-    /// Queries per second.
-    #[arg(long, default_value_t = 2_000.0)]
-    rate: f64,
-    /// The measured interval.
-    #[arg(long, default_value_t = 1_000)]
-    duration_ms: Micros,
-    /// The range of round trips.
-    #[arg(long, num_args = 2, default_values_t = [10, 40])]
-    rtt_ms: Vec<Micros>,
-    /// The most extra delay of a frame.
-    #[arg(long, default_value_t = 2)]
-    jitter_ms: Micros,
+    /// Print each seed's verdict fraction in every 200 ms.
+    #[arg(long)]
+    timeline: bool,
     /// The `[tuning]` table, in TOML.
     #[arg(long, default_value = "")]
     tuning: String,
+    /// Run each load at each of these rates, in queries per second.
+    #[arg(long, value_delimiter = ',')]
+    rates: Vec<f64>,
+    /// The measured interval.
+    #[arg(long)]
+    duration_ms: Option<Micros>,
+    /// The number of members.
+    #[arg(long)]
+    members: Option<u16>,
+    /// Members that are down throughout.
+    #[arg(long)]
+    members_down: Option<usize>,
+    /// Members that reply 300 ms late.
+    #[arg(long)]
+    members_slow: Option<u16>,
+    /// Aggregators that are down throughout.
+    #[arg(long)]
+    aggregators_down: Option<usize>,
+    /// The fraction of each core's and each interface's time that other tenants take.
+    #[arg(long)]
+    stolen: Option<f64>,
+    /// The most extra delay of a frame.
+    #[arg(long)]
+    jitter_ms: Option<Micros>,
     /// Kill this many aggregators.
     #[arg(long, group = "failure")]
     kill: Option<usize>,
@@ -77,132 +77,119 @@ struct Arguments {
     /// Stall the disks of this many aggregators.
     #[arg(long, group = "failure")]
     stall_disks: Option<usize>,
-    /// Kill one gateway each of this many members.
-    #[arg(long, group = "failure")]
-    kill_gateways: Option<usize>,
     /// Slow every link down by this much.
     #[arg(long, group = "failure")]
     delay_ms: Option<Micros>,
 }
 
-fn create_load(arguments: &Arguments) -> Result<Load, toml::de::Error> {
-    let pause = |count| Failure::PauseAggregators(count, arguments.pause_ms * MILLISECOND);
-    let delay = |delay_ms| Failure::DelayLinks(delay_ms * MILLISECOND);
+fn override_value<T>(target: &mut T, value: Option<T>) {
+    if let Some(value) = value {
+        *target = value;
+    }
+}
+
+fn apply_options(arguments: &Arguments, load: &mut Load) -> Result<(), toml::de::Error> {
+    let convert_to_micros = |milliseconds| milliseconds * MILLISECOND;
+    let pause = |count| Failure::PauseAggregators(count, convert_to_micros(arguments.pause_ms));
     let partition = |count| Failure::PartitionAggregators(count, arguments.from_members);
-    let mut load = Load {
-        member_count: arguments.members,
-        absent_member_count: arguments.members_down,
-        absent_aggregator_count: arguments.aggregators_down,
-        rate: arguments.rate,
-        slow_member_count: arguments.members_slow,
-        warm_up_time: arguments.warm_up_ms * MILLISECOND,
-        traces_losses: arguments.trace > 0,
-        cores: Cores {
-            count: arguments.cores,
-            stolen_fraction: arguments.stolen,
-            mean_stolen_time: arguments.stolen_ms * MILLISECOND,
-        },
-        duration: arguments.duration_ms * MILLISECOND,
-        tuning: toml::from_str(&arguments.tuning)?,
-        failure: (arguments.kill.map(Failure::KillAggregators))
-            .or(arguments.pause.map(pause))
-            .or(arguments.kill_gateways.map(Failure::KillGateways))
-            .or(arguments.delay_ms.map(delay))
-            .or(arguments.partition.map(partition))
-            .or(arguments.stall_disks.map(Failure::StallDisks))
-            .unwrap_or(Failure::None),
-        ..Load::default()
-    };
-    load.delays.round_trips = [0, 1].map(|index| arguments.rtt_ms[index] * MILLISECOND);
-    load.delays.jitter = arguments.jitter_ms * MILLISECOND;
-    load.delays.bandwidth_mbit_s = arguments.mbit_s;
-    Ok(load)
+    let failure = (arguments.kill.map(Failure::KillAggregators))
+        .or(arguments.pause.map(pause))
+        .or(arguments
+            .delay_ms
+            .map(convert_to_micros)
+            .map(Failure::DelayLinks))
+        .or(arguments.partition.map(partition))
+        .or(arguments.stall_disks.map(Failure::StallDisks));
+    override_value(&mut load.failure, failure);
+    override_value(
+        &mut load.measured.duration,
+        arguments.duration_ms.map(convert_to_micros),
+    );
+    override_value(&mut load.member_count, arguments.members);
+    override_value(&mut load.absent_member_count, arguments.members_down);
+    override_value(&mut load.slow_member_count, arguments.members_slow);
+    override_value(
+        &mut load.absent_aggregator_count,
+        arguments.aggregators_down,
+    );
+    override_value(&mut load.hardware.steal.fraction, arguments.stolen);
+    override_value(
+        &mut load.delays.jitter,
+        arguments.jitter_ms.map(convert_to_micros),
+    );
+    load.traces_losses = arguments.trace > 0;
+    load.tuning = toml::from_str(&arguments.tuning)?;
+    Ok(())
 }
 
 /// Prints `count` losses: the arrival in milliseconds after the failure, and each message after the arrival.
 fn print_traces(seed: u64, result: &LoadResult, count: usize) {
-    for loss in result
-        .losses
-        .iter()
-        .step_by(result.losses.len() / count.max(1) + 1)
-        .take(count)
-    {
+    let step = result.list_losses().count() / count.max(1) + 1;
+    for loss in result.list_losses().step_by(step).take(count) {
         let entries = loss.trace.iter().map(|entry| {
-            format!(
-                "{} {} {}",
-                entry.sent_at.saturating_sub(loss.started_at) / MILLISECOND,
-                entry.kind,
-                entry.aggregator
-            )
+            let age_ms = entry.sent_at.saturating_sub(loss.started_at) / MILLISECOND;
+            format!("{age_ms} {} {}", entry.kind, entry.aggregator)
         });
         let arrival_ms = (loss.started_at as i64 - result.failed_at as i64) / 1_000;
         println!(
-            "seed {seed} at {arrival_ms} {} {:?}: {}",
+            "  seed {seed} at {arrival_ms} {} {:?}: {}",
             loss.gateway,
-            loss.outcome,
+            loss.response,
             entries.format(", ")
         );
     }
 }
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments = Arguments::parse();
-    let load = create_load(&arguments)?;
-    let run_seeds = |first_seed| {
-        let seeds = (first_seed..arguments.count).step_by(arguments.threads);
-        Vec::from_iter(seeds.map(|seed| {
-            run_load(&load, seed).inspect(|result| print_traces(seed, result, arguments.trace))
-        }))
-    };
-    let results: Result<Vec<LoadResult>, Violation> = std::thread::scope(|scope| {
-        let first_seeds = 0..arguments.threads as u64;
-        let threads = Vec::from_iter(first_seeds.map(|seed| scope.spawn(move || run_seeds(seed))));
-        (threads.into_iter())
-            .flat_map(|thread| thread.join().expect("a run does not panic"))
-            .collect()
+fn print_timeline(seed: u64, result: &LoadResult) {
+    let intervals = result.split_queries(200 * MILLISECOND).map(|queries| {
+        let lost_count = queries.iter().filter(|query| query.is_lost()).count();
+        1.0 - lost_count as f64 / queries.len() as f64
     });
-    print_summary(&load, &results?);
-    Ok(())
+    println!("  seed {seed}: {:.3}", intervals.format(" "));
 }
 
-fn print_summary(load: &Load, results: &[LoadResult]) {
-    let mut verdicts = Vec::from_iter(results.iter().flat_map(|result| &result.verdicts));
-    verdicts.sort_unstable_by_key(|verdict| verdict.0);
-    let get_mean = |read: fn(&LoadResult) -> u64| {
-        results.iter().map(read).sum::<u64>() as f64 / results.len() as f64
-    };
-    let get_latency_ms = |quantile: f64| {
-        let verdict = verdicts.get((verdicts.len() as f64 * quantile) as usize);
-        verdict.map_or(f64::NAN, |verdict| verdict.0 as f64 / 1e3)
-    };
-    let lost_count = get_mean(|result| result.losses.len() as u64);
-    let query_count = lost_count + get_mean(|result| result.verdicts.len() as u64);
-    let complete_count = verdicts
-        .iter()
-        .filter(|verdict| verdict.1.counted == load.member_count)
-        .count();
-    let live_count: f64 = verdicts
-        .iter()
-        .map(|verdict| f64::from(verdict.1.live))
-        .sum();
-    let losses = results.iter().flat_map(|result| &result.losses);
-    let causes = losses.map(|loss| {
-        loss.outcome
-            .as_ref()
-            .map_or("late".to_owned(), |outcome| format!("{outcome:?}"))
-    });
-    println!(
-        "verdicts {:.5}, lost {:.2} ms of traffic, complete {:.4}, live {:.2}, p50 {:.1}, p99.9 {:.1}, \
-         cores {:.2}, kB per query {:.1}, takeovers {:.0}, losses {:?}",
-        1.0 - lost_count / query_count,
-        lost_count / load.rate * 1e3,
-        complete_count as f64 / verdicts.len() as f64,
-        live_count / verdicts.len() as f64,
-        get_latency_ms(0.5),
-        get_latency_ms(0.999),
-        get_mean(|result| result.statistics.cpu_time) / load.duration as f64,
-        get_mean(|result| result.statistics.byte_count) / query_count / 1e3,
-        get_mean(|result| result.statistics.takeover_count),
-        causes.sorted().dedup_with_count().collect_vec(),
-    );
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments = Arguments::parse();
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(arguments.threads)
+        .build_global()?;
+    let named_loads = list_named_loads(arguments.scale);
+    let mut loads = Vec::new();
+    for (name, mut load) in named_loads.clone() {
+        let prefixes = &arguments.prefixes;
+        if prefixes.is_empty() || prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            apply_options(&arguments, &mut load)?;
+            loads
+                .extend((arguments.rates.iter()).map(|&rate| (name, load.clone().with_rate(rate))));
+            loads.extend(arguments.rates.is_empty().then_some((name, load)));
+        }
+    }
+    if loads.is_empty() {
+        let names = named_loads.iter().map(|load| load.0).join(", ");
+        return Err(format!(
+            "no load matches {:?}, expected one of {names}",
+            arguments.prefixes
+        )
+        .into());
+    }
+    let seeds = arguments.first_seed..arguments.first_seed + arguments.count;
+    let all_results: Vec<_> = (loads.par_iter().with_max_len(1))
+        .map(|(_, load)| run_seeds(load, seeds.clone()))
+        .collect();
+    println!("{:20} {:>6} {}", "load", "rate", Summary::HEADER);
+    for ((name, load), results) in loads.iter().zip(all_results) {
+        let results = results.map_err(|violation| format!("{name}: {violation}"))?;
+        println!(
+            "{name:20} {:6} {}",
+            load.measured.rate,
+            Summary::new(load, &results)
+        );
+        for (seed, result) in seeds.clone().zip(&results) {
+            if arguments.timeline {
+                print_timeline(seed, result);
+            }
+            print_traces(seed, result, arguments.trace);
+        }
+    }
+    Ok(())
 }

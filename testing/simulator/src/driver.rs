@@ -1,4 +1,6 @@
 //! Drives a node in steps, as the server's driver does, and adds up the CPU time of each.
+//!
+//! No other file calls the [`Node`] trait or paces steps.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +10,8 @@ use nilhaven_protocol::message::{self, MessageError};
 use nilhaven_protocol::node::{Job, JobKind, Node};
 use nilhaven_protocol::time::{Micros, Now};
 
-use crate::{Frame, Request, costs};
+use crate::costs::Costs;
+use crate::{Frame, Request};
 
 /// The most OPRF elements that a step processes itself.
 const INLINE_ELEMENT_LIMIT: usize = 28;
@@ -39,6 +42,9 @@ pub(crate) struct StepOutput {
 
 pub(crate) struct Driver<N: Node> {
     pub node: N,
+    pub costs: Costs,
+    /// The events of past steps, for the caller to drain.
+    pub events: Vec<N::Event>,
     jobs: BTreeMap<u64, (Job<N::JobOutput>, Micros)>,
     job_count: u64,
     job_outputs: Vec<N::JobOutput>,
@@ -47,9 +53,11 @@ pub(crate) struct Driver<N: Node> {
 }
 
 impl<N: Node> Driver<N> {
-    pub fn new(node: N) -> Self {
+    pub fn new(node: N, costs: Costs) -> Self {
         Self {
             node,
+            costs,
+            events: Vec::new(),
             jobs: BTreeMap::new(),
             job_count: 0,
             job_outputs: Vec::new(),
@@ -83,7 +91,7 @@ impl<N: Node> Driver<N> {
                     node.handle_frame(frame.sender, &frame.message.encode(), now)?
                 }
                 Input::Packet(sender, bytes) => {
-                    output.cpu_time += costs::get_receive_cost(bytes.len());
+                    output.cpu_time += self.costs.get_receive_cost(sender, bytes.len());
                     node.handle_frame(sender, &bytes, now)?;
                 }
             }
@@ -93,10 +101,14 @@ impl<N: Node> Driver<N> {
         }
         self.start_jobs(now, output);
         while let Some(frame) = self.node.poll_transmit() {
-            output.cpu_time += costs::get_send_cost(frame.bytes.len());
+            output.cpu_time += self
+                .costs
+                .get_send_cost(frame.destination, frame.bytes.len());
             output.frames.push(frame);
         }
-        output.cpu_time += costs::WAKE_UP_COST;
+        self.events
+            .extend(std::iter::from_fn(|| self.node.poll_event()));
+        output.cpu_time += self.costs.get_wake_up_cost();
         self.node
             .observe_queue_time(busy_time.max(std::mem::take(&mut self.job_queue_time)));
         (output.timeout, output.wake_interval) =
@@ -109,7 +121,6 @@ impl<N: Node> Driver<N> {
         while std::mem::take(&mut has_input) {
             self.node.handle_timeout(now);
             while let Some(job) = self.node.poll_job() {
-                let cost = costs::get_job_cost(job.kind, job.item_count);
                 let element_count = job.item_count
                     * if job.kind == JobKind::Evaluate {
                         EVALUATION_WEIGHT
@@ -117,18 +128,49 @@ impl<N: Node> Driver<N> {
                         1
                     };
                 if job.is_bulk || job.kind == JobKind::Vote || element_count > inline_capacity {
+                    let cost = self.costs.get_pool_job_cost(job.kind, job.item_count);
                     self.job_count += 1;
                     self.jobs.insert(self.job_count, (job, now.monotonic));
-                    output
-                        .jobs
-                        .push((self.job_count, costs::WAKE_UP_COST + cost));
+                    output.jobs.push((self.job_count, cost));
                     continue;
                 }
                 inline_capacity -= element_count;
-                output.cpu_time += cost;
+                output.cpu_time += self.costs.get_inline_job_cost(job.kind, job.item_count);
                 self.node.handle_job_output((job.run)(now.monotonic), now);
                 has_input = true;
             }
+        }
+    }
+}
+
+/// The thread that runs a node's steps. It follows the server's `wake_pacing.rs`.
+#[derive(Default)]
+pub(crate) struct Thread {
+    /// Whether a step runs or waits for a core.
+    pub is_awake: bool,
+    /// When the thread has finished its step and any sleep.
+    pub ready_at: Micros,
+    /// How long the last step took, with its wait for a core.
+    pub busy_time: Micros,
+    woke_at: Micros,
+    mean_wait: Micros,
+    wake_interval: Micros,
+}
+
+impl Thread {
+    pub fn start_step(&mut self, now: Micros) {
+        let wait = now
+            .saturating_sub(self.ready_at)
+            .min(4 * self.wake_interval);
+        self.mean_wait = (7 * self.mean_wait + wait) / 8;
+        (self.is_awake, self.woke_at) = (true, now);
+    }
+
+    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros, timeout_at: Micros) {
+        (self.is_awake, self.wake_interval) = (false, wake_interval);
+        (self.busy_time, self.ready_at) = (finished_at - self.woke_at, finished_at);
+        if self.mean_wait < wake_interval {
+            self.ready_at = finished_at.max(timeout_at.min(self.woke_at + wake_interval));
         }
     }
 }

@@ -11,6 +11,7 @@ mod costs;
 mod disk;
 mod driver;
 mod faults;
+mod hardware;
 mod levels;
 mod link_model;
 mod load;
@@ -21,14 +22,17 @@ mod request;
 mod scenario;
 mod schedule;
 
-pub use checker::{Checker, Statistics, Violation};
+pub use checker::{Attempts, Checker, Statistics, Violation};
 pub use cluster::{Answer, Cluster, TraceEntry};
 pub use disk::DiskFault;
+pub use hardware::{Cores, Hardware, Steal};
 pub use levels::Levels;
-pub use link_model::Delays;
-pub use load::{Failure, Load, LoadResult, Loss, run_load};
+pub use link_model::{Delays, RoundTrips};
+pub use load::{
+    Failure, Load, LoadResult, Pauses, Phase, QueryRecord, Summary, list_named_loads, run_load,
+    run_seeds,
+};
 pub use network::{Conditions, Frame};
-pub use processors::Cores;
 pub use request::{Request, create_value};
 pub use scenario::{Fixture, Mode, START_UNIX_MS, Scenario};
 pub use schedule::run_schedule;

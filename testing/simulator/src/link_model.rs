@@ -1,37 +1,138 @@
-//! Ordered links with fixed round trips, and scoring delays, as a workload file describes them.
+//! TCP connections between sites: round trips, packet loss, and one finite queue at each node.
+
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::time::Micros;
+use nilhaven_protocol::time::{MILLISECOND, Micros};
 use nilhaven_scoring::ScoringInjection;
 use rand::RngExt as _;
 
-use crate::SimulationRng;
+use crate::costs::{Costs, FrameWeight};
+use crate::hardware::StolenInterval;
+use crate::network::Channel;
+use crate::{Hardware, SimulationRng};
 
-/// The bytes that TLS, TCP, IP and Ethernet add to a frame.
-const HEADER_BYTES: usize = 100;
+/// The round trips from three member sites to five aggregators, in milliseconds.
+const MEMBER_SITE_ROUND_TRIPS: [[Micros; 5]; 3] = [
+    [12, 33, 25, 40, 18],
+    [29, 10, 36, 21, 27],
+    [23, 31, 14, 19, 38],
+];
+/// The same between the aggregators.
+const AGGREGATOR_ROUND_TRIPS: [[Micros; 5]; 5] = [
+    [0, 24, 17, 35, 28],
+    [24, 0, 40, 13, 22],
+    [17, 40, 0, 30, 10],
+    [35, 13, 30, 0, 32],
+    [28, 22, 10, 32, 0],
+];
+/// The round trip between two nodes of one organization.
+const LOCAL_ROUND_TRIP: Micros = 400;
+/// The usual time until the next segment of a busy connection, whose acknowledgement reveals a loss.
+const SEGMENT_INTERVAL: Micros = 10 * MILLISECOND;
+/// Linux's least retransmission timeout.
+const MIN_RETRANSMISSION_TIMEOUT: Micros = 200 * MILLISECOND;
+
+/// The round-trip times between organizations.
+#[derive(Clone, Copy, Debug)]
+pub enum RoundTrips {
+    /// Each pair draws its own from this inclusive range.
+    Uniform([Micros; 2]),
+    /// The sites of `journal/scale-runs.md`: member i is at site i mod 3, and each aggregator at its own.
+    Sites,
+}
+
+impl RoundTrips {
+    fn draw_round_trip(self, pair: [NodeId; 2], rng: &mut SimulationRng) -> Micros {
+        use NodeId::{Aggregator, Member};
+        let (row, column) = match (self, pair) {
+            (Self::Uniform([low, high]), _) => return rng.random_range(low..=high),
+            (
+                _,
+                [
+                    Aggregator {
+                        aggregator: row, ..
+                    },
+                    Aggregator { aggregator, .. },
+                ],
+            ) => (AGGREGATOR_ROUND_TRIPS[usize::from(row)], aggregator),
+            (
+                _,
+                [Member { member, .. }, Aggregator { aggregator, .. }]
+                | [Aggregator { aggregator, .. }, Member { member, .. }],
+            ) => (
+                MEMBER_SITE_ROUND_TRIPS[usize::from(member.0 % 3)],
+                aggregator,
+            ),
+            (_, [Member { .. }, Member { .. }]) => {
+                unreachable!("members have no links to each other")
+            }
+        };
+        row[usize::from(column)] * MILLISECOND
+    }
+}
 
 /// The delays of a network and its scorers.
 #[derive(Clone, Debug)]
 pub struct Delays {
-    /// The uniform range from which each pair of organizations draws its round-trip time.
-    pub round_trips: [Micros; 2],
-    /// The upper bound of a uniform extra delay of each frame.
+    /// The round trips without queues.
+    pub round_trips: RoundTrips,
+    /// The upper bound of a uniform extra delay of each frame between organizations.
     pub jitter: Micros,
-    /// The rate at which each node can send, in Mbit/s.
-    pub bandwidth_mbit_s: u64,
+    /// The probability that such a frame is lost, and holds up its connection until it is sent again.
+    pub loss_probability: f64,
     /// The scorers. Its `member` and `node` are ignored.
     pub scoring: ScoringInjection,
 }
 
+/// One frame on a connection.
+pub(crate) struct Segment {
+    /// The sender and the receiver.
+    pub link: [NodeId; 2],
+    pub channel: Channel,
+    /// The only process of the receiver that may get it.
+    pub run: u32,
+    pub bytes: Vec<u8>,
+    sequence: u64,
+    loss_count: u32,
+    /// Whether it has passed the sender's interface, and next meets the receiver's.
+    has_left_sender: bool,
+}
+
+/// What follows when a segment reaches an interface.
+pub(crate) enum Progress {
+    /// It reaches another, or the sender's again, at this time.
+    Forwarded(Segment, Micros),
+    /// These segments are readable, in order, at this time.
+    Received(Vec<Segment>, Micros),
+}
+
+/// One direction of a TCP connection.
+#[derive(Default)]
+struct Stream {
+    sent_count: u64,
+    received_count: u64,
+    /// The segments behind a gap, by sequence number.
+    out_of_order: BTreeMap<u64, Segment>,
+}
+
+/// A queue that serves both directions in order of arrival.
+struct Interface {
+    costs: Costs,
+    idle_at: f64,
+    stolen: StolenInterval,
+}
+
 pub(crate) struct LinkModel {
     delays: Delays,
-    /// Added to every frame.
+    hardware: Hardware,
+    /// Added to every frame between organizations.
     pub extra_delay: Micros,
     /// By pair of organizations, each named by its first node.
     round_trips: HashMap<[NodeId; 2], Micros>,
-    /// When each node's network interface is next idle, in nanoseconds.
-    idle_times_ns: HashMap<NodeId, u64>,
+    interfaces: HashMap<NodeId, Interface>,
+    streams: HashMap<([NodeId; 2], Channel), Stream>,
 }
 
 /// Returns the first node of the organization of `node`.
@@ -46,39 +147,127 @@ pub(crate) fn get_first_node(node: NodeId) -> NodeId {
 }
 
 impl LinkModel {
-    pub fn new(delays: Delays, nodes: &[NodeId], rng: &mut SimulationRng) -> Self {
-        let [low, high] = delays.round_trips;
+    pub fn new(
+        delays: Delays,
+        hardware: Hardware,
+        nodes: &[(NodeId, Costs)],
+        rng: &mut SimulationRng,
+    ) -> Self {
         let mut round_trips = HashMap::default();
-        for (&first, &second) in itertools::iproduct!(nodes, nodes) {
-            let [first, second] = [first, second].map(get_first_node);
-            if first < second && !round_trips.contains_key(&[first, second]) {
-                let round_trip = rng.random_range(low..=high);
-                round_trips.extend([([first, second], round_trip), ([second, first], round_trip)]);
+        for (first, second) in itertools::iproduct!(nodes, nodes) {
+            let pair @ [first, second] = [first.0, second.0].map(get_first_node);
+            let is_linked = matches!(first, NodeId::Aggregator { .. }) && first != second;
+            if is_linked && !round_trips.contains_key(&pair) {
+                let round_trip = delays.round_trips.draw_round_trip(pair, rng);
+                round_trips.extend([(pair, round_trip), ([second, first], round_trip)]);
             }
         }
+        let create_interface = |&(node, costs): &(NodeId, Costs)| {
+            let interface = Interface {
+                costs,
+                idle_at: 0.0,
+                stolen: StolenInterval::default(),
+            };
+            (node, interface)
+        };
         Self {
             delays,
+            hardware,
             extra_delay: 0,
             round_trips,
-            idle_times_ns: HashMap::default(),
+            interfaces: nodes.iter().map(create_interface).collect(),
+            streams: HashMap::default(),
         }
     }
 
-    /// Returns when a packet of `byte_count` bytes that is sent at `sent_at` arrives.
-    pub fn draw_arrival(
+    /// Appends `bytes` to a connection.
+    pub fn create_segment(
         &mut self,
         link: [NodeId; 2],
-        byte_count: usize,
-        sent_at: Micros,
+        channel: Channel,
+        run: u32,
+        bytes: Vec<u8>,
+    ) -> Segment {
+        let stream = self.streams.entry((link, channel)).or_default();
+        stream.sent_count += 1;
+        Segment {
+            link,
+            channel,
+            run,
+            bytes,
+            sequence: stream.sent_count - 1,
+            loss_count: 0,
+            has_left_sender: false,
+        }
+    }
+
+    /// Passes `segment` through the interface that it has reached at `now`.
+    pub fn advance_segment(
+        &mut self,
+        mut segment: Segment,
+        now: Micros,
         rng: &mut SimulationRng,
-    ) -> Micros {
-        let idle_at_ns = self.idle_times_ns.entry(link[0]).or_default();
-        *idle_at_ns = (*idle_at_ns).max(sent_at * 1_000)
-            + (byte_count + HEADER_BYTES) as u64 * 8_000 / self.delays.bandwidth_mbit_s;
-        let round_trip = self.round_trips.get(&link.map(get_first_node));
-        *idle_at_ns / 1_000
-            + round_trip.map_or(0, |round_trip| {
-                round_trip / 2 + rng.random_range(0..=self.delays.jitter) + self.extra_delay
-            })
+    ) -> Progress {
+        let served_at = self.queue_segment(&segment, now, rng);
+        if let Some(served_at) = served_at.filter(|_| segment.has_left_sender) {
+            return Progress::Received(self.reassemble_stream(segment), served_at);
+        }
+        let wide_area = self.round_trips.get(&segment.link.map(get_first_node));
+        let round_trip = wide_area.map_or(LOCAL_ROUND_TRIP, |time| time + 2 * self.extra_delay);
+        let is_lost = wide_area.is_some() && rng.random_bool(self.delays.loss_probability);
+        if let Some(served_at) = served_at.filter(|_| !is_lost) {
+            let jitter = wide_area.map_or(0, |_| rng.random_range(0..=self.delays.jitter));
+            segment.has_left_sender = true;
+            return Progress::Forwarded(segment, served_at + round_trip / 2 + jitter);
+        }
+        // A fast retransmission after RACK's reordering window, and then timeouts with backoff.
+        let delay = match segment.loss_count {
+            0 => SEGMENT_INTERVAL + round_trip * 5 / 4,
+            count => (MIN_RETRANSMISSION_TIMEOUT + round_trip) << (count - 1),
+        };
+        (segment.loss_count, segment.has_left_sender) = (segment.loss_count + 1, false);
+        Progress::Forwarded(segment, served_at.unwrap_or(now) + delay)
+    }
+
+    /// Returns when the next interface has served `segment`, or `None` if its queue is full.
+    fn queue_segment(
+        &mut self,
+        segment: &Segment,
+        now: Micros,
+        rng: &mut SimulationRng,
+    ) -> Option<Micros> {
+        let side = usize::from(segment.has_left_sender);
+        let interface = self.interfaces.get_mut(&segment.link[side])?;
+        if interface.idle_at > (now + self.hardware.max_backlog) as f64 {
+            return None;
+        }
+        let (peer, length) = (segment.link[1 - side], segment.bytes.len());
+        let weight = match segment.channel {
+            Channel::Query => interface.costs.weigh_frame(peer, length),
+            Channel::Publishing => FrameWeight::from_length(length),
+        };
+        let ready_at = interface.idle_at.max(now as f64);
+        let free_at =
+            (interface.stolen).find_free_time(ready_at as Micros, self.hardware.steal, rng);
+        interface.idle_at =
+            ready_at.max(free_at as f64) + interface.costs.get_interface_time(weight);
+        Some(interface.idle_at as Micros)
+    }
+
+    /// Returns the segments that the arrival of `segment` makes readable.
+    fn reassemble_stream(&mut self, segment: Segment) -> Vec<Segment> {
+        let stream = self
+            .streams
+            .entry((segment.link, segment.channel))
+            .or_default();
+        if segment.sequence > stream.received_count {
+            stream.out_of_order.insert(segment.sequence, segment);
+            return Vec::new();
+        }
+        let get_next = |_: &Segment| {
+            stream.received_count += 1;
+            stream.out_of_order.remove(&stream.received_count)
+        };
+        std::iter::successors(Some(segment), get_next).collect()
     }
 }

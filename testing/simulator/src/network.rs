@@ -13,7 +13,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::SimulationRng;
 use crate::cluster::PublishingInput;
 use crate::driver::Input;
-use crate::link_model::LinkModel;
+use crate::link_model::{LinkModel, Progress, Segment};
 use crate::processors::Task;
 
 /// One decoded message on its way.
@@ -69,6 +69,8 @@ pub(crate) enum Event {
     Input(Input),
     /// A whole frame from this sender, on an ordered connection.
     Packet(NodeId, Channel, Vec<u8>),
+    /// A frame reaches a network interface. The network handles it itself.
+    Segment(Segment),
     Publishing(PublishingInput),
     Wake,
     Synced {
@@ -133,7 +135,7 @@ pub(crate) struct Network {
     pub held: Vec<Frame>,
     link_filter: LinkFilter,
     pub held_packets: Vec<(NodeId, Option<u32>, Event)>,
-    /// When the last packet on each connection arrives.
+    /// When the last packet on each connection arrives, without a link model.
     last_arrivals: HashMap<([NodeId; 2], Channel), Micros>,
 }
 
@@ -183,10 +185,11 @@ impl Network {
         bytes: Vec<u8>,
         delay: Micros,
     ) {
-        let arrival = match &mut self.link_model {
-            Some(model) => model.draw_arrival(link, bytes.len(), self.now + delay, &mut self.rng),
-            None => self.now + delay + self.draw_delay(),
-        };
+        if let Some(model) = &mut self.link_model {
+            let segment = model.create_segment(link, channel, run, bytes);
+            return self.schedule_event(link[1], None, delay, Event::Segment(segment));
+        }
+        let arrival = self.now + delay + self.draw_delay();
         let last_arrival = self.last_arrivals.entry((link, channel)).or_default();
         *last_arrival = arrival.max(*last_arrival);
         let delay = *last_arrival - self.now;
@@ -196,6 +199,25 @@ impl Network {
             delay,
             Event::Packet(link[0], channel, bytes),
         );
+    }
+
+    fn advance_segment(&mut self, segment: Segment) {
+        let model = self
+            .link_model
+            .as_mut()
+            .expect("only a link model creates segments");
+        let [sender, receiver] = segment.link;
+        match model.advance_segment(segment, self.now, &mut self.rng) {
+            Progress::Forwarded(segment, time) => {
+                self.schedule_event(receiver, None, time - self.now, Event::Segment(segment))
+            }
+            Progress::Received(segments, time) => {
+                for segment in segments {
+                    let event = Event::Packet(sender, segment.channel, segment.bytes);
+                    self.schedule_event(receiver, Some(segment.run), time - self.now, event);
+                }
+            }
+        }
     }
 
     fn schedule_frame(&mut self, frame: Frame, delay: Micros) {
@@ -254,6 +276,7 @@ impl Network {
             let next = self.queue.pop()?;
             self.now = next.position.0;
             match *next.event {
+                Event::Segment(segment) => self.advance_segment(segment),
                 Event::Input(Input::Message(frame)) if (self.filter)(&frame) => {
                     self.held.push(*frame)
                 }

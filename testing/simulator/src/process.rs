@@ -6,13 +6,13 @@ use std::io;
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Proposer};
 use nilhaven_protocol::member::{AggregatorAddress, MemberEvent, MemberNode, Outcome, Ticket};
 use nilhaven_protocol::message::{AcceptorMessage, CoordinatorMessage, Message, Outbox, Rejection};
-use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::time::{Micros, Now};
 use nilhaven_protocol::timing::GATEWAY_TIMEOUT;
 
+use crate::costs::Costs;
 use crate::disk::SimulatedStore;
 use crate::driver::{Driver, StepOutput};
-use crate::{Frame, Request, Violation, costs};
+use crate::{Frame, Request, Violation};
 
 pub(crate) enum Process {
     Registers(Box<RegisterProcess>),
@@ -30,23 +30,23 @@ pub(crate) struct MemberProcess {
 }
 
 impl MemberProcess {
-    pub fn new(node: MemberNode) -> Self {
+    pub fn new(node: MemberNode, costs: Costs) -> Self {
         Self {
-            driver: Driver::new(node),
+            driver: Driver::new(node, costs),
             unread_requests: Vec::new(),
             requests: BTreeMap::new(),
         }
     }
 
     pub fn start_queries(&mut self, now: Now, output: &mut StepOutput) {
-        let node = &mut self.driver.node;
+        let Driver { node, costs, .. } = &mut self.driver;
         for request in self.unread_requests.drain(..) {
             if node.admit_query() {
-                output.cpu_time += costs::QUERY_COST;
+                output.cpu_time += costs.get_query_cost();
                 let ticket = node.start_query(request.create_query(), now.monotonic, now);
                 self.requests.insert(ticket, (request, now.monotonic));
             } else {
-                output.cpu_time += costs::REFUSAL_COST;
+                output.cpu_time += costs.get_refusal_cost();
                 output
                     .outcomes
                     .push((request, Outcome::Rejected(Rejection::Overloaded)));
@@ -67,7 +67,7 @@ impl MemberProcess {
         };
         let mut violation =
             find_overdue(&self.requests, GATEWAY_TIMEOUT + 1).filter(|_| !may_be_late);
-        while let Some(event) = self.driver.node.poll_event() {
+        for event in self.driver.events.drain(..) {
             match event {
                 MemberEvent::QueryFinished(ticket, outcome) => {
                     let (request, _) = self.requests.remove(&ticket).expect("a query ends once");

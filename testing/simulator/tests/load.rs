@@ -2,17 +2,17 @@
 
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_simulator::{Failure, Load, LoadResult, run_load};
+use nilhaven_simulator::{Cores, Failure, Load, LoadResult, run_load};
 
 const SEED_COUNT: u64 = 3;
 
 fn create_load(failure: Failure) -> Load {
-    Load {
-        rate: 1_000.0,
-        duration: 400 * MILLISECOND,
+    let mut load = Load {
         failure,
-        ..Load::default()
-    }
+        ..Load::default().with_rate(1_000.0)
+    };
+    load.measured.duration = 400 * MILLISECOND;
+    load
 }
 
 /// Returns the mean of `read` over the seeds.
@@ -23,7 +23,7 @@ fn measure_mean(load: &Load, read: impl Fn(&LoadResult) -> f64) -> f64 {
 
 /// At 1,000 queries/s, this is also the lost traffic in milliseconds.
 fn count_lost_queries(load: &Load) -> f64 {
-    measure_mean(load, |result| result.losses.len() as f64)
+    measure_mean(load, |result| result.list_losses().count() as f64)
 }
 
 #[test]
@@ -35,27 +35,24 @@ fn successors_finish_the_queries_of_two_silent_coordinators() {
 
 #[test]
 fn a_partial_partition_causes_no_final_refusal() {
-    let losses = run_load(&create_load(Failure::PartitionAggregators(2, 27)), 0)
-        .unwrap()
-        .losses;
+    let result = run_load(&create_load(Failure::PartitionAggregators(2, 27)), 0).unwrap();
+    let losses = Vec::from_iter(result.list_losses());
     assert!(losses.len() <= 20, "{}", losses.len());
     assert!(
         losses
             .iter()
-            .all(|loss| matches!(loss.outcome, Some(Outcome::Rejected(_))))
+            .all(|loss| matches!(loss.response, Some((_, Outcome::Rejected(_)))))
     );
 }
 
 #[test]
 fn twice_the_capacity_is_refused_instead_of_queued() {
     // Four cores serve 5,500 queries/s.
-    let mut load = Load {
-        rate: 11_000.0,
-        warm_up_time: 0,
-        ..Load::default()
-    };
-    load.cores.count = 4;
-    let verdict_count = run_load(&load, 0).unwrap().verdicts.len();
+    let mut load = Load::default().with_rate(11_000.0);
+    load.warm_up.clear();
+    load.hardware.cores = Cores::Shared(4);
+    let result = run_load(&load, 0).unwrap();
+    let verdict_count = result.queries.len() - result.list_losses().count();
     assert!(verdict_count >= 3_500, "{verdict_count}");
 }
 

@@ -1,5 +1,6 @@
 //! Checks the protocol's promises against everything that was ever sent, delivered or not.
 
+mod attempts;
 mod covers;
 mod refusals;
 
@@ -15,6 +16,8 @@ use nilhaven_protocol::query::{PerIdentifier, QueryKey};
 use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::value::{Ballot, Basis, Entry, MemberCounts, Proposal};
 
+use self::attempts::AttemptLog;
+pub use self::attempts::Attempts;
 pub(crate) use self::covers::{CoverChecker, Snapshot};
 pub(crate) use self::refusals::RefusalChecker;
 use crate::{Fixture, Levels, Request};
@@ -180,6 +183,7 @@ pub struct Checker {
     fixture: Arc<Fixture>,
     responses: BTreeMap<(usize, Nonce), Levels>,
     registers: BTreeMap<QueryKey, Register>,
+    pub(crate) attempts: AttemptLog,
     /// The counts so far.
     pub statistics: Statistics,
 }
@@ -191,6 +195,7 @@ impl Checker {
             fixture,
             responses: BTreeMap::new(),
             registers: BTreeMap::new(),
+            attempts: AttemptLog::default(),
             statistics: Statistics::default(),
         }
     }
@@ -213,6 +218,22 @@ impl Checker {
     pub fn count_quorums(&self, key: &QueryKey) -> usize {
         self.list_quorums()
             .filter(|quorum| quorum.0 == *key)
+            .count()
+    }
+
+    /// Returns the number of proposals for `key` that lack a quorum of votes, and that a higher prepare has met.
+    pub(crate) fn count_rejected_accepts(&self, key: &QueryKey) -> usize {
+        let highest_ballot = self.attempts.get_attempts(key).highest_ballot;
+        let polls = self
+            .registers
+            .get(key)
+            .into_iter()
+            .flat_map(|register| &register.polls);
+        polls
+            .filter(|poll| {
+                poll.votes.len() < self.fixture.get_threshold()
+                    && Some(poll.ballot) < highest_ballot
+            })
             .count()
     }
 

@@ -103,6 +103,28 @@ impl Cluster {
             return Ok(());
         }
         match (&frame.message, frame.sender, frame.receiver) {
+            (
+                Message::Member(MemberMessage::Submit(submit)),
+                NodeId::Member { member, .. },
+                receiver,
+            ) => {
+                let key = QueryKey {
+                    query_id: submit.query_id,
+                    member,
+                };
+                self.checker.attempts.observe_submit(key, receiver);
+            }
+            (
+                Message::Acceptor(AcceptorMessage::Prepare(prepare)),
+                NodeId::Aggregator { aggregator, .. },
+                _,
+            ) => {
+                for &key in &prepare.keys {
+                    self.checker
+                        .attempts
+                        .observe_prepare(key, aggregator, prepare.ballot);
+                }
+            }
             (Message::Member(MemberMessage::Evaluate(_)), ..) => {
                 self.checker.statistics.oprf_request_count += 1
             }

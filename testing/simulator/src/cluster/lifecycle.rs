@@ -8,21 +8,54 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use super::{Cluster, PublishingInput};
+use crate::costs::Costs;
 use crate::disk::{INJECTED_ERROR_KIND, SimulatedStore};
 use crate::driver::{Driver, Input};
 use crate::faults::draw_tuning;
 use crate::levels::SimulatedLevels;
-use crate::link_model::get_first_node;
+use crate::link_model::{LinkModel, get_first_node};
 use crate::network::Event;
 use crate::process::{MemberProcess, Process, RegisterProcess};
+use crate::processors::Processors;
 use crate::request::create_fingerprint_key;
-use crate::{DiskFault, Mode, SimulationRng};
+use crate::{Cores, DiskFault, Load, Mode, SimulationRng};
 
 fn is_aggregator(node: NodeId) -> bool {
     matches!(node, NodeId::Aggregator { .. })
 }
 
 impl Cluster {
+    /// Gives each of `nodes` its speed, its cores and its network interface.
+    pub(super) fn install_hardware(&mut self, nodes: &[NodeId], load: &Load) {
+        let hardware = load.hardware;
+        let slowdowns = hardware.draw_slowdowns(nodes, &mut self.network.rng);
+        let mut all_costs = Vec::new();
+        for (&node, slowdown) in nodes.iter().zip(slowdowns) {
+            let core_count = match hardware.cores {
+                Cores::Shared(count) => self.processors.is_empty().then_some(count),
+                Cores::Separate {
+                    aggregator_count, ..
+                } if is_aggregator(node) => Some(aggregator_count),
+                Cores::Separate { member_count, .. } => Some(member_count),
+            };
+            self.processors
+                .extend(core_count.map(|count| Processors::new(count, hardware.steal)));
+            let (costs, index) = (
+                Costs::new(hardware, slowdown, is_aggregator(node)),
+                self.processors.len() - 1,
+            );
+            let machine = self.get_machine(node);
+            (machine.costs, machine.processors_index) = (costs, index);
+            all_costs.push((node, costs));
+        }
+        self.network.link_model = Some(LinkModel::new(
+            load.delays.clone(),
+            hardware,
+            &all_costs,
+            &mut self.network.rng,
+        ));
+    }
+
     /// Starts `node`, unless it runs.
     pub fn start_node(&mut self, node: NodeId) {
         if self.is_running(node) {
@@ -46,7 +79,7 @@ impl Cluster {
             self.fixture.clone(),
             self.get_manifest_version(local) as usize - 1,
         );
-        let rng = &mut self.network.rng;
+        let (rng, costs) = (&mut self.network.rng, self.machines[&local].costs);
         let tuning = self
             .load
             .as_ref()
@@ -72,7 +105,7 @@ impl Cluster {
                 levels,
                 seed,
             );
-            return Process::Member(MemberProcess::new(node).into());
+            return Process::Member(MemberProcess::new(node, costs).into());
         }
         let position = self.get_position(local);
         if fixture.scenario.mode == Mode::Registers {
@@ -93,7 +126,7 @@ impl Cluster {
             0,
         );
         node.attach_store(self.get_machine(local).disk.open_store(), 0);
-        Process::Aggregator(Driver::new(node).into())
+        Process::Aggregator(Driver::new(node, costs).into())
     }
 
     fn get_position(&self, node: NodeId) -> Position {

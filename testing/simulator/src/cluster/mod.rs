@@ -18,12 +18,12 @@ pub use self::frames::TraceEntry;
 pub(crate) use self::publishing::PublishingInput;
 use self::publishing::{MemberStore, Publishing};
 use crate::checker::{CoverChecker, RefusalChecker};
+use crate::costs::Costs;
 use crate::disk::Disk;
-use crate::driver::Input;
-use crate::link_model::LinkModel;
+use crate::driver::{Input, Thread};
 use crate::network::{Channel, Event, Network};
 use crate::process::Process;
-use crate::processors::{Processors, Thread};
+use crate::processors::Processors;
 use crate::{Checker, Fixture, Frame, Load, Mode, Request, START_UNIX_MS, Scenario, Violation};
 
 /// The number of nodes of each member in [`Mode::System`].
@@ -59,6 +59,9 @@ struct Machine {
     process: Option<Process>,
     inputs: Vec<Input>,
     thread: Thread,
+    costs: Costs,
+    /// Its cores, in [`Cluster::processors`].
+    processors_index: usize,
     /// The virtual time of the next [`Event::Wake`].
     wake_at: Micros,
     publishing: Option<Publishing>,
@@ -83,8 +86,8 @@ pub struct Cluster {
     pub(crate) traces: Option<BTreeMap<QueryKey, Vec<TraceEntry>>>,
     covers: CoverChecker,
     network: Network,
-    /// `None` if nodes take no time to compute.
-    processors: Option<Processors>,
+    /// Empty if nodes take no time to compute.
+    processors: Vec<Processors>,
     machines: BTreeMap<NodeId, Box<Machine>>,
     /// Indexed by member.
     member_stores: Vec<MemberStore>,
@@ -114,7 +117,7 @@ impl Cluster {
             traces: None,
             covers: CoverChecker::default(),
             network: Network::new(seed),
-            processors: load.as_ref().map(|load| Processors::new(load.cores)),
+            processors: Vec::new(),
             machines: BTreeMap::new(),
             member_stores: fixture
                 .list_members()
@@ -146,12 +149,8 @@ impl Cluster {
         for &node in &nodes {
             cluster.machines.entry(node).or_default().manifest_version = 1;
         }
-        if let Some(load) = &cluster.load {
-            cluster.network.link_model = Some(LinkModel::new(
-                load.delays.clone(),
-                &nodes,
-                &mut cluster.network.rng,
-            ));
+        if let Some(load) = cluster.load.clone() {
+            cluster.install_hardware(&nodes, &load);
         }
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
@@ -215,7 +214,7 @@ unaware.count() >= self.fixture.get_threshold()
         while let Some((node, run, event)) = self.network.pop_event(deadline) {
             match event {
                 Event::TaskStarted { task, core } => self.run_task(task, core),
-                Event::CoreReleased(core) => self.assign_cores(Some(core)),
+                Event::CoreReleased(core) => self.assign_cores(node, Some(core)),
                 event => {
                     let Some(event) = self.filter_event(node, run, event) else {
                         continue;

@@ -3,11 +3,10 @@
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::AggregatorEvent;
 use nilhaven_protocol::message::Outbox;
-use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::time::{MILLISECOND, Micros};
 use rand::RngExt as _;
 
-use super::{Answer, Cluster};
+use super::{Answer, Cluster, Machine};
 use crate::Violation;
 use crate::disk::INJECTED_ERROR_KIND;
 use crate::driver::{Input, StepOutput};
@@ -33,16 +32,17 @@ impl Cluster {
     pub(super) fn push_input(&mut self, node: NodeId, input: Input) {
         self.get_machine(node).inputs.push(input);
         // Without a CPU model, a random delay lets inputs share a step.
-        let delay = match self.processors {
-            Some(_) => 0,
-            None => self.network.rng.random_range(0..MILLISECOND),
+        let delay = if self.processors.is_empty() {
+            self.network.rng.random_range(0..MILLISECOND)
+        } else {
+            0
         };
         self.request_step(node, delay);
     }
 
     pub(super) fn wake_node(&mut self, node: NodeId) {
         let now = self.network.now;
-        if self.processors.is_none() {
+        if self.processors.is_empty() {
             self.run_step(node);
             return;
         }
@@ -51,10 +51,14 @@ impl Cluster {
     }
 
     fn queue_task(&mut self, node: NodeId, job: Option<(u64, Micros)>) {
-        let run = self.machines[&node].run;
-        if let Some(processors) = &mut self.processors {
+        let Machine {
+            run,
+            processors_index,
+            ..
+        } = *self.machines[&node];
+        if let Some(processors) = self.processors.get_mut(processors_index) {
             processors.run_queue.push_back(Task { node, run, job });
-            self.assign_cores(None);
+            self.assign_cores(node, None);
         } else if let Some((job_id, _)) = job {
             let (delay, started_at) = (
                 self.network.draw_delay() / 4,
@@ -64,8 +68,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn assign_cores(&mut self, released_core: Option<usize>) {
-        let processors = self.processors.as_mut().expect("there is a CPU model");
+    pub(super) fn assign_cores(&mut self, node: NodeId, released_core: Option<usize>) {
+        let processors = &mut self.processors[self.machines[&node].processors_index];
         if let Some(core) = released_core {
             processors.release_core(core);
         }
@@ -98,7 +102,7 @@ impl Cluster {
         let result = self.drive_process(node, &mut output);
         self.record_result(result);
         let (now, mut duration) = (self.network.now, 0);
-        if self.processors.is_some() {
+        if !self.processors.is_empty() {
             duration = output.cpu_time;
             let machine = self.get_machine(node);
             machine.thread.finish_step(
@@ -149,7 +153,7 @@ impl Cluster {
                     .run_step(inputs, busy_time, now, output)
                     .map_err(Violation::from_error)?;
                 let may_be_late =
-                    self.processors.is_some() || self.network.now <= machine.paused_until;
+                    !self.processors.is_empty() || self.network.now <= machine.paused_until;
                 process.finish_queries(now.monotonic, may_be_late, output)
             }
             Some(Process::Aggregator(driver)) => {
@@ -164,8 +168,7 @@ impl Cluster {
                     .map_err(Violation::from_error)?;
                 self.checker.statistics.takeover_count +=
                     driver.node.get_coordinator().takeover_count - takeover_count;
-                let events = Vec::from_iter(std::iter::from_fn(|| driver.node.poll_event()));
-                events
+                std::mem::take(&mut driver.events)
                     .into_iter()
                     .try_for_each(|event| self.handle_aggregator_event(node, event))
             }

@@ -1,0 +1,175 @@
+//! Open-loop traffic over realistic delays and finite cores, which shows latency and what a failure loses.
+
+mod named;
+mod run;
+mod summary;
+
+use nilhaven_manifest::MemberId;
+use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
+use nilhaven_protocol::tuning::Tuning;
+use nilhaven_scoring::ScoringInjection;
+
+pub use self::named::list_named_loads;
+pub use self::run::{run_load, run_seeds};
+pub use self::summary::{LoadResult, QueryRecord, Summary};
+use crate::{Delays, Hardware, RoundTrips};
+
+/// The extra reply delay of a slow member.
+const SLOW_MEMBER_DELAY: Micros = 300 * MILLISECOND;
+
+/// What happens one query deadline into the measured interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Nothing.
+    None,
+    /// This many aggregators stop, and their connections close.
+    KillAggregators(usize),
+    /// This many aggregators send and receive nothing for this long, and their connections stay open.
+    PauseAggregators(usize, Micros),
+    /// This many aggregators lose all their links, and the connections stay open.
+    IsolateAggregators(usize),
+    /// This many aggregators lose their links to this many members, and the connections stay open.
+    PartitionAggregators(usize, usize),
+    /// The disks of this many aggregators stop syncing.
+    StallDisks(usize),
+    /// Node 0 of this many members stops. Its clients resend their queries to the next node.
+    KillGateways(usize),
+    /// Node 0 of this many members is paused for good. Its clients move on, and their queries in flight are not measured.
+    PauseGateways(usize),
+    /// Every link becomes slower by this much, in each direction.
+    DelayLinks(Micros),
+}
+
+/// Pauses of whole processes at random times.
+#[derive(Clone, Copy, Debug)]
+pub struct Pauses {
+    /// The pauses per second of each aggregator node.
+    pub aggregator_rate: f64,
+    /// The same of each member node.
+    pub member_rate: f64,
+    /// The inclusive range of their uniformly distributed lengths.
+    pub durations: [Micros; 2],
+}
+
+/// An interval of traffic.
+#[derive(Clone, Copy, Debug)]
+pub struct Phase {
+    /// Queries per second, before [`Hardware::scale`] divides them: a Poisson process.
+    pub rate: f64,
+    /// Its length.
+    pub duration: Micros,
+}
+
+/// A consortium of five aggregators, with k half of its members, and its traffic.
+#[derive(Clone, Debug)]
+pub struct Load {
+    /// The number of members.
+    pub member_count: u16,
+    /// How many members stop before the traffic begins, after they have published their tables.
+    pub absent_member_count: usize,
+    /// How many other members reply 300 ms late.
+    pub slow_member_count: u16,
+    /// How many aggregators stop before the traffic begins.
+    pub absent_aggregator_count: usize,
+    /// The traffic before the measured interval.
+    pub warm_up: Vec<Phase>,
+    /// The measured interval.
+    pub measured: Phase,
+    /// The exponent of the Zipf distribution of queries over members. Each spreads its own evenly over its nodes.
+    pub member_skew: f64,
+    /// Whether every query goes to node 0 of the first member instead.
+    pub has_one_gateway: bool,
+    /// How many times a client sends a query again, at once and to the next node, after a provisional refusal.
+    pub retry_count: u8,
+    /// The links and scorers.
+    pub delays: Delays,
+    /// The machines.
+    pub hardware: Hardware,
+    /// The random pauses.
+    pub pauses: Option<Pauses>,
+    /// Every node's tuning.
+    pub tuning: Tuning,
+    /// The failure.
+    pub failure: Failure,
+    /// Whether it hits the aggregators that have coordinated the most recent queries, instead of random ones.
+    pub fails_busiest: bool,
+    /// Whether to fill [`QueryRecord::trace`].
+    pub traces_losses: bool,
+}
+
+impl Default for Load {
+    /// The delays of `workloads/peak.toml`.
+    fn default() -> Self {
+        let phase = Phase {
+            rate: 2_000.0,
+            duration: SECOND,
+        };
+        Self {
+            member_count: 40,
+            absent_member_count: 0,
+            slow_member_count: 0,
+            absent_aggregator_count: 0,
+            warm_up: vec![phase],
+            measured: phase,
+            member_skew: 0.0,
+            has_one_gateway: false,
+            retry_count: 0,
+            delays: Delays {
+                round_trips: RoundTrips::Uniform([10 * MILLISECOND, 40 * MILLISECOND]),
+                jitter: 2 * MILLISECOND,
+                loss_probability: 0.0,
+                scoring: ScoringInjection {
+                    median_ms: 3.0,
+                    sigma: 0.7,
+                    node_stall_fraction: 0.04,
+                    member_stall_fraction: 0.02,
+                    stall_ms: [50.0, 800.0],
+                    ..ScoringInjection::default()
+                },
+            },
+            hardware: Hardware::ONE_MACHINE,
+            pauses: None,
+            tuning: Tuning::default(),
+            failure: Failure::None,
+            fails_busiest: false,
+            traces_losses: false,
+        }
+    }
+}
+
+impl Load {
+    /// Returns the load with `rate` in the measured interval, and in one second of warm-up.
+    pub fn with_rate(mut self, rate: f64) -> Self {
+        self.warm_up = vec![Phase {
+            rate,
+            duration: SECOND,
+        }];
+        self.measured.rate = rate;
+        self
+    }
+
+    fn is_slow(&self, member: MemberId) -> bool {
+        member.0 < self.slow_member_count
+    }
+
+    /// Returns the distribution of a node's reply delays, and its fixed delay.
+    pub(crate) fn get_reply_delays(
+        &self,
+        member: MemberId,
+        node: u8,
+    ) -> (ScoringInjection, Micros) {
+        let scoring = ScoringInjection {
+            member: member.0,
+            node,
+            ..self.delays.scoring
+        };
+        (
+            scoring,
+            if self.is_slow(member) {
+                SLOW_MEMBER_DELAY
+            } else {
+                0
+            },
+        )
+    }
+}

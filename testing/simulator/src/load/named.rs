@@ -1,0 +1,109 @@
+//! The loads by which a change to the query path's timing is judged.
+
+use nilhaven_protocol::time::{MILLISECOND, SECOND};
+
+use super::{Failure, Load, Pauses, Phase};
+use crate::{Cores, Hardware, RoundTrips};
+
+/// The consortium's peak with a burst on one identifier, in queries per second.
+const PEAK_RATE: f64 = 17_000.0;
+/// The highest rate that one committee on separate machines is to serve in full.
+const HIGH_RATE: f64 = 45_000.0;
+/// About twice the rate at which such a committee saturates.
+const OVERLOAD_RATE: f64 = 110_000.0;
+/// About the rate at which the step thread of a gateway of median speed saturates.
+const GATEWAY_CAPACITY: f64 = 12_000.0;
+
+/// Lists each load with its name. A simulated query stands for `scale` real ones.
+pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
+    let mut quiet = Load {
+        member_skew: 0.8,
+        hardware: Hardware {
+            scale,
+            ..Hardware::ONE_MACHINE
+        },
+        ..Load::default().with_rate(PEAK_RATE)
+    };
+    quiet.measured.duration = 2 * SECOND;
+    let mut noisy = Load {
+        hardware: Hardware {
+            scale,
+            ..Hardware::SEPARATE_MACHINES
+        },
+        pauses: Some(Pauses {
+            aggregator_rate: 0.1,
+            member_rate: 0.02,
+            durations: [10 * MILLISECOND, 30 * MILLISECOND],
+        }),
+        ..quiet.clone()
+    };
+    (noisy.delays.round_trips, noisy.delays.jitter) = (RoundTrips::Sites, 0);
+    quiet.absent_member_count = 2;
+
+    let short_pauses = Load {
+        pauses: Some(Pauses {
+            aggregator_rate: 0.2,
+            member_rate: 0.0,
+            durations: [20 * MILLISECOND, 60 * MILLISECOND],
+        }),
+        ..quiet.clone()
+    };
+    let mut wide = quiet.clone().with_rate(12_000.0);
+    wide.delays.round_trips = RoundTrips::Uniform([30 * MILLISECOND, 60 * MILLISECOND]);
+    let mut lossy = noisy.clone();
+    lossy.delays.loss_probability = 0.001;
+    let with_failure = |failure| {
+        let mut load = Load {
+            failure,
+            fails_busiest: true,
+            ..noisy.clone()
+        };
+        load.measured.duration = 1_200 * MILLISECOND;
+        load
+    };
+    let mut burst = with_failure(Failure::None);
+    burst.warm_up = [(PEAK_RATE, 500), (OVERLOAD_RATE, 700), (PEAK_RATE, 500)]
+        .map(|(rate, duration_ms)| Phase {
+            rate,
+            duration: duration_ms * MILLISECOND,
+        })
+        .into();
+    let mut overload = noisy.clone().with_rate(OVERLOAD_RATE);
+    overload.warm_up.clear();
+    let retries = Load {
+        retry_count: 3,
+        ..overload.clone()
+    };
+    let mut gateway = Load {
+        has_one_gateway: true,
+        ..with_failure(Failure::None).with_rate(8.0 * GATEWAY_CAPACITY)
+    };
+    gateway.warm_up[0].duration = 500 * MILLISECOND;
+    gateway.hardware.cores = Cores::Separate {
+        aggregator_count: 8,
+        member_count: 8,
+    };
+    gateway.hardware.has_large_gateways = true;
+    vec![
+        ("quiet", quiet),
+        ("short-pauses", short_pauses),
+        ("wide", wide),
+        ("noisy", noisy.clone()),
+        ("near-capacity", noisy.clone().with_rate(HIGH_RATE)),
+        ("packet-loss", lossy),
+        (
+            "coordinator-isolated",
+            with_failure(Failure::IsolateAggregators(1)),
+        ),
+        (
+            "coordinator-killed",
+            with_failure(Failure::KillAggregators(1)),
+        ),
+        ("node-0-paused", with_failure(Failure::PauseGateways(10))),
+        ("node-0-killed", with_failure(Failure::KillGateways(10))),
+        ("after-burst", burst),
+        ("overload", overload),
+        ("overload-retries", retries),
+        ("gateway-overload", gateway),
+    ]
+}
