@@ -1,11 +1,14 @@
 //! Bodies of the `/v1/reports` routes, and the validation of a report.
 
+mod expiry;
+
 use std::str::FromStr;
 
 use jiff::Timestamp;
 use nilhaven_identifier::{NormalizedIdentifier, Rules};
 use serde::{Deserialize, Serialize};
 
+use self::expiry::{deserialize_expiry, is_zero_time};
 use crate::limits::{MAX_CONFIRMATION_LEAD_HOURS, MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
 use crate::{FieldError, Identifier, normalize_identifiers};
 
@@ -106,8 +109,9 @@ pub struct ReportRequest {
     /// ISO 4217 code; present exactly when `amount_minor` is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub currency: Option<String>,
-    /// When the report stops counting.
+    /// When the report stops counting. A zero date, such as 0001-01-01, means never.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_expiry")]
     pub expires_at: Option<Timestamp>,
 }
 
@@ -160,7 +164,9 @@ impl ReportRequest {
                 "must not be before 1970-01-01",
             ));
         }
-        let expires_at_ms = self.expires_at.map(Timestamp::as_millisecond);
+        let expires_at_ms = (self.expires_at)
+            .filter(|&time| time > self.confirmed_at || !is_zero_time(time))
+            .map(Timestamp::as_millisecond);
         if expires_at_ms.is_some_and(|expires_at_ms| expires_at_ms <= confirmed_at_ms) {
             return Err(FieldError::new("expires_at", "must be after confirmed_at"));
         }

@@ -95,6 +95,20 @@ fn valid_report_survives_postcard_and_export() {
 }
 
 #[test]
+fn zero_and_maximum_dates_mean_no_expiry() {
+    for text in [
+        "0001-01-01T00:00:00Z",
+        "0001-01-01T00:00:00+01:00",
+        "0000-00-00 00:00:00",
+        "1970-01-01T00:00:00Z",
+        "9999-12-31T23:59:59.9999999Z",
+    ] {
+        let report = create_report(json!({"expires_at": text})).validate();
+        assert_eq!(report.expect(text).expires_at_ms, None);
+    }
+}
+
+#[test]
 fn invalid_report_names_the_field() {
     for (changes, field) in [
         (json!({"report_id": ""}), "report_id"),

@@ -83,8 +83,7 @@ pub trait MemberBackend: NodeBackend {
     /// it maps payment references to query IDs.
     fn get_member_secret(&self) -> [u8; 32];
 
-    /// Returns whether query IDs may have been decided under normalization version 1. Only then
-    /// does [`Self::query`] get a query with [`ValidQuery::is_retry_only`].
+    /// Returns whether query IDs may have been decided under normalization version 1.
     fn has_used_normalization_version_1(&self) -> bool {
         false
     }

@@ -103,7 +103,7 @@ fn resolve_mac(value: &str) -> Option<String> {
 
 /// Returns the 15-digit IMEI of one that has no check digit, or in its position the 0 that networks
 /// transmit or the two digits of a software version (3GPP TS 23.003, section 6.2).
-fn resolve_imei(value: &str) -> Option<String> {
+pub(crate) fn resolve_imei(value: &str) -> Option<String> {
     let value = (["imeisv", "imei"].into_iter())
         .find_map(|label| strip_prefix_ignoring_case(value, label))
         .unwrap_or(value);

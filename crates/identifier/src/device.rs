@@ -11,8 +11,8 @@ use crate::{
 };
 
 const MAX_DEVICE_BYTES: usize = 512;
-const MAC_DIGITS: usize = 12;
-const IMEI_DIGITS: usize = 15;
+pub(crate) const MAC_DIGITS: usize = 12;
+pub(crate) const IMEI_DIGITS: usize = 15;
 
 /// The placeholders that every version rejects. Add others to the `placeholders` module.
 const PLACEHOLDERS: [&str; 18] = [
@@ -59,7 +59,7 @@ pub(crate) fn normalize_device(value: &str) -> Result<NormalizedIdentifier, Inva
     ))
 }
 
-fn parse_uuid(value: &str) -> Option<Uuid> {
+pub(crate) fn parse_uuid(value: &str) -> Option<Uuid> {
     let value = strip_prefix_ignoring_case(value, "urn:uuid:")
         .or_else(|| value.strip_prefix('{')?.strip_suffix('}'))
         .unwrap_or(value);

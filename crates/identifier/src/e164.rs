@@ -11,6 +11,15 @@ const MAX_CALLING_CODE_DIGITS: usize = 3;
 /// Within the library's limits of 2 and 17.
 const NATIONAL_DIGITS: RangeInclusive<usize> = 4..=14;
 
+/// Splits the `digits` of an international number into its calling code and the rest.
+pub(crate) fn split_calling_code(digits: &str) -> Option<(&str, &str)> {
+    (1..=MAX_CALLING_CODE_DIGITS).find_map(|length| {
+        let (code, national) = digits.split_at_checked(length)?;
+        PHONE_NUMBER_UTIL.get_region_for_country_code(code.parse().ok()?)?;
+        Some((code, national))
+    })
+}
+
 /// Returns what the library's parser would for `dialed`, an optional `+` and ASCII digits. Returns
 /// `None` if that parser is needed.
 pub(crate) fn parse_plain_e164(dialed: &str) -> Option<PhoneNumber> {
@@ -18,12 +27,8 @@ pub(crate) fn parse_plain_e164(dialed: &str) -> Option<PhoneNumber> {
     if digits.starts_with('0') {
         return None;
     }
-    let (country_code, national) = (1..=MAX_CALLING_CODE_DIGITS).find_map(|length| {
-        let (code, national) = digits.split_at_checked(length)?;
-        let code = code.parse().ok()?;
-        PHONE_NUMBER_UTIL.get_region_for_country_code(code)?;
-        Some((code, national))
-    })?;
+    let (calling_code, national) = split_calling_code(digits)?;
+    let country_code = calling_code.parse().ok()?;
     if !NATIONAL_DIGITS.contains(&national.len())
         || may_have_national_prefix(country_code, national)
     {

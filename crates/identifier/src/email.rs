@@ -31,6 +31,60 @@ pub(crate) fn normalize_email(value: &str) -> Result<NormalizedIdentifier, Inval
     ))
 }
 
+/// Rejects an address that is valid syntax, but was masked, encoded or case-converted on its way.
+pub(crate) fn check_unaltered(spelling: &str, canonical: &str) -> Result<(), InvalidIdentifier> {
+    let (local_part, _) = canonical.split_once('@').unwrap_or_default();
+    // The Punycode spelling of a domain with a Turkish i is deliberate, as in a homograph attack.
+    let (_, written_domain) = spelling.rsplit_once('@').unwrap_or_default();
+    if has_turkish_case_mapping(local_part) || has_turkish_case_mapping(written_domain) {
+        return Err(InvalidIdentifier::EmailTurkishCase);
+    }
+    if is_percent_encoded(local_part) {
+        return Err(InvalidIdentifier::EscapeSequence);
+    }
+    if is_masked(local_part) {
+        return Err(InvalidIdentifier::Masked);
+    }
+    Ok(())
+}
+
+/// A Turkish locale maps `i` to U+0130, whose lower case elsewhere is `i` and U+0307, and `I` to
+/// U+0131. Beside other non-ASCII letters, U+0131 is taken to be part of a Turkish word.
+fn has_turkish_case_mapping(text: &str) -> bool {
+    !text.is_ascii()
+        && (text.contains('\u{130}')
+            || text.contains("i\u{307}")
+            || text.chars().all(|c| c.is_ascii() || c == '\u{131}'))
+}
+
+/// `%` is also an ordinary character, but no encoder escapes an ASCII letter or digit.
+fn is_percent_encoded(local_part: &str) -> bool {
+    let is_escaped_punctuation = |(index, _)| {
+        let digits = local_part.get(index + 1..index + 3).unwrap_or_default();
+        digits.bytes().all(|byte| byte.is_ascii_hexdigit())
+            && u8::from_str_radix(digits, 16)
+                .is_ok_and(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric())
+    };
+    let count_non_ascii = |text: &str| text.bytes().filter(|byte| !byte.is_ascii()).count();
+    local_part.contains('%')
+        && (local_part.match_indices('%').any(is_escaped_punctuation)
+            || (percent_decode_str(local_part).decode_utf8())
+                .is_ok_and(|decoded| count_non_ascii(&decoded) > count_non_ascii(local_part)))
+}
+
+/// Real addresses have runs of `x` too, so that mask counts only if it leaves two letters at most.
+fn is_masked(local_part: &str) -> bool {
+    let is_x_mask = local_part.contains("xxxx") && {
+        let inner = local_part.get(1..local_part.len() - 1);
+        inner.is_some_and(|inner| inner.bytes().all(|byte| byte == b'x'))
+    };
+    is_x_mask
+        || matches!(local_part, "xxx" | "%" | "?" | "redacted")
+        || local_part.contains(['*', '•', '●', '∗', '█', '…'])
+        || local_part.contains("##")
+        || local_part.contains("??")
+}
+
 /// Returns the address of `Name <address>` or `<address>`.
 fn strip_display_name(value: &str) -> Result<&str, InvalidIdentifier> {
     let Some((name, bracketed)) = value.split_once('<') else {

@@ -24,6 +24,24 @@ pub enum InvalidIdentifier {
     UnexpectedCharacter { allowed: &'static str },
     #[error("the value is a placeholder that many unrelated parties share")]
     Placeholder,
+    #[error(
+        "the value is a type name, error or marker that an exporter wrote instead of the identifier"
+    )]
+    StandIn,
+    #[error("the value is masked or has a wildcard; matching is exact, so give the whole value")]
+    Masked,
+    #[error(
+        "the value contains an escape sequence such as _x000D_, %2B or \\n; decode or remove it"
+    )]
+    EscapeSequence,
+    #[error(
+        "the value has several IDs, or an ID and other text; give each ID alone as its own identifier"
+    )]
+    SeveralValues,
+    #[error(
+        "the value is a binary literal such as 0x...; export the column as text, or give only its hexadecimal digits"
+    )]
+    BinaryLiteral,
 
     #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,
@@ -67,6 +85,12 @@ pub enum InvalidIdentifier {
         "the value has the layout of a tax number, a date or an IP address, not of a phone number"
     )]
     NotPhoneNumber,
+    #[error("the phone number has its country calling code twice")]
+    PhoneDoubledCode,
+    #[error(
+        "the value has more than 15 digits, or more digits after a complete phone number and a slash; give each number as its own identifier"
+    )]
+    SeveralPhoneNumbers,
 
     #[error("expected one email address of the form local-part@domain")]
     EmailFormat,
@@ -74,6 +98,10 @@ pub enum InvalidIdentifier {
     EmailLocalPart,
     #[error("the email address's domain is not a fully qualified domain name")]
     EmailDomain,
+    #[error(
+        "the email address has a Turkish dotted I or dotless i, as after a case conversion under a Turkish locale; write i, or the domain in Punycode"
+    )]
+    EmailTurkishCase,
 
     #[error(
         "expected an IPv6 address, or an IPv4 address of four decimal octets without leading zeros"

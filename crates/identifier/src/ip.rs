@@ -2,7 +2,10 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use crate::{IdentifierType, InvalidIdentifier, NormalizedIdentifier};
+use crate::{
+    IdentifierType, InvalidIdentifier, NormalizedIdentifier,
+    text::{strip_quotes, strip_text_marker},
+};
 
 /// A subscriber gets at least a /64, and hosts rotate the remaining bits (RFC 8981).
 const IPV6_PREFIX_LENGTH: u8 = 64;
@@ -33,6 +36,20 @@ pub(crate) fn normalize_ip(value: &str) -> Result<NormalizedIdentifier, InvalidI
         _ => return Err(InvalidIdentifier::IpNotGlobal),
     };
     Ok(NormalizedIdentifier::new(IdentifierType::Ip, &canonical))
+}
+
+/// Returns the address of `/192.0.2.1` or `host.example/192.0.2.1:443`, as Java prints them.
+pub(crate) fn strip_host_name(value: &str) -> &str {
+    let Some((name, host)) = strip_text_marker(strip_quotes(value)).split_once('/') else {
+        return value;
+    };
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    let is_host_name =
+        name.bytes().all(is_name_byte) && name.bytes().any(|byte| byte.is_ascii_alphabetic());
+    match parse_host(host) {
+        Some(address) if name.is_empty() || is_host_name || name.parse() == Ok(address) => host,
+        _ => value,
+    }
 }
 
 /// Parses an address with optional brackets, port or zone.

@@ -16,6 +16,7 @@
 mod account;
 mod aliases;
 mod device;
+mod device_text;
 mod e164;
 mod email;
 mod error;
@@ -26,7 +27,6 @@ mod text;
 mod types;
 
 pub use error::InvalidIdentifier;
-pub use phone::warm_up;
 pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
 pub use types::{IdentifierType, NormalizedIdentifier, UnknownIdentifierType};
@@ -46,7 +46,9 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub enum Rules {
     /// The rules for new input.
     Current,
-    /// Current forms, but also accepts what only version 1 accepted, as saved reports may have it.
+    /// The rules for new input of release 0.3.0, on which its answers to queries depend.
+    Release0_3,
+    /// Current forms, but also accepts what only earlier releases accepted and may have saved.
     Stored,
     /// The forms of version 1, on which its query fingerprints and all derived report IDs depend.
     Version1,
@@ -65,23 +67,51 @@ impl Rules {
                 max_bytes: MAX_VALUE_BYTES,
             });
         }
-        if self == Self::Current && text::is_misdecoded_utf8(value) {
+        let is_new_input = matches!(self, Self::Current | Self::Release0_3);
+        if is_new_input && text::is_misdecoded_utf8(value) {
             return Err(InvalidIdentifier::MisdecodedText);
         }
         let folded = text::fold_characters(value);
-        let parsed = parse_value(identifier_type, &folded, country)?;
+        if self == Self::Current && text::has_workbook_escape(&folded) {
+            return Err(InvalidIdentifier::EscapeSequence);
+        }
+        let spelling = match identifier_type {
+            IdentifierType::Ip if self != Self::Release0_3 => ip::strip_host_name(&folded),
+            _ => &folded,
+        };
+        let parsed = parse_value(identifier_type, spelling, country)?;
         if self == Self::Version1 {
             return Ok(parsed);
         }
-        if self == Self::Current && identifier_type == IdentifierType::Phone {
+        if is_new_input && identifier_type == IdentifierType::Phone {
             phone::check_single_reading(&folded, parsed.value())?;
         }
         let preferred = parsed.resolve_alias().unwrap_or(parsed);
-        if self == Self::Current {
+        if is_new_input {
             placeholders::check_not_shared(&preferred)?;
+        }
+        if self == Self::Current {
+            let canonical = preferred.value();
+            match identifier_type {
+                IdentifierType::Phone => phone::check_single_number(&folded, canonical)?,
+                IdentifierType::Email => email::check_unaltered(&folded, canonical)?,
+                IdentifierType::Device => {
+                    placeholders::check_not_marker(canonical)?;
+                    device_text::check_single_id(value, canonical)?;
+                }
+                _ => {}
+            }
         }
         Ok(preferred)
     }
+}
+
+/// Loads the phone metadata and compiles patterns, which the first identifier would otherwise wait
+/// for. Blocks, so a node calls it once before it serves requests.
+pub fn warm_up() {
+    // The result is irrelevant: parsing is what initializes the metadata.
+    let _ = phone::normalize_phone("020 7946 0123", Some("GB"));
+    device_text::compile_patterns();
 }
 
 /// Converts `value` to its canonical form.

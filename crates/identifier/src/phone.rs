@@ -9,7 +9,7 @@ use rlibphonenumber::{
 
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
-    e164::parse_plain_e164,
+    e164::{parse_plain_e164, split_calling_code},
     text::{is_digits, strip_prefix_ignoring_case, strip_quotes, strip_text_marker},
 };
 
@@ -17,12 +17,8 @@ const UNEXPECTED_CHARACTER: InvalidIdentifier = InvalidIdentifier::UnexpectedCha
     allowed: "a leading +, digits, separators and an extension",
 };
 
-/// Loads the phone metadata, which the first phone number would otherwise wait for. Blocks, so a
-/// node calls it once before it serves requests.
-pub fn warm_up() {
-    // The result is irrelevant: parsing is what initializes the metadata.
-    let _ = normalize_phone("020 7946 0123", Some("GB"));
-}
+/// The limit of ITU-T E.164, including the calling code. The metadata allows more in Germany.
+const MAX_E164_DIGITS: usize = 15;
 
 pub(crate) fn normalize_phone(
     value: &str,
@@ -64,6 +60,59 @@ pub(crate) fn check_single_reading(spelling: &str, e164: &str) -> Result<(), Inv
         return Err(InvalidIdentifier::PhoneAmbiguous);
     }
     Ok(())
+}
+
+/// Rejects a `spelling` that has a complete number and further digits, which `e164` has absorbed.
+/// That is possible where national numbers vary in length.
+pub(crate) fn check_single_number(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {
+    let Some((calling_code, national)) = split_calling_code(&e164[1..]) else {
+        return Ok(());
+    };
+    if has_doubled_calling_code(spelling, e164, calling_code, national) {
+        return Err(InvalidIdentifier::PhoneDoubledCode);
+    }
+    if e164.len() - 1 > MAX_E164_DIGITS || has_slash_after_number(spelling, e164, national) {
+        return Err(InvalidIdentifier::SeveralPhoneNumbers);
+    }
+    Ok(())
+}
+
+/// Real area codes also start like their calling code: `+49 491` is Leer, `+55 55` Santa Maria.
+fn has_doubled_calling_code(spelling: &str, e164: &str, code: &str, national: &str) -> bool {
+    /// Shorter remainders of real numbers are often assigned by chance.
+    const MIN_REMAINDER_DIGITS: usize = 9;
+    let Some(remainder) = national.strip_prefix(code) else {
+        return false;
+    };
+    let get_type = |number: &str| {
+        parse_number(number, None).map_or(PhoneNumberType::Unknown, |number| number.get_type())
+    };
+    let is_long = remainder.len() >= MIN_REMAINDER_DIGITS;
+    match (get_type(&["+", national].concat()), get_type(e164)) {
+        (PhoneNumberType::Unknown, _) | (_, PhoneNumberType::Mobile) => false,
+        (_, PhoneNumberType::Unknown) => true,
+        (PhoneNumberType::Mobile, _) => is_long,
+        // Both readings are assigned, so only the grouping tells them apart.
+        _ => {
+            let groups = spelling.split(|c: char| !c.is_ascii_digit());
+            let mut groups = (groups.map(|group| group.trim_start_matches('0')))
+                .filter(|group| !group.is_empty());
+            is_long && groups.next() == Some(code) && groups.next() == Some(code)
+        }
+    }
+}
+
+/// Detects `030 23125 / 23126`. A slash also follows an area code, which has at most 5 digits.
+fn has_slash_after_number(spelling: &str, e164: &str, national: &str) -> bool {
+    const MIN_NATIONAL_DIGITS: usize = 7;
+    spelling.match_indices('/').any(|(index, _)| {
+        let after_slash = spelling[index..].trim_end_matches([' ', '"', '\'']);
+        extract_dialed_digits(after_slash).is_ok_and(|digits| {
+            !digits.is_empty()
+                && national.len() >= MIN_NATIONAL_DIGITS + digits.len()
+                && e164.strip_suffix(&digits).is_some_and(is_assigned_number)
+        })
+    })
 }
 
 fn has_layout_of_other_data(spelling: &str) -> bool {

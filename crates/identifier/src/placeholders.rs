@@ -36,6 +36,56 @@ pub(crate) fn check_not_shared(identifier: &NormalizedIdentifier) -> Result<(), 
     Ok(())
 }
 
+/// The first 128 bits of the MD5, SHA-1 and SHA-2 digests that hashing a missing ID gives.
+const MISSING_ID_DIGESTS: [&str; 15] = [
+    // Of the empty string.
+    "d41d8cd98f00b204e9800998ecf8427e",
+    "da39a3ee5e6b4b0d3255bfef95601890",
+    "e3b0c44298fc1c149afbf4c8996fb924",
+    "d14a028c2a3a2bc9476102bb288234c4",
+    "38b060a751ac96384cd9327eb1b1e36a",
+    "cf83e1357eefb8bdf1542850d66d8007",
+    // Of `null`.
+    "37a6259cc0c1dae299a7866489dff0bd",
+    "2be88ca4242c76e8253ac62474851065",
+    "74234e98afe7498fb5daf1f36ac2d78a",
+    // Of `undefined`.
+    "5e543256c480ac577d30f76f9120eb74",
+    "d5d4cd07616a542891b7ec2d0257b3a2",
+    "eb045d78d273107348b0300c01d29b75",
+    // Of the nil UUID.
+    "9f89c84a559f573636a47ff8daed0d33",
+    "b602d594afd2b0b327e07a06f36ca6a7",
+    "12b9377cbe7e5c94e8a70d9d23929523",
+];
+
+/// How MD5, SHA-1 and SHA-256 of the empty string start in Base64 and Base64url.
+const EMPTY_BASE64_PREFIXES: [&str; 5] = [
+    "1B2M2Y8AsgTpgAmY7PhCf",
+    "2jmj7l5rSw0yVb/vlWAY",
+    "2jmj7l5rSw0yVb_vlWAY",
+    "47DEQpj8HBSa+/TImW+5",
+    "47DEQpj8HBSa-_TImW-5",
+];
+
+/// Rejects the `canonical` form of a device ID that is a flag, a type's name or a digest of nothing.
+pub(crate) fn check_not_marker(canonical: &str) -> Result<(), InvalidIdentifier> {
+    let is_digest = |word: &[u8]| {
+        MISSING_ID_DIGESTS
+            .iter()
+            .any(|digest| digest.as_bytes() == word)
+    };
+    let is_marker = match_word(canonical, |word| is_marker_word(word) || is_digest(word))
+        || (canonical.as_bytes().get(..MAX_WORD_BYTES)).is_some_and(is_digest)
+        || EMPTY_BASE64_PREFIXES
+            .iter()
+            .any(|prefix| canonical.starts_with(prefix));
+    if is_marker {
+        return Err(InvalidIdentifier::StandIn);
+    }
+    Ok(())
+}
+
 /// Returns whether `text` is what a database, spreadsheet, programming language or person writes
 /// for a missing value: `NULL`, `#N/A`, `<NA>`, `(blank)`, `--` and similar.
 pub fn is_missing_value(text: &str) -> bool {
@@ -87,6 +137,22 @@ fn is_default_device_word(word: &[u8]) -> bool {
             | b"d41d8cd98f00b204e9800998ecf8427e"
             // Spreadsheet errors and redactions.
             | b"div0" | b"spill" | b"calc" | b"error" | b"redacted"
+    )
+}
+
+#[rustfmt::skip]
+fn is_marker_word(word: &[u8]) -> bool {
+    matches!(
+        word,
+        b"true" | b"false" | b"yes" | b"no" | b"wahr" | b"falsch" | b"vrai" | b"faux"
+            | b"anonymous" | b"anon" | b"guest" | b"hidden" | b"masked" | b"removed" | b"deleted"
+            | b"nodevice" | b"nodata" | b"novalue" | b"notfound" | b"unknowndevice" | b"unset"
+            | b"tbd" | b"device" | b"deviceid"
+            // Type names, as PHP, Power Query and SQL clients print them.
+            | b"array" | b"object" | b"record" | b"list" | b"table" | b"string" | b"binary"
+            | b"blob" | b"clob" | b"optionalempty"
+            // Spreadsheet errors without a final `!` or `?`.
+            | b"nv" | b"nd" | b"nb" | b"gettingdata"
     )
 }
 

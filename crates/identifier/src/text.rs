@@ -49,6 +49,18 @@ fn is_plausible_text(text: &str) -> bool {
     )
 }
 
+/// Returns whether `value` has the `_xHHHH_` with which a workbook escapes a character that XML
+/// cannot hold. Base64url has that form by chance, so letters outside Latin-1 do not count.
+pub(crate) fn has_workbook_escape(value: &str) -> bool {
+    value.match_indices('_').any(|(index, _)| {
+        let code = (value.get(index + 1..index + 7))
+            .and_then(|escape| escape.strip_prefix(['x', 'X'])?.strip_suffix('_'))
+            .and_then(|digits| u32::from_str_radix(digits, 16).ok());
+        (code.and_then(char::from_u32))
+            .is_some_and(|c| c <= '\u{ff}' || matches!(fold_character(c), None | Some(' ')))
+    })
+}
+
 /// Removes invisible characters, and maps Unicode spaces, dashes, quotation marks, decimal digits
 /// and full-width forms to ASCII.
 ///

@@ -57,9 +57,8 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         let (query_id, outcome, skipped) = match self.run_query(&body, received_at).await {
             Ok(answer) => answer,
             Err(rejection) => {
-                let answer = Box::pin(self.find_version_1_answer(&body, received_at)).await;
-                let (query_id, outcome) = answer.ok_or(rejection)?;
-                (query_id, outcome, Vec::new())
+                let answer = Box::pin(self.find_earlier_answer(&body, received_at)).await;
+                answer.ok_or(rejection)?
             }
         };
         let now = Instant::now();
@@ -86,41 +85,53 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         Ok((prepared.query_id, outcome, prepared.skipped))
     }
 
-    /// Returns the answer that a rejected request got under normalization version 1, where its
+    /// Returns the answer that a rejected request got from an earlier release, in which its
     /// identifiers were valid or had another fingerprint.
-    async fn find_version_1_answer(
+    async fn find_earlier_answer(
         &self,
         body: &[u8],
         received_at: Instant,
-    ) -> Option<(Uuid, QueryOutcome)> {
-        if !self.backend.has_used_normalization_version_1() {
-            return None;
-        }
+    ) -> Option<(Uuid, QueryOutcome, SkippedIdentifiers)> {
         let request: QueryRequest<&RawValue> = parse_json(body).ok()?;
         let now_unix_ms = self.backend.get_unix_ms();
         let query_id = self
             .resolver
             .resolve_query_id(&request, || now_unix_ms)
             .ok()?;
-        // Version 1 decided nothing after this process started.
+        // An earlier release decided nothing at this node after this process started.
         let start_unix_ms =
             u128::from(now_unix_ms).saturating_sub(self.started_at.elapsed().as_millis());
         let may_be_retry = (request.query_id.is_some() || request.payment_id.is_some())
-            && query_id.as_u128() >> 80 <= start_unix_ms + MAX_ID_LEAD_MS
-            && request.skip_invalid != Some(true);
-        let normalize_under = |rules| normalize_query(&request, rules, &mut Vec::new()).ok();
-        let identifiers = may_be_retry.then(|| normalize_under(Rules::Version1))??;
-        if normalize_under(Rules::Current).as_ref() == Some(&identifiers) {
+            && query_id.as_u128() >> 80 <= start_unix_ms + MAX_ID_LEAD_MS;
+        if !may_be_retry {
             return None;
         }
-        let query = ValidQuery {
-            query_id,
-            identifiers,
-            deadline: validate_deadline(request.deadline_ms).ok()?,
-            received_at,
-            is_retry_only: true,
-        };
-        Some((query_id, self.backend.query(query).await.ok()?))
+        let may_be_version_1 =
+            self.backend.has_used_normalization_version_1() && request.skip_invalid != Some(true);
+        let earlier_rules = [
+            Some(Rules::Release0_3),
+            may_be_version_1.then_some(Rules::Version1),
+        ];
+        let mut tried = Vec::from_iter(normalize_query(&request, Rules::Current, &mut Vec::new()));
+        for rules in earlier_rules.into_iter().flatten() {
+            let mut skipped = Vec::new();
+            let identifiers = normalize_query(&request, rules, &mut skipped).ok();
+            let Some(identifiers) = identifiers.filter(|list| !tried.contains(list)) else {
+                continue;
+            };
+            tried.push(identifiers.clone());
+            let query = ValidQuery {
+                query_id,
+                identifiers,
+                deadline: validate_deadline(request.deadline_ms).ok()?,
+                received_at,
+                is_retry_only: true,
+            };
+            if let Ok(outcome) = self.backend.query(query).await {
+                return Some((query_id, outcome, skipped));
+            }
+        }
+        None
     }
 
     fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {

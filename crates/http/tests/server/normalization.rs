@@ -1,4 +1,4 @@
-//! Retries of queries that were decided under normalization version 1.
+//! Retries of queries that were decided under an earlier release's normalization.
 
 use nilhaven_http::QueryError;
 use serde_json::{Value, json};
@@ -46,4 +46,24 @@ async fn a_newly_invalid_identifier_gets_only_an_earlier_answer() {
 
     *node.backend.query_result.lock() = Some(Err(QueryError::Conflict));
     assert_eq!(node.send_request(ROUTE, &query).await.status, 422);
+}
+
+#[tokio::test]
+async fn an_answer_of_release_0_3_keeps_its_skipped_identifiers() {
+    let node = TestNode::start_member().await;
+    let mut query = create_device_query("System.Object[]", COMMITTEE_UNIX_MS);
+    query["skip_invalid"] = true.into();
+    let identifiers = query["identifiers"].as_array_mut().unwrap();
+    identifiers.push(json!({"type": "device", "value": "<NA>"}));
+    let answer = node.send_request(ROUTE, &query).await.parse_json();
+    assert_eq!(answer["identifiers"][0]["verdict"], "clear");
+    assert_eq!(
+        answer["identifiers"][1]["error"]["code"],
+        "invalid_identifier"
+    );
+    assert_eq!(take_queries(&node), [("System.Object[]".into(), true)]);
+
+    *node.backend.query_result.lock() = Some(Err(QueryError::Conflict));
+    let reply = node.send_request(ROUTE, &query).await;
+    reply.assert_problem(422, "invalid_identifier", Some("identifiers[0].value"));
 }

@@ -5,7 +5,9 @@ use nilhaven_identifier::{NormalizedIdentifier, is_floating_point_number, is_mis
 
 use super::{
     DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, RowGroup,
-    amount::parse_amount, category::resolve_category, date::parse_timestamp,
+    amount::parse_amount,
+    category::resolve_category,
+    date::{is_no_expiry_text, parse_timestamp},
     identifiers::RowIdentifiers,
 };
 
@@ -42,6 +44,7 @@ impl RowValues {
             Field::ReportId | Field::Category | Field::Value | Field::Identifier(_) => {
                 (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(text))
             }
+            Field::ExpiresAt => is_missing_value(text) || is_no_expiry_text(text),
             _ => is_missing_value(text),
         };
         if !is_null {

@@ -15,13 +15,24 @@ static FOOTER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// Closing text that has too few words for [`is_sentence`]: a label, a prompt, a time or a marker.
+static SHORT_FOOTER: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?xi)^(
+          (sql|mysql|sqlite|db2\ =|[0-9]+)> .* | [a-z_]+=[\#>] (\ .*)? | (©|\(c\)|copyright) \ .*
+        | (generated|exported|printed|created|run|date|user|source|filters?|count|rows|records) [:\ ] .* [0-9\ ] .*
+        | [0-9]{1,4} [-/.] [0-9]{1,2} [-/.] [0-9]{1,4} ,?\ + [0-9]{1,2} : [0-9]{2} [0-9:.\ a-z+-]*
+        | [*<\[\ ]* (confidential|internal|restricted|eof|end|trailer|exit|disconnected) [*>\];.\ ]*
+    )$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 pub(super) struct CsvLayout {
     pub delimiter: u8,
     pub header: Vec<String>,
     /// Whether every row starts like `#1001`, so that the marker is part of the data.
     pub has_marked_ids: bool,
-    /// Whether the first column accepts nearly any text as an identifier.
-    pub starts_with_device: bool,
+    /// The indexes of the columns that accept nearly any text as an identifier.
+    pub device_columns: Vec<usize>,
 }
 
 impl Record {
@@ -87,6 +98,9 @@ impl CsvLayout {
         if record.is_unterminated && record.has_odd_quote_count {
             return Some("the file ends inside a quoted cell; it may be truncated".to_owned());
         }
+        if self.has_only_closing_text(cells) {
+            return Some("the row has only words in its device column, and may be a footer; delete it, or fill in another cell, such as a report_id, if it is data".to_owned());
+        }
         // Spreadsheets omit trailing empty cells, so a short row needs a second sign of damage.
         if cells.len() >= column_count {
             None
@@ -94,11 +108,21 @@ impl CsvLayout {
             describe_count("the file may be truncated")
         } else if self.count_cells(&self.join_cells(cells)) >= column_count {
             describe_count("check for a stray quote")
-        } else if cells.len() == 1 && self.starts_with_device {
+        } else if cells.len() == 1 && self.device_columns.contains(&0) {
             describe_count("it may be a footer")
         } else {
             None
         }
+    }
+
+    fn has_only_closing_text(&self, cells: &[String]) -> bool {
+        let mut filled = (cells.iter().enumerate()).filter(|(_, cell)| !cell.trim().is_empty());
+        filled.next().is_some_and(|(index, cell)| {
+            self.device_columns.contains(&index)
+                // A comma in an unquoted sentence starts a cell with a space.
+                && filled.all(|(_, rest)| rest.starts_with(' '))
+                && (is_sentence(cell) || SHORT_FOOTER.is_match(cell.trim()))
+        })
     }
 
     /// A stray quote merges the following rows into one cell, which may be an ignored one.
@@ -130,6 +154,32 @@ impl CsvLayout {
     fn count_cells(&self, line: &str) -> usize {
         line.split(char::from(self.delimiter)).count()
     }
+}
+
+/// Tells words from the device IDs that have spaces: user agents, composite fingerprints, serial
+/// numbers in groups, and a model's name with a serial number.
+fn is_sentence(text: &str) -> bool {
+    if !text.trim().contains(char::is_whitespace) {
+        return false;
+    }
+    let has_product_token = (text.as_bytes().windows(3))
+        .any(|run| run[0].is_ascii_alphabetic() && run[1] == b'/' && run[2].is_ascii_digit());
+    let tokens = || {
+        (text.split_whitespace()).map(|token| token.trim_matches(|c: char| !c.is_alphanumeric()))
+    };
+    let is_word = |token: &&str| {
+        token.chars().all(char::is_alphabetic) && token.contains(|c: char| !c.is_ascii_hexdigit())
+    };
+    let is_serial_number = |token: &str| {
+        token.len() >= 6 && token.contains(char::is_alphabetic) && token.contains(char::is_numeric)
+    };
+    // Groups of upper-case letters are how product keys are written.
+    let min_word_count = if tokens().any(is_serial_number) || !text.contains(char::is_lowercase) {
+        3
+    } else {
+        2
+    };
+    !has_product_token && !text.contains('|') && tokens().filter(is_word).count() >= min_word_count
 }
 
 fn is_total_label(cell: &str) -> bool {

@@ -63,7 +63,7 @@ impl CsvRows {
                 (record.strip_comment_marker())
                     .is_some_and(|id| id.starts_with(char::is_alphanumeric))
             });
-        let first_type = match fields[0] {
+        let get_type = |index: usize| match fields[index] {
             Some(Field::Identifier(identifier_type)) => Some(identifier_type),
             Some(Field::Value) => options.identifier_type,
             _ => None,
@@ -71,8 +71,10 @@ impl CsvRows {
         let layout = CsvLayout {
             delimiter,
             header,
-            has_marked_ids: has_marked_ids && first_type.is_none(),
-            starts_with_device: first_type == Some(IdentifierType::Device),
+            has_marked_ids: has_marked_ids && get_type(0).is_none(),
+            device_columns: (0..fields.len())
+                .filter(|&index| get_type(index) == Some(IdentifierType::Device))
+                .collect(),
         };
         Ok(Self {
             records,

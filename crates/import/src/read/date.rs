@@ -75,6 +75,19 @@ pub fn parse_timestamp(
     }
 }
 
+/// Returns whether `text` means "no expiry" but is no valid time: `0`, `0000-00-00 00:00:00`,
+/// `00.00.0000`, a spreadsheet's day 0 or PostgreSQL's `infinity`.
+pub(super) fn is_no_expiry_text(text: &str) -> bool {
+    let day = text.split([' ', 'T']).next().unwrap_or_default();
+    let is_zero = day.starts_with('0') && day.bytes().all(|byte| b"0-./".contains(&byte));
+    is_zero
+        || text.eq_ignore_ascii_case("infinity")
+        || matches!(
+            day,
+            "1900-01-00" | "00/01/1900" | "00.01.1900" | "1/0/1900" | "01/00/1900"
+        )
+}
+
 /// Reads `YYYY-MM-DD hh:mm:ss`, the most common spelling, without the cost of [`DATE_AND_TIME`].
 /// Returns `None` for the year 9999 and for second 60, which have their own rules.
 fn parse_sql_timestamp(text: &str, time_zone: &TimeZone) -> Option<Timestamp> {

@@ -1,11 +1,16 @@
 //! JSON Lines input: report bodies of the HTTP API, or flat objects with the keys of a CSV header.
 
 use std::{
+    fmt,
     io::{BufRead, Read},
     sync::Arc,
 };
 
-use serde_json::{Map, Value};
+use serde::{
+    Deserialize, Deserializer,
+    de::{IgnoredAny, MapAccess, Visitor},
+};
+use serde_json::{Value, value::RawValue};
 
 use super::{
     Field, MAX_ROW_BYTES, ReadOptions, Row, TextInput,
@@ -13,6 +18,31 @@ use super::{
     convert::RowValues,
 };
 use crate::ImportError;
+
+/// An object's entries, sorted by key. Unlike a map, it keeps a repeated key.
+struct Object<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'de> Deserialize<'de> for Object<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Object<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(entry) = map.next_entry()? {
+            self.0.push(entry);
+        }
+        self.0.sort_by(|left, right| left.0.cmp(&right.0));
+        Ok(self)
+    }
+}
 
 pub(super) struct JsonRows {
     input: TextInput,
@@ -54,12 +84,14 @@ impl JsonRows {
             }
             // The parser's own message can quote an identifier.
             let values = match serde_json::from_str(text) {
-                Ok(Value::Object(object)) => self.map_object(&object, false),
-                Ok(_) => RowValues::for_defect("expected a JSON object".to_owned()),
-                Err(error) => RowValues::for_defect(format!(
-                    "invalid JSON at column {}; expected one object per line",
-                    error.column()
-                )),
+                Ok(object) => self.map_object(&object, false),
+                Err(_) => RowValues::for_defect(match serde_json::from_str::<IgnoredAny>(text) {
+                    Ok(_) => "expected a JSON object".to_owned(),
+                    Err(error) => format!(
+                        "invalid JSON at column {}; expected one object per line",
+                        error.column()
+                    ),
+                }),
             };
             return Ok(Some(Row {
                 line: self.line,
@@ -69,7 +101,7 @@ impl JsonRows {
         }
     }
 
-    fn map_object(&self, object: &Map<String, Value>, is_nested: bool) -> RowValues {
+    fn map_object(&self, Object(entries): &Object, is_nested: bool) -> RowValues {
         let mut values = RowValues::default();
         let mut fields = Vec::new();
         let mappings = if is_nested {
@@ -77,13 +109,17 @@ impl JsonRows {
         } else {
             &self.options.columns[..]
         };
-        for (key, value) in object {
+        for (index, (key, value)) in entries.iter().enumerate() {
+            let check_first_occurrence = || match index > 0 && entries[index - 1].0 == *key {
+                true => Err(format!("the key {key:?} occurs twice in one object")),
+                false => Ok(()),
+            };
             let result = if !is_nested && is_same_name(key, "identifiers") {
-                self.map_identifiers(value, &mut values)
+                check_first_occurrence().and(self.map_identifiers(value, &mut values))
             } else if let Some(field) = resolve_column(key, mappings) {
                 fields.push(field);
-                insert_value(&mut values, field, value)
-            } else if is_same_name(key, "state") && value == "retracted" {
+                check_first_occurrence().and(insert_value(&mut values, field, value))
+            } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
                 Err("state: the report was retracted".to_owned())
             } else {
                 Ok(())
@@ -94,10 +130,10 @@ impl JsonRows {
         values
     }
 
-    fn map_identifiers(&self, array: &Value, values: &mut RowValues) -> Result<(), String> {
+    fn map_identifiers(&self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
         const CAUSE: &str = "identifiers: expected an array of objects with type and value";
-        for element in array.as_array().ok_or(CAUSE)? {
-            let nested = self.map_object(element.as_object().ok_or(CAUSE)?, true);
+        for element in serde_json::from_str::<Vec<Object>>(array.get()).or(Err(CAUSE))? {
+            let nested = self.map_object(&element, true);
             match nested.defect {
                 Some(defect) => return Err(defect),
                 None if nested.get_value(Field::Value).is_none() => return Err(CAUSE.to_owned()),
@@ -108,9 +144,11 @@ impl JsonRows {
     }
 }
 
-fn insert_value(values: &mut RowValues, field: Field, value: &Value) -> Result<(), String> {
+fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {
     use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, ReportId};
-    match (field, value) {
+    let value = serde_json::from_str(value.get())
+        .map_err(|_| format!("{field}: invalid JSON string or number"))?;
+    match (field, &value) {
         (_, Value::String(text)) => values.insert(field, text),
         (_, Value::Null) => values.insert(field, ""),
         (ReportId | ConfirmedAt | ExpiresAt, Value::Number(number)) => {

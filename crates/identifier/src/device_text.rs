@@ -1,0 +1,170 @@
+//! Rejects text that contains a device ID, or replaces one, but is not that ID.
+//!
+//! Any text may be a fingerprint, including a user agent or a composite key such as `tenant/UUID`.
+//! So each rule needs either a known marker or a part in a standard format.
+
+use std::sync::LazyLock;
+
+use percent_encoding::percent_decode_str;
+use regex::Regex;
+
+use crate::{
+    InvalidIdentifier,
+    account::has_luhn_checksum,
+    aliases::resolve_imei,
+    device::{IMEI_DIGITS, MAC_DIGITS, normalize_device, parse_uuid},
+    text::is_digits,
+};
+
+/// The length of an `ANDROID_ID`, the shortest common hexadecimal ID without separators.
+const MIN_HASH_DIGITS: usize = 16;
+const BRACKETS_AND_QUOTES: [char; 8] = ['(', ')', '[', ']', '{', '}', '"', '\''];
+
+/// What runtimes, SQL clients, spreadsheets and templates print instead of a value.
+const STAND_IN_PATTERN: &str = r"(?x)^(?:
+    # .NET, Java and Kotlin type names, and the default `toString`.
+      (?:System|Microsoft|Newtonsoft)(?:\.[A-Z_][A-Za-z_]*(?:16|32|64)?)+ (?:`[0-9]+)? (?:[\[+].*)?
+    | (?:javax?|kotlin|scala|oracle)\.[a-z.]+[A-Z][A-Za-z$]* (?:@[0-9a-f]+)?
+    | (?:\[+[BCIJ] | \[+L[A-Za-z0-9.$]+; | (?:[a-z][a-z0-9]*\.){2,}[A-Z][A-Za-z0-9$]*) @[0-9a-f]{1,8}
+    # JavaScript, Python, Ruby, Perl, PHP and Go.
+    | \[object\ [A-Za-z]+\] (?:,\[object\ [A-Za-z]+\])*
+    | <[A-Za-z_].*\ at\ 0x[0-9a-fA-F]+> | <class\ .*> | \#<[A-Z].*>
+    | (?:[A-Za-z:]+=)?(?:HASH|ARRAY|SCALAR)\(0x[0-9a-f]+\) | Resource\ id\ \#[0-9]+ | %![a-z]\(.*\)
+    # A large object, with or without its size.
+    | [(\[<]+ (?i-u:[a-z]*[bc]lob | (?:var)?binary | byte | memo) (?:[^)\]>]{0,24}) [)\]>]+
+    # Spreadsheet errors in any language.
+    | \#[¡¿]?\p{Lu}[\p{Lu}_/.\ ]*0?[!?] | (?:Err|Fehler):[0-9]{3}
+    # Template variables.
+    | \$\{[A-Za-z_.]+\} | \{\{\ *[A-Za-z_.]+\ *\}\} | \{[A-Za-z_.]+\} | %[A-Za-z_]+%
+)$";
+
+/// How databases and drivers print bytes. `0x` and 40 digits with lower-case letters is left out:
+/// that is how a wallet address is written.
+const BINARY_PATTERN: &str = r"(?x)^(?:
+      0[xX] (?:[[:xdigit:]]{12} | [[:xdigit:]]{16} | [[:xdigit:]]{32} | [0-9A-F]{40} | [[:xdigit:]]{64})
+    | \\{1,2}x [[:xdigit:]]{12,}
+    | (?:[xX] | (?i-u:hextoraw|unhex)\() '[[:xdigit:]]{12,}' \)?
+    | (?:bytearray\()? b['\x22].*\\x[[:xdigit:]]{2}.*
+    | (?:BinData|Binary\.createFromBase64)\(.*\)
+)$";
+
+const MASK_PATTERN: &str = r"(?x)
+    \*{4} | [•●]{3} | ^[[:xdigit:]:\ -]*(?:\*{2,}|X{4,}|x{4,}|(?:XX:|xx:){2})[[:xdigit:]Xx*:\ -]*$";
+
+/// A single word, then a remark in parentheses.
+const REMARK_PATTERN: &str = r"^[^ /]*[0-9][^ /]* \([\p{L} ]+\)$";
+
+static PATTERNS: LazyLock<[(Regex, InvalidIdentifier); 4]> = LazyLock::new(|| {
+    [
+        (STAND_IN_PATTERN, InvalidIdentifier::StandIn),
+        (BINARY_PATTERN, InvalidIdentifier::BinaryLiteral),
+        (MASK_PATTERN, InvalidIdentifier::Masked),
+        (REMARK_PATTERN, InvalidIdentifier::SeveralValues),
+    ]
+    .map(|(pattern, cause)| (Regex::new(pattern).expect("the pattern is valid"), cause))
+});
+
+pub(crate) fn compile_patterns() {
+    LazyLock::force(&PATTERNS);
+}
+
+/// Checks `canonical`, the preferred form of the unfolded text `spelling`.
+pub(crate) fn check_single_id(spelling: &str, canonical: &str) -> Result<(), InvalidIdentifier> {
+    // Nearly every ID takes this path. A longer one may be two IMEIs joined by a hyphen.
+    let is_hexadecimal = (canonical.bytes()).all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+    if is_hexadecimal && !has_imei_and_other_digits(canonical) {
+        return Ok(());
+    }
+    if let Some((_, cause)) = (PATTERNS.iter()).find(|(pattern, _)| pattern.is_match(canonical)) {
+        return Err(*cause);
+    }
+    if is_escaped_id(canonical) {
+        return Err(InvalidIdentifier::EscapeSequence);
+    }
+    let lines = spelling.split(['\r', '\n']);
+    let has_several_lines = (lines.filter(|line| line.contains(char::is_alphanumeric))).count() > 1;
+    if has_several_lines
+        || has_imei_and_other_digits(canonical)
+        || is_list(canonical)
+        || has_id_and_other_text(canonical)
+    {
+        return Err(InvalidIdentifier::SeveralValues);
+    }
+    Ok(())
+}
+
+/// Returns whether `text` is a UUID with hyphens, a MAC address with separators, or an IMEI.
+fn is_standard_id(text: &str) -> bool {
+    let is_mac = || {
+        matches!(text.len(), 14 | 17)
+            && normalize_device(text).is_ok_and(|device| device.value().len() == MAC_DIGITS)
+    };
+    (text.contains('-') && parse_uuid(text).is_some()) || resolve_imei(text).is_some() || is_mac()
+}
+
+fn is_hash(text: &str) -> bool {
+    text.len() >= MIN_HASH_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+fn is_recognized_id(text: &str) -> bool {
+    is_hash(text) || is_standard_id(text)
+}
+
+/// Detects a recognized ID that is percent-encoded, or followed by escaped white space.
+fn is_escaped_id(value: &str) -> bool {
+    if let Some(index) = value.find(['\\', '&', '^']) {
+        let suffixes = ["\\r", "\\n", "\\t", "\\0", "\\u00", "&#", "&nbsp;", "^M"];
+        let (id, suffix) = value.split_at(index);
+        return suffixes.iter().any(|known| suffix.starts_with(known)) && is_recognized_id(id);
+    }
+    value.contains('%') && is_recognized_id(percent_decode_str(value).decode_utf8_lossy().trim())
+}
+
+/// Detects two IMEIs, or one and its software version, with any separator between them.
+fn has_imei_and_other_digits(value: &str) -> bool {
+    value
+        .split_at_checked(IMEI_DIGITS)
+        .is_some_and(|(imei, rest)| {
+            is_digits(imei)
+                && rest.starts_with(|c: char| !c.is_alphanumeric())
+                && !rest.contains(char::is_alphabetic)
+                && resolve_imei(imei).is_some()
+                && has_luhn_checksum(imei)
+        })
+}
+
+/// Detects recognized IDs, or opaque IDs of equal length, with separators between them.
+fn is_list(value: &str) -> bool {
+    let list_parts = |separators: &'static [char]| {
+        (value.split(separators))
+            .map(|part| part.trim_matches(|c| c == ' ' || BRACKETS_AND_QUOTES.contains(&c)))
+    };
+    let has_parts = |separators, is_id: &dyn Fn(&str) -> bool| {
+        value.contains(separators) && list_parts(separators).all(is_id)
+    };
+    // Base64 has `/` and `+`, and composite keys have `|`, so opaque IDs need another separator.
+    let first_length = list_parts(&[',', ';']).next().map_or(0, str::len);
+    let is_opaque_id = |part: &str| {
+        part.len() == first_length
+            && part.contains(|c: char| c.is_ascii_digit())
+            && !part.contains(' ')
+            && part.len() >= if is_digits(part) { 8 } else { 4 }
+    };
+    has_parts(&[',', ';', '|', '/', '+', '&'], &is_recognized_id)
+        || has_parts(&[',', ';'], &is_opaque_id)
+}
+
+/// Detects a standard ID among other words or in brackets, and a hash before other words.
+fn has_id_and_other_text(value: &str) -> bool {
+    let is_separator = |c: char| matches!(c, ',' | ';') || BRACKETS_AND_QUOTES.contains(&c);
+    if !value.contains(|c| c == ' ' || is_separator(c)) {
+        return false;
+    }
+    let is_labeled_id = |word: &str| {
+        is_standard_id(word)
+            || (word.split_once([':', '='])).is_some_and(|(_, id)| is_standard_id(id))
+    };
+    let has_id = |part: &str| is_standard_id(part.trim()) || part.split(' ').any(is_labeled_id);
+    let first_word = value.split(' ').next().unwrap_or_default();
+    value.split(is_separator).any(has_id) || is_hash(first_word.trim_matches(is_separator))
+}
