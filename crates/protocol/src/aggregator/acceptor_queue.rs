@@ -158,6 +158,8 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 state.is_voting,
                 state.is_in_handover,
                 state.future_watermark_ms,
+                state.was_disk_attested,
+                state.usable_epoch > 0,
             )
         };
         if get_key(previous) != get_key(self.state) {

@@ -63,6 +63,7 @@ pub(super) struct Recovery {
     /// When attested nodes start to count as sources.
     uses_attestations_at: Micros,
     wait: Option<RecoveryWait>,
+    was_disk_attested: Option<bool>,
     /// The committee that the current attempt asks: the local one, or an older one in a handover.
     committee: u8,
     sources: BTreeMap<u8, Source>,
@@ -88,6 +89,7 @@ impl Recovery {
             incarnation,
             uses_attestations_at: now + ATTESTATION_DELAY,
             wait: None,
+            was_disk_attested: None,
             committee: position.committee,
             sources: BTreeMap::new(),
             epoch: 0,
@@ -110,6 +112,10 @@ impl Recovery {
 
     pub fn get_wait(&self) -> Option<RecoveryWait> {
         self.wait
+    }
+
+    pub fn was_disk_attested(&self) -> Option<bool> {
+        self.was_disk_attested
     }
 
     pub fn is_in_handover(&self) -> bool {
@@ -352,6 +358,7 @@ impl Recovery {
             return;
         };
         self.wait = None;
+        self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);
         for source in self.sources.values() {
             for (aggregator, epoch) in (0..).zip(source.state.recovery_epochs) {
                 registers.attestor.observe_recovery(aggregator, epoch);

@@ -5,6 +5,7 @@ mod choice;
 mod inventories;
 mod minimums;
 mod reads;
+mod recovery;
 mod relay;
 
 use std::collections::BTreeMap;
@@ -23,12 +24,14 @@ use crate::message::{
 };
 use crate::minimum::{Authenticator, Session, SignedMinimum};
 use crate::payload::PayloadId;
-use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, RECOVERY_DELAY, STATUS_INTERVAL};
+use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, STATUS_INTERVAL};
 use crate::topology::{Topology, get_relay_id, get_relay_index};
 use choice::{Choice, choose_version};
 use inventories::{Inventories, count_holders};
 use minimums::MinimumTable;
 use reads::Reads;
+use recovery::Recovery;
+pub use recovery::{DiskEvidence, Readiness};
 
 /// The state machine of one aggregator node.
 ///
@@ -44,9 +47,7 @@ pub struct StandbyAggregator {
     minimums: MinimumTable,
     reads: Reads,
     next_read_at: Micros,
-    recovery_starts_at: Micros,
-    /// Whether the disk has the result of a read that started after `recovery_starts_at`.
-    is_recovered: bool,
+    recovery: Recovery,
     choices: BTreeMap<MemberId, Choice>,
     has_new_choices: bool,
 }
@@ -71,8 +72,7 @@ impl StandbyAggregator {
             minimums: MinimumTable::default(),
             reads: Reads::default(),
             next_read_at: now,
-            recovery_starts_at: now + RECOVERY_DELAY,
-            is_recovered: false,
+            recovery: Recovery::new(now),
             choices: BTreeMap::new(),
             has_new_choices: false,
         }
@@ -101,6 +101,28 @@ impl StandbyAggregator {
             .retain_minimums(|signed| signed.is_authentic(&*self.authenticator, &topology));
         self.topology = topology;
         self.choose_versions(now);
+    }
+
+    /// Replaces what is known of the disk. A driver that ever attests it calls this before any frame.
+    pub fn set_disk_evidence(&mut self, evidence: DiskEvidence) {
+        self.recovery.evidence = evidence;
+    }
+
+    /// Returns whether this node covers members, and whether another relay may restart.
+    pub fn get_readiness(&self, now: Micros) -> Readiness {
+        let is_recovered = self.recovery.is_complete || !self.is_relay();
+        match (is_recovered, self.reads.has_result()) {
+            (true, true) => Readiness::Ready,
+            (true, false) => Readiness::Isolated,
+            (false, false) if self.recovery.uses_attestation(now) => {
+                let (relays, recovered_relays) = self.reads.get_replying_relays();
+                Readiness::Waiting {
+                    missing_relays: (((1 << self.topology.aggregator_count) - 1) & !relays) as u16,
+                    unattested_relays: (relays & !recovered_relays) as u16,
+                }
+            }
+            (false, _) => Readiness::Recovering,
+        }
     }
 
     /// Handles the end of the connection to `peer`.
@@ -152,6 +174,7 @@ impl StandbyAggregator {
             {
                 if self.check_session(sender, signed.minimum.stamp.session)
                     && self.merge_minimums(vec![signed])
+                    && self.recovery.evidence.is_run_recorded
                 {
                     self.minimums.next_sync.requests.insert(sender, request_id);
                 }
@@ -238,11 +261,11 @@ impl StandbyAggregator {
 
     fn handle_peer_message(&mut self, sender: NodeId, message: PeerMessage, now: Micros) {
         match message {
-            PeerMessage::Read { .. } if now < self.recovery_starts_at => {}
+            PeerMessage::Read { .. } if !self.recovery.has_started(now) => {}
             PeerMessage::Read { request_id, known } => {
                 let reply = PeerMessage::ReadReply(ReadReply {
                     request_id,
-                    is_recovered: self.is_recovered,
+                    is_recovered: self.recovery.counts_in_reads(now),
                     minimums: self.minimums.list_higher(&known),
                 });
                 if sender == self.local {
@@ -267,7 +290,10 @@ impl StandbyAggregator {
                 now,
             )
         {
-            if self.is_relay() && !self.is_recovered && started_at >= self.recovery_starts_at {
+            if self.is_relay()
+                && !self.recovery.is_complete
+                && self.recovery.has_started(started_at)
+            {
                 self.minimums.next_sync.completes_recovery = true;
             }
             self.choose_versions(now);
@@ -329,7 +355,7 @@ impl StandbyAggregator {
     pub fn handle_sync_result(&mut self, is_durable: bool) {
         let waiters = self.minimums.finish_sync();
         if is_durable {
-            self.is_recovered |= waiters.completes_recovery;
+            self.recovery.is_complete |= waiters.completes_recovery;
             for (publisher, request_id) in waiters.requests {
                 (self.outbox).push_message(publisher, &RelayMessage::MinimumStored { request_id });
             }

@@ -1,8 +1,8 @@
 //! Periodic reads of the relays' minimums.
 //!
-//! A read is complete once a majority of recovered relays, or else every relay, has replied. A
-//! stored minimum is on a majority of the disks, and fewer than a majority are bad, so either set
-//! includes every minimum that was stored before the read started.
+//! A read is complete once a majority of recovered or attested relays, or else every relay, has
+//! replied. A stored minimum is on a majority of the disks, and fewer than a majority are bad, so
+//! either set includes every minimum that was stored before the read started.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -62,6 +62,13 @@ impl Reads {
         let minimums = table.list_minimums();
         read.result = Some(minimums.map(|minimum| (minimum.owner, minimum)).collect());
         Some(read.started_at)
+    }
+
+    /// Returns bitmaps of the relays that have replied lately, and of the recovered ones.
+    pub fn get_replying_relays(&self) -> (u32, u32) {
+        self.0.iter().fold((0, 0), |(relays, recovered), read| {
+            (relays | read.relays, recovered | read.recovered_relays)
+        })
     }
 
     pub fn has_result(&self) -> bool {

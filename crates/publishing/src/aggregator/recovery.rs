@@ -1,0 +1,71 @@
+//! Whether a restarted relay counts in reads.
+//!
+//! Its disk may be old or empty, so it counts once it has copied the minimums from a complete read.
+//! As a last resort it also counts if it is attested: its disk holds every minimum that it has
+//! confirmed, which is all that a read needs of it.
+
+use crate::timing::{Micros, RECOVERY_DELAY, SECOND};
+
+/// How long a recovery waits for relays that need no attestation.
+const ATTESTATION_DELAY: Micros = SECOND;
+
+/// What the node knows of its relay's disk from outside the publishing protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskEvidence {
+    /// Whether a majority of the aggregators has recorded this run. Until then the relay confirms
+    /// no minimum, because a disk that the node left on another machine could still be attested.
+    pub is_run_recorded: bool,
+    /// Whether the disk holds every minimum that the relay has ever confirmed.
+    pub is_attested: bool,
+}
+
+/// How far an aggregator node is from covering members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Readiness {
+    /// The relay has just started.
+    #[default]
+    Recovering,
+    /// The relay's reads do not complete. Bit `i` of each set stands for relay `i`.
+    Waiting {
+        /// The relays that do not reply.
+        missing_relays: u16,
+        /// The relays that reply, but are neither recovered nor attested.
+        unattested_relays: u16,
+    },
+    /// The node has nothing to recover, but no read of the minimums is current.
+    Isolated,
+    /// The node covers members and, if it is a relay, counts in other nodes' reads.
+    Ready,
+}
+
+pub(super) struct Recovery {
+    starts_at: Micros,
+    pub evidence: DiskEvidence,
+    /// Whether the disk has the result of a read that started after `starts_at`.
+    pub is_complete: bool,
+}
+
+impl Recovery {
+    pub fn new(now: Micros) -> Self {
+        Self {
+            starts_at: now + RECOVERY_DELAY,
+            evidence: DiskEvidence {
+                is_run_recorded: true,
+                is_attested: false,
+            },
+            is_complete: false,
+        }
+    }
+
+    pub fn has_started(&self, time: Micros) -> bool {
+        time >= self.starts_at
+    }
+
+    pub fn uses_attestation(&self, now: Micros) -> bool {
+        now >= self.starts_at + ATTESTATION_DELAY
+    }
+
+    pub fn counts_in_reads(&self, now: Micros) -> bool {
+        self.is_complete || (self.evidence.is_attested && self.uses_attestation(now))
+    }
+}
