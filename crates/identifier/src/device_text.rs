@@ -5,6 +5,7 @@
 
 use std::sync::LazyLock;
 
+use icu_normalizer::ComposingNormalizerBorrowed;
 use percent_encoding::percent_decode_str;
 use regex::Regex;
 
@@ -77,6 +78,9 @@ pub(crate) fn check_single_id(spelling: &str, canonical: &str) -> Result<(), Inv
     }
     if let Some((_, cause)) = (PATTERNS.iter()).find(|(pattern, _)| pattern.is_match(canonical)) {
         return Err(*cause);
+    }
+    if !ComposingNormalizerBorrowed::new_nfc().is_normalized(canonical) {
+        return Err(InvalidIdentifier::DecomposedText);
     }
     if is_escaped_id(canonical) {
         return Err(InvalidIdentifier::EscapeSequence);

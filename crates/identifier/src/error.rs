@@ -42,6 +42,10 @@ pub enum InvalidIdentifier {
         "the value is a binary literal such as 0x...; export the column as text, or give only its hexadecimal digits"
     )]
     BinaryLiteral,
+    #[error(
+        "the device ID has decomposed characters and would not match their composed form; convert it to Unicode NFC"
+    )]
+    DecomposedText,
 
     #[error("the IBAN does not start with the code of a country that has IBANs")]
     IbanCountry,

@@ -233,6 +233,12 @@ fn escape_sequences_are_rejected() {
 }
 
 #[test]
+fn decomposed_device_ids_are_rejected() {
+    assert_rejected(Device, DecomposedText, &["Rene\u{301}-PC"]);
+    assert_unchanged(Device, &["Ren\u{e9}-PC"]);
+}
+
+#[test]
 fn turkish_case_conversions_are_rejected() {
     assert_rejected(
         Email,

@@ -24,9 +24,6 @@ pub(super) fn parse_amount(
     is_in_minor_units: bool,
     separator: Option<DecimalSeparator>,
 ) -> Result<u64, AmountError> {
-    if text.contains(['e', 'E']) && is_floating_point_number(text) {
-        return Err(AmountError::ScientificNotation);
-    }
     let currency = Currency::from_code(currency_code);
     let (text, exponent) = if is_in_minor_units {
         (text, 0)
@@ -39,6 +36,9 @@ pub(super) fn parse_amount(
             .find_map(|unit| text.strip_prefix(unit).or_else(|| text.strip_suffix(unit)));
         (without_unit.unwrap_or(text).trim(), usize::from(exponent))
     };
+    if text.contains(['e', 'E']) && is_floating_point_number(text) {
+        return parse_scientific(text, exponent).ok_or(AmountError::ScientificNotation);
+    }
     let with_point = parse_decimal(text, '.', ',', exponent);
     let with_comma = parse_decimal(text, ',', '.', exponent);
     match (separator, with_point, with_comma) {
@@ -49,6 +49,16 @@ pub(super) fn parse_amount(
         (None, first, second) => first.or(second),
     }
     .ok_or(AmountError::Malformed)
+}
+
+/// Reads `1.25050E+03` only if its digits reach the minor unit, so that none was rounded away.
+fn parse_scientific(text: &str, exponent: usize) -> Option<u64> {
+    let (mantissa, power) = text.split_once(['e', 'E'])?;
+    let (integer, fraction) = mantissa.split_once(['.', ','])?;
+    let digit_count = power.parse::<usize>().ok()?.checked_add(exponent)?;
+    let (significant, rest) = fraction.split_at_checked(digit_count)?;
+    let amount = [integer, significant].concat().parse().ok()?;
+    rest.bytes().all(|digit| digit == b'0').then_some(amount)
 }
 
 fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) -> Option<u64> {
@@ -91,6 +101,19 @@ fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) ->
 #[cfg(test)]
 mod tests {
     use super::{AmountError::*, *};
+
+    #[test]
+    fn scientific_notation_needs_every_digit() {
+        for (text, expected) in [
+            ("1.25050E+03", Ok(125_050)),
+            ("7,2500E+00", Ok(725)),
+            ("1.2505E+03", Err(ScientificNotation)),
+            ("1.250501E+03", Err(ScientificNotation)),
+            ("-1.25050E+03", Err(ScientificNotation)),
+        ] {
+            assert_eq!(parse_amount(text, "EUR", false, None), expected, "{text}");
+        }
+    }
 
     #[test]
     fn unambiguous_amounts_need_no_option() {
