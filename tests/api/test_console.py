@@ -200,6 +200,41 @@ def test_confirmation_time_is_the_first_submission_time(cluster, page):
     assert datetime.fromisoformat(saved["confirmed_at"]) == submission_time
 
 
+def test_resubmission_after_a_reload_is_a_duplicate(cluster, page):
+    def submit_report(device, expected_text):
+        page.reload()
+        fill_identifier(form, "device", device)
+        form.get_by_label("Report ID").fill("case-reload")
+        submit_until(form, expected_text)
+        return node.send_request("GET", "/v1/reports/case-reload").json()
+
+    node, form = cluster.members[1][0], page.locator("#report-form")
+    sign_in(page, node)
+    expect(page.locator("#node-name")).to_have_text(node.name)
+    page.clock.set_fixed_time(datetime(2024, 1, 5, 12, tzinfo=UTC))
+    saved = submit_report("d-4", "Saved|Already saved")
+    page.clock.set_fixed_time(datetime(2024, 2, 5, 12, tzinfo=UTC))
+    assert submit_report("d-4", "Already saved|Report ID:") == saved
+    expect(form.locator(".result")).to_contain_text(re.compile("Already saved.*Jan 2024"))
+    assert submit_report("d-5", "^Report ID: .*other content") == saved
+
+
+def test_rejected_submission_does_not_set_the_confirmation_time(cluster, page):
+    node, form = cluster.members[1][0], page.locator("#report-form")
+    submission_time = datetime.now(UTC).replace(microsecond=0)
+    sign_in(page, node)
+    fill_identifier(form, "device", "d-6")
+    form.get_by_label("Report ID").fill("case-rejected")
+    form.get_by_label("Confirmed at").fill("2999-01-01T00:00")
+    page.clock.set_fixed_time(submission_time - timedelta(hours=3))
+    submit_until(form, "^Confirmed at: .*future")
+    form.get_by_label("Confirmed at").fill("")
+    page.clock.set_fixed_time(submission_time)
+    submit_until(form, "Saved|Already saved")
+    saved = node.send_request("GET", "/v1/reports/case-rejected").json()
+    assert datetime.fromisoformat(saved["confirmed_at"]) == submission_time
+
+
 @pytest.mark.parametrize(
     ("invalid_amount", "amount", "currency", "expected_minor"),
     [("1,250", "19.99", "EUR", 1999), ("5.5", "500", "JPY", 500), ("-1", "1.5", "IQD", 1500)],
@@ -246,6 +281,43 @@ def test_report_is_found_and_retracted_after_confirmation(cluster, page):
     fill_identifier(form, "email", "mule@mail.net")
     form.get_by_label("Report ID").fill("2027/7#a")
     submit_until(form, "^Report ID: this ID was retracted")
+
+
+@pytest.mark.parametrize(
+    ("second_click_count", "gap_ms"),
+    [(2, 100), (1, 400), (2, 1500)],
+    ids=["mouse", "touch", "slow"],
+)
+def test_double_click_does_not_confirm_a_retraction(cluster, page, second_click_count, gap_ms):
+    node, report_id = cluster.members[2][0], f"double-click-{gap_ms}"
+    save_report(node, report_id, "double@mail.net")
+    page.clock.install()
+    sign_in(page, node)
+    form, dialog = page.locator("#search-form"), page.get_by_role("dialog")
+    fill_identifier(form, "report_id", report_id)
+    submit_until(form, "live")
+    opener = form.get_by_role("button", name="Retract")
+    confirmation = dialog.get_by_role("button", name="Retract report")
+    opener.click()
+    box = confirmation.bounding_box()
+    page.keyboard.press("Escape")
+    # Some window size and scroll position put the two buttons at the same coordinates.
+    opener.evaluate(
+        "(button, {x, y}) => button.style.cssText = `position: fixed; left: ${x}px; top: ${y}px`",
+        box,
+    )
+    page.clock.pause_at(datetime.now(UTC) + timedelta(minutes=1))
+    page.mouse.click(box["x"] + 10, box["y"] + 10)
+    expect(dialog).to_be_visible()
+    page.clock.run_for(gap_ms)
+    page.mouse.down(click_count=second_click_count)
+    page.mouse.up(click_count=second_click_count)
+    assert dialog.is_visible()
+    assert node.send_request("GET", f"/v1/reports/{report_id}").json()["state"] == "live"
+
+    page.clock.resume()
+    confirmation.click()
+    expect(form.locator(".result")).to_contain_text("is erased")
 
 
 def test_search_shows_further_pages(cluster, page):

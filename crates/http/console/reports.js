@@ -8,12 +8,11 @@ import { clearResult, initializeForm, runRequest } from "./forms.js";
 import { createIdentifierText, initializeIdentifiers, normalizeIdentifiers, readIdentifiers } from "./identifiers.js";
 
 const SEARCH_PAGE_SIZE = 20;
+/** The dialog's destructive button can open under the pointer, so it starts disabled for this long. */
+const RETRACTION_DELAY_MS = 1000;
 const reportForm = document.getElementById("report-form");
 const searchForm = document.getElementById("search-form");
 const retractionDialog = document.getElementById("retraction-dialog");
-
-/** The default `confirmed_at` by report ID. A retry must repeat it, or it would be a conflict. */
-const submissionTimes = new Map();
 
 const getReportPath = (reportId) => `/v1/reports/${encodeURIComponent(reportId)}`;
 
@@ -39,40 +38,50 @@ function parseReportId(input) {
   return reportId;
 }
 
+/** Saves `report`, and returns the outcome and the saved `confirmed_at`, which defaults to now. */
+async function saveReport(report, typedTime) {
+  const sendReport = async (time) => {
+    const body = { ...report, confirmed_at: time };
+    return { ...(await callApi("POST", "/v1/reports", { body })), confirmed_at: time };
+  };
+  try {
+    return await sendReport(new Date(typedTime || Date.now()).toISOString());
+  } catch (error) {
+    if (typedTime || error.code !== "report_id_conflict") throw error;
+  }
+  // An earlier submission got its own default time. The node compares the rest of the content.
+  return sendReport((await callApi("GET", getReportPath(report.report_id))).confirmed_at);
+}
+
 async function submitReport(form) {
   const fields = form.elements;
   const reportId = parseReportId(fields.report_id);
   const amount = parseAmount(fields.amount.value, fields.currency.value);
   const identifiers = readIdentifiers(form);
   const normalized = await normalizeIdentifiers(identifiers);
-  const submissionTime = submissionTimes.get(reportId) ?? Date.now();
-  if (!normalized.includes(null)) submissionTimes.set(reportId, submissionTime);
-  const report = {
-    report_id: reportId,
-    identifiers,
-    category: fields.category.value,
-    confirmed_at: new Date(fields.confirmed_at.value || submissionTime).toISOString(),
-    ...amount,
-  };
-  const { outcome } = await callApi("POST", "/v1/reports", { body: report });
+  const report = { report_id: reportId, identifiers, category: fields.category.value, ...amount };
+  const { outcome, confirmed_at } = await saveReport(report, fields.confirmed_at.value);
   if (outcome === "retracted") {
     throw new FieldError("report_id", "this ID was retracted, so the report is not saved; use a new ID");
   }
   form.reset();
   return [
     createOutcome("success", outcome === "created" ? "Saved" : "Already saved", reportId, "counts in verdicts within 5 seconds."),
-    createReportDetails({ ...report, identifiers: identifiers.map((typed, index) => normalized[index] ?? typed) }),
+    createReportDetails({ ...report, confirmed_at, identifiers: identifiers.map((typed, index) => normalized[index] ?? typed) }),
   ];
 }
 
-function confirmRetraction(report) {
+async function confirmRetraction(report) {
   setChildren("retraction-id", report.report_id);
   setChildren("retraction-details", createReportDetails(report));
   retractionDialog.returnValue = "";
+  const retractButton = retractionDialog.querySelector(".destructive");
+  retractButton.disabled = true;
+  const timer = setTimeout(() => (retractButton.disabled = false), RETRACTION_DELAY_MS);
   retractionDialog.showModal();
-  return new Promise((resolve) => {
-    retractionDialog.addEventListener("close", () => resolve(retractionDialog.returnValue === "retract"), { once: true });
-  });
+  await new Promise((resolve) => retractionDialog.addEventListener("close", resolve, { once: true }));
+  clearTimeout(timer);
+  return retractionDialog.returnValue === "retract";
 }
 
 /** Retracts `report` after a confirmation, and then shows the rest of `page`. */
@@ -139,6 +148,9 @@ export function initializeReportForms(schemas) {
   initializeIdentifiers(searchForm, ["report_id", ...types]);
   initializeForm(searchForm, "Searching…", submitSearch);
   for (const button of retractionDialog.querySelectorAll("button")) {
-    button.addEventListener("click", () => retractionDialog.close(button.value));
+    button.addEventListener("click", (event) => {
+      // A later click of a double-click was aimed at the button that opened the dialog.
+      if (event.detail <= 1) retractionDialog.close(button.value);
+    });
   }
 }
