@@ -1,61 +1,35 @@
 //! Rough times of the server's operations on one machine.
 
-use nilhaven_manifest::NodeId;
 use nilhaven_protocol::node::JobKind;
 use nilhaven_protocol::time::{Micros, SECOND};
 
 use crate::Hardware;
+use crate::frame_weight::FrameWeight;
 
 /// A simulated query has one uncached identifier, which is charged as the benchmark's mean number.
 const IDENTIFIERS_PER_ELEMENT: f64 = 2.3;
 const CPU_TIME_PER_BYTE: f64 = 0.001;
 /// The bytes that TLS, TCP, IP and Ethernet add to a frame.
 const HEADER_BYTES: f64 = 100.0;
-/// The bytes of a frame that do not depend on its number of queries.
-const FIXED_BYTES: usize = 40;
-/// Queries share frames, so the frames of member nodes grow as this power of the rate (journal/simulator.md).
-const FRAME_GROWTH_EXPONENT: f64 = 0.4;
-
-/// How many real frames and bytes one simulated frame stands for.
-#[derive(Clone, Copy)]
-pub(crate) struct FrameWeight {
-    frame_count: f64,
-    byte_count: f64,
-}
-
-impl FrameWeight {
-    /// Returns the weight of a frame whose traffic does not depend on the rate of queries.
-    pub fn from_length(length: usize) -> Self {
-        Self {
-            frame_count: 1.0,
-            byte_count: length as f64,
-        }
-    }
-}
+/// Most steps of a small gateway have one query at any scale, so a query costs it only this power of the scale.
+const SMALL_GATEWAY_EXPONENT: f64 = 0.4;
 
 /// The costs at one node, in microseconds.
 #[derive(Clone, Copy)]
 pub(crate) struct Costs {
     hardware: Hardware,
     slowdown: f64,
-    member_frame_weight: f64,
-    is_aggregator: bool,
 }
 
 impl Default for Costs {
     fn default() -> Self {
-        Self::new(Hardware::ONE_MACHINE, 1.0, false)
+        Self::new(Hardware::ONE_MACHINE, 1.0)
     }
 }
 
 impl Costs {
-    pub fn new(hardware: Hardware, slowdown: f64, is_aggregator: bool) -> Self {
-        Self {
-            hardware,
-            slowdown,
-            member_frame_weight: hardware.scale.powf(FRAME_GROWTH_EXPONENT),
-            is_aggregator,
-        }
+    pub fn new(hardware: Hardware, slowdown: f64) -> Self {
+        Self { hardware, slowdown }
     }
 
     fn apply_slowdown(&self, time: f64) -> Micros {
@@ -66,50 +40,34 @@ impl Costs {
         self.apply_slowdown(15.0)
     }
 
-    /// Returns the cost of the HTTP request and response of an admitted query. Most steps of a small gateway have
-    /// one query at any scale, so the full scale would make them far too long.
+    /// Returns the cost of the HTTP request and response of an admitted query.
     pub fn get_query_cost(&self) -> Micros {
-        let weight = if self.hardware.has_large_gateways {
-            self.hardware.scale
-        } else {
-            self.member_frame_weight
-        };
-        self.apply_slowdown(40.0 * weight)
+        self.apply_slowdown(40.0 * self.get_query_weight())
     }
 
     /// Returns the same for a query that is refused as overloaded.
     pub fn get_refusal_cost(&self) -> Micros {
-        self.apply_slowdown(if self.hardware.has_large_gateways {
-            0.2 * self.hardware.scale
+        let cost = if self.hardware.has_large_gateways {
+            0.2
         } else {
-            20.0 * self.member_frame_weight
-        })
+            20.0
+        };
+        self.apply_slowdown(cost * self.get_query_weight())
     }
 
-    /// Returns the weight of a frame of the query protocol to or from `peer`. Timers, not queries, decide the
-    /// number of frames between aggregators.
-    pub fn weigh_frame(&self, peer: NodeId, length: usize) -> FrameWeight {
-        let is_peer_link = self.is_aggregator && matches!(peer, NodeId::Aggregator { .. });
-        let frame_count = if is_peer_link {
-            1.0
+    fn get_query_weight(&self) -> f64 {
+        if self.hardware.has_large_gateways {
+            self.hardware.scale
         } else {
-            self.member_frame_weight
-        };
-        let fixed_length = length.min(FIXED_BYTES);
-        FrameWeight {
-            frame_count,
-            byte_count: fixed_length as f64 * frame_count
-                + (length - fixed_length) as f64 * self.hardware.scale,
+            self.hardware.scale.powf(SMALL_GATEWAY_EXPONENT)
         }
     }
 
-    pub fn get_send_cost(&self, receiver: NodeId, length: usize) -> Micros {
-        let weight = self.weigh_frame(receiver, length);
+    pub fn get_send_cost(&self, weight: FrameWeight) -> Micros {
         self.apply_slowdown(10.0 * weight.frame_count + CPU_TIME_PER_BYTE * weight.byte_count)
     }
 
-    pub fn get_receive_cost(&self, sender: NodeId, length: usize) -> Micros {
-        let weight = self.weigh_frame(sender, length);
+    pub fn get_receive_cost(&self, weight: FrameWeight) -> Micros {
         self.apply_slowdown(5.0 * weight.frame_count + CPU_TIME_PER_BYTE * weight.byte_count)
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct StepOutput {
     pub outcomes: Vec<(Request, Outcome)>,
     /// The ID and the CPU time of each job for another thread.
     pub jobs: Vec<(u64, Micros)>,
+    /// Without the costs of frames, which the cluster adds.
     pub cpu_time: Micros,
     /// The monotonic time of the next step.
     pub timeout: Micros,
@@ -90,22 +91,16 @@ impl<N: Node> Driver<N> {
                 Input::Message(frame) => {
                     node.handle_frame(frame.sender, &frame.message.encode(), now)?
                 }
-                Input::Packet(sender, bytes) => {
-                    output.cpu_time += self.costs.get_receive_cost(sender, bytes.len());
-                    node.handle_frame(sender, &bytes, now)?;
-                }
+                Input::Packet(sender, bytes) => node.handle_frame(sender, &bytes, now)?,
             }
         }
         for job_output in self.job_outputs.drain(..) {
             node.handle_job_output(job_output, now);
         }
         self.start_jobs(now, output);
-        while let Some(frame) = self.node.poll_transmit() {
-            output.cpu_time += self
-                .costs
-                .get_send_cost(frame.destination, frame.bytes.len());
-            output.frames.push(frame);
-        }
+        output
+            .frames
+            .extend(std::iter::from_fn(|| self.node.poll_transmit()));
         self.events
             .extend(std::iter::from_fn(|| self.node.poll_event()));
         output.cpu_time += self.costs.get_wake_up_cost();

@@ -11,6 +11,7 @@ mod costs;
 mod disk;
 mod driver;
 mod faults;
+mod frame_weight;
 mod hardware;
 mod levels;
 mod link_model;

@@ -8,9 +8,10 @@ use nilhaven_protocol::time::{MILLISECOND, Micros};
 use nilhaven_scoring::ScoringInjection;
 use rand::RngExt as _;
 
-use crate::costs::{Costs, FrameWeight};
+use crate::costs::Costs;
+use crate::frame_weight::FrameWeigher;
 use crate::hardware::StolenInterval;
-use crate::network::Channel;
+use crate::network::{Channel, Packet};
 use crate::{Hardware, SimulationRng};
 
 /// The round trips from three member sites to five aggregators, in milliseconds.
@@ -88,12 +89,9 @@ pub struct Delays {
 
 /// One frame on a connection.
 pub(crate) struct Segment {
-    /// The sender and the receiver.
-    pub link: [NodeId; 2],
-    pub channel: Channel,
+    pub packet: Packet,
     /// The only process of the receiver that may get it.
     pub run: u32,
-    pub bytes: Vec<u8>,
     sequence: u64,
     loss_count: u32,
     /// Whether it has passed the sender's interface, and next meets the receiver's.
@@ -131,6 +129,7 @@ pub(crate) struct LinkModel {
     pub extra_delay: Micros,
     /// By pair of organizations, each named by its first node.
     round_trips: HashMap<[NodeId; 2], Micros>,
+    pub weigher: FrameWeigher,
     interfaces: HashMap<NodeId, Interface>,
     streams: HashMap<([NodeId; 2], Channel), Stream>,
 }
@@ -176,25 +175,21 @@ impl LinkModel {
             extra_delay: 0,
             round_trips,
             interfaces: nodes.iter().map(create_interface).collect(),
+            weigher: FrameWeigher::new(hardware.scale),
             streams: HashMap::default(),
         }
     }
 
-    /// Appends `bytes` to a connection.
-    pub fn create_segment(
-        &mut self,
-        link: [NodeId; 2],
-        channel: Channel,
-        run: u32,
-        bytes: Vec<u8>,
-    ) -> Segment {
-        let stream = self.streams.entry((link, channel)).or_default();
+    /// Appends `packet` to its connection.
+    pub fn create_segment(&mut self, packet: Packet, run: u32) -> Segment {
+        let stream = self
+            .streams
+            .entry((packet.link, packet.channel))
+            .or_default();
         stream.sent_count += 1;
         Segment {
-            link,
-            channel,
+            packet,
             run,
-            bytes,
             sequence: stream.sent_count - 1,
             loss_count: 0,
             has_left_sender: false,
@@ -212,7 +207,9 @@ impl LinkModel {
         if let Some(served_at) = served_at.filter(|_| segment.has_left_sender) {
             return Progress::Received(self.reassemble_stream(segment), served_at);
         }
-        let wide_area = self.round_trips.get(&segment.link.map(get_first_node));
+        let wide_area = self
+            .round_trips
+            .get(&segment.packet.link.map(get_first_node));
         let round_trip = wide_area.map_or(LOCAL_ROUND_TRIP, |time| time + 2 * self.extra_delay);
         let is_lost = wide_area.is_some() && rng.random_bool(self.delays.loss_probability);
         if let Some(served_at) = served_at.filter(|_| !is_lost) {
@@ -237,20 +234,15 @@ impl LinkModel {
         rng: &mut SimulationRng,
     ) -> Option<Micros> {
         let side = usize::from(segment.has_left_sender);
-        let interface = self.interfaces.get_mut(&segment.link[side])?;
+        let interface = self.interfaces.get_mut(&segment.packet.link[side])?;
         if interface.idle_at > (now + self.hardware.max_backlog) as f64 {
             return None;
         }
-        let (peer, length) = (segment.link[1 - side], segment.bytes.len());
-        let weight = match segment.channel {
-            Channel::Query => interface.costs.weigh_frame(peer, length),
-            Channel::Publishing => FrameWeight::from_length(length),
-        };
         let ready_at = interface.idle_at.max(now as f64);
         let free_at =
             (interface.stolen).find_free_time(ready_at as Micros, self.hardware.steal, rng);
-        interface.idle_at =
-            ready_at.max(free_at as f64) + interface.costs.get_interface_time(weight);
+        interface.idle_at = ready_at.max(free_at as f64)
+            + interface.costs.get_interface_time(segment.packet.weight);
         Some(interface.idle_at as Micros)
     }
 
@@ -258,7 +250,7 @@ impl LinkModel {
     fn reassemble_stream(&mut self, segment: Segment) -> Vec<Segment> {
         let stream = self
             .streams
-            .entry((segment.link, segment.channel))
+            .entry((segment.packet.link, segment.packet.channel))
             .or_default();
         if segment.sequence > stream.received_count {
             stream.out_of_order.insert(segment.sequence, segment);

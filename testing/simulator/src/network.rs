@@ -13,6 +13,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::SimulationRng;
 use crate::cluster::PublishingInput;
 use crate::driver::Input;
+use crate::frame_weight::FrameWeight;
 use crate::link_model::{LinkModel, Progress, Segment};
 use crate::processors::Task;
 
@@ -64,11 +65,19 @@ pub(crate) enum Channel {
     Publishing,
 }
 
+/// A whole frame on an ordered connection.
+pub(crate) struct Packet {
+    /// The sender and the receiver.
+    pub link: [NodeId; 2],
+    pub channel: Channel,
+    pub bytes: Vec<u8>,
+    pub weight: FrameWeight,
+}
+
 /// Something that happens at one node.
 pub(crate) enum Event {
     Input(Input),
-    /// A whole frame from this sender, on an ordered connection.
-    Packet(NodeId, Channel, Vec<u8>),
+    Packet(Packet),
     /// A frame reaches a network interface. The network handles it itself.
     Segment(Segment),
     Publishing(PublishingInput),
@@ -176,29 +185,18 @@ impl Network {
         self.rng.random_range(0..=max_delay)
     }
 
-    /// Sends `bytes` after `delay` to the process `run` of the link's receiver.
-    pub fn send_packet(
-        &mut self,
-        link: [NodeId; 2],
-        run: u32,
-        channel: Channel,
-        bytes: Vec<u8>,
-        delay: Micros,
-    ) {
+    /// Sends `packet` after `delay` to the process `run` of its receiver.
+    pub fn send_packet(&mut self, packet: Packet, run: u32, delay: Micros) {
+        let Packet { link, channel, .. } = packet;
         if let Some(model) = &mut self.link_model {
-            let segment = model.create_segment(link, channel, run, bytes);
+            let segment = model.create_segment(packet, run);
             return self.schedule_event(link[1], None, delay, Event::Segment(segment));
         }
         let arrival = self.now + delay + self.draw_delay();
         let last_arrival = self.last_arrivals.entry((link, channel)).or_default();
         *last_arrival = arrival.max(*last_arrival);
         let delay = *last_arrival - self.now;
-        self.schedule_event(
-            link[1],
-            Some(run),
-            delay,
-            Event::Packet(link[0], channel, bytes),
-        );
+        self.schedule_event(link[1], Some(run), delay, Event::Packet(packet));
     }
 
     fn advance_segment(&mut self, segment: Segment) {
@@ -206,14 +204,14 @@ impl Network {
             .link_model
             .as_mut()
             .expect("only a link model creates segments");
-        let [sender, receiver] = segment.link;
+        let receiver = segment.packet.link[1];
         match model.advance_segment(segment, self.now, &mut self.rng) {
             Progress::Forwarded(segment, time) => {
                 self.schedule_event(receiver, None, time - self.now, Event::Segment(segment))
             }
             Progress::Received(segments, time) => {
                 for segment in segments {
-                    let event = Event::Packet(sender, segment.channel, segment.bytes);
+                    let event = Event::Packet(segment.packet);
                     self.schedule_event(receiver, Some(segment.run), time - self.now, event);
                 }
             }
@@ -280,9 +278,9 @@ impl Network {
                 Event::Input(Input::Message(frame)) if (self.filter)(&frame) => {
                     self.held.push(*frame)
                 }
-                event @ Event::Packet(sender, ..) if (self.link_filter)(sender, next.node) => {
-                    self.held_packets.push((next.node, next.run, event))
-                }
+                Event::Packet(packet) if (self.link_filter)(packet.link[0], next.node) => self
+                    .held_packets
+                    .push((next.node, next.run, Event::Packet(packet))),
                 event => return Some((next.node, next.run, event)),
             }
         }

@@ -87,7 +87,7 @@ impl Violation {
 /// How much of the protocol a simulation has exercised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// Frames sent.
+    /// Frames sent. In a [`crate::Load`], the real ones that they stand for.
     pub frame_count: u64,
     /// Their total size.
     pub byte_count: u64,

@@ -268,6 +268,6 @@ impl Cluster {
             }
         }
         proposer.send_prepares(now, &mut outbox);
-        self.send_frames(node, outbox.into_frames(), 0);
+        self.send_frames(node, outbox.into_frames());
     }
 }

@@ -14,7 +14,8 @@ use rand::RngExt as _;
 use super::Cluster;
 use super::publishing::Publishing;
 use crate::faults::corrupt_frame;
-use crate::network::Channel;
+use crate::frame_weight::FrameWeight;
+use crate::network::{Channel, Packet};
 use crate::{Frame, Mode, Violation};
 
 /// One message about a query.
@@ -29,21 +30,41 @@ pub struct TraceEntry {
 }
 
 impl Cluster {
-    /// Checks `frames` and sends them after `delay`. Without a link model, each message travels alone.
-    pub(super) fn send_frames(
+    /// Weighs `frames`, and adds them to the statistics.
+    pub(super) fn create_packets(
         &mut self,
         sender: NodeId,
         frames: Vec<message::Frame>,
-        delay: Micros,
-    ) {
-        for message::Frame {
-            destination: receiver,
-            bytes,
-        } in frames
-        {
-            self.checker.statistics.frame_count += 1;
-            self.checker.statistics.byte_count += bytes.len() as u64;
-            for message in Message::decode_frame(sender, receiver, &bytes) {
+    ) -> Vec<Packet> {
+        let create_packet = |message::Frame { destination, bytes }| {
+            let link = [sender, destination];
+            let weight = match &mut self.network.link_model {
+                Some(model) => model.weigher.weigh_frame(link, &bytes, self.network.now),
+                None => FrameWeight::from_length(bytes.len()),
+            };
+            self.checker.statistics.frame_count += weight.frame_count.round() as u64;
+            self.checker.statistics.byte_count += weight.byte_count.round() as u64;
+            Packet {
+                link,
+                channel: Channel::Query,
+                bytes,
+                weight,
+            }
+        };
+        frames.into_iter().map(create_packet).collect()
+    }
+
+    /// Checks `frames` and sends them at once.
+    pub(super) fn send_frames(&mut self, sender: NodeId, frames: Vec<message::Frame>) {
+        let packets = self.create_packets(sender, frames);
+        self.send_packets(packets, 0);
+    }
+
+    /// Checks `packets` and sends them after `delay`. Without a link model, each message travels alone.
+    pub(super) fn send_packets(&mut self, packets: Vec<Packet>, delay: Micros) {
+        for packet in packets {
+            let [sender, receiver] = packet.link;
+            for message in Message::decode_frame(sender, receiver, &packet.bytes) {
                 let result = message.map_err(Violation::from_error).and_then(|message| {
                     let frame = Frame {
                         sender,
@@ -60,26 +81,14 @@ impl Cluster {
                 self.record_result(result);
             }
             if self.network.link_model.is_some() {
-                self.send_packet(sender, receiver, Channel::Query, bytes, delay);
+                self.send_packet(packet, delay);
             }
         }
     }
 
-    pub(super) fn send_packet(
-        &mut self,
-        sender: NodeId,
-        receiver: NodeId,
-        channel: Channel,
-        bytes: Vec<u8>,
-        delay: Micros,
-    ) {
-        self.network.send_packet(
-            [sender, receiver],
-            self.machines[&receiver].run,
-            channel,
-            bytes,
-            delay,
-        );
+    pub(super) fn send_packet(&mut self, packet: Packet, delay: Micros) {
+        let run = self.machines[&packet.link[1]].run;
+        self.network.send_packet(packet, run, delay);
     }
 
     fn send_message(&mut self, mut frame: Frame) {

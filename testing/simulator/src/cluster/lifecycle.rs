@@ -40,10 +40,7 @@ impl Cluster {
             };
             self.processors
                 .extend(core_count.map(|count| Processors::new(count, hardware.steal)));
-            let (costs, index) = (
-                Costs::new(hardware, slowdown, is_aggregator(node)),
-                self.processors.len() - 1,
-            );
+            let (costs, index) = (Costs::new(hardware, slowdown), self.processors.len() - 1);
             let machine = self.get_machine(node);
             (machine.costs, machine.processors_index) = (costs, index);
             all_costs.push((node, costs));

@@ -21,7 +21,7 @@ use crate::checker::{CoverChecker, RefusalChecker};
 use crate::costs::Costs;
 use crate::disk::Disk;
 use crate::driver::{Input, Thread};
-use crate::network::{Channel, Event, Network};
+use crate::network::{Channel, Event, Network, Packet};
 use crate::process::Process;
 use crate::processors::Processors;
 use crate::{Checker, Fixture, Frame, Load, Mode, Request, START_UNIX_MS, Scenario, Violation};
@@ -58,6 +58,8 @@ struct Machine {
     run: u32,
     process: Option<Process>,
     inputs: Vec<Input>,
+    /// The CPU time of receiving `inputs`.
+    receive_time: Micros,
     thread: Thread,
     costs: Costs,
     /// Its cores, in [`Cluster::processors`].
@@ -269,11 +271,21 @@ unaware.count() >= self.fixture.get_threshold()
         match (event, process.expect("only a running node gets events")) {
             (event, Process::Registers(_)) => return self.handle_register_event(node, event),
             (Event::Publishing(input), _) => return self.handle_publishing_input(node, input),
-            (Event::Packet(sender, Channel::Publishing, bytes), _) => {
-                return self.handle_publishing_input(node, PublishingInput::Packet(sender, bytes));
+            (
+                Event::Packet(Packet {
+                    link,
+                    channel: Channel::Publishing,
+                    bytes,
+                    ..
+                }),
+                _,
+            ) => {
+                return self.handle_publishing_input(node, PublishingInput::Packet(link[0], bytes));
             }
-            (Event::Packet(sender, Channel::Query, bytes), _) => {
-                self.push_input(node, Input::Packet(sender, bytes))
+            (Event::Packet(packet), _) => {
+                let machine = self.get_machine(node);
+                machine.receive_time += machine.costs.get_receive_cost(packet.weight);
+                self.push_input(node, Input::Packet(packet.link[0], packet.bytes))
             }
             (Event::Input(input), _) => self.push_input(node, input),
             (Event::Wake, _) => self.wake_node(node),

@@ -14,8 +14,9 @@ use rand::RngExt as _;
 
 use super::Cluster;
 use crate::checker::Snapshot;
+use crate::frame_weight::FrameWeight;
 use crate::levels::draw_levels;
-use crate::network::{Channel, Event};
+use crate::network::{Channel, Event, Packet};
 use crate::process::Process;
 use crate::{DiskFault, Levels, Violation};
 
@@ -195,7 +196,13 @@ impl Cluster {
         }
         .map_err(Violation::from_error)?;
         for Transmit { destination, frame } in transmits {
-            self.send_packet(node, destination, Channel::Publishing, frame.into(), 0);
+            let packet = Packet {
+                link: [node, destination],
+                channel: Channel::Publishing,
+                weight: FrameWeight::from_length(frame.len()),
+                bytes: frame.into(),
+            };
+            self.send_packet(packet, 0);
         }
         if timeout < self.machines[&node].publishing_timeout {
             self.get_machine(node).publishing_timeout = timeout;

@@ -101,10 +101,16 @@ impl Cluster {
         let mut output = StepOutput::default();
         let result = self.drive_process(node, &mut output);
         self.record_result(result);
+        let packets = self.create_packets(node, output.frames);
         let (now, mut duration) = (self.network.now, 0);
         if !self.processors.is_empty() {
-            duration = output.cpu_time;
             let machine = self.get_machine(node);
+            let send_times = packets
+                .iter()
+                .map(|packet| machine.costs.get_send_cost(packet.weight));
+            duration = std::mem::take(&mut machine.receive_time)
+                + output.cpu_time
+                + send_times.sum::<Micros>();
             machine.thread.finish_step(
                 now + duration,
                 output.wake_interval,
@@ -119,7 +125,7 @@ impl Cluster {
                 .max(1),
         );
         self.observe_disk(node);
-        self.send_frames(node, output.frames, duration);
+        self.send_packets(packets, duration);
         for job in output.jobs {
             self.queue_task(node, Some(job));
         }
@@ -221,7 +227,7 @@ impl Cluster {
             .observe_epoch(process.acceptor.get_state().usable_epoch);
         self.observe_disk(node);
         self.request_step(node, TICK_INTERVAL);
-        self.send_frames(node, outbox.into_frames(), 0);
+        self.send_frames(node, outbox.into_frames());
         result.map_err(Violation::from_error)
     }
 

@@ -11,7 +11,7 @@ use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
-use rand_distr::Exp1;
+use rand_distr::Gamma;
 use rayon::prelude::*;
 
 use super::{Failure, Load, LoadResult, Phase, QueryRecord};
@@ -222,24 +222,22 @@ impl<'a> Run<'a> {
         });
     }
 
-    /// Draws the time of the next event of a Poisson process with `rate` events per second.
-    fn draw_event_time(&mut self, after: f64, rate: f64) -> f64 {
-        after + self.rng.sample::<f64, _>(Exp1) * SECOND as f64 / rate
+    /// Draws the time of `count` events of a Poisson process with `rate` events per second.
+    fn draw_gap(&mut self, count: f64, rate: f64) -> f64 {
+        let distribution = Gamma::new(count, 1.0).expect("count is positive");
+        self.rng.sample(distribution) * SECOND as f64 / rate
     }
 
     fn offer_queries(&mut self, phase: Phase) {
-        let (start, rate) = (
-            self.cluster.get_time(),
-            phase.rate / self.load.hardware.scale,
-        );
+        let (start, scale) = (self.cluster.get_time(), self.load.hardware.scale);
         let mut pausable = Vec::new();
         if let Some(pauses) = self.load.pauses {
             pausable.extend((self.aggregators.iter()).map(|&node| (node, pauses.aggregator_rate)));
             pausable.extend((self.gateways.iter()).map(|gateway| (gateway.0, pauses.member_rate)));
         }
         let pause_rate = pausable.iter().fold(0.0, |sum, node| sum + node.1);
-        let mut query_at = self.draw_event_time(start as f64, rate);
-        let mut pause_at = self.draw_event_time(start as f64, pause_rate);
+        let mut query_at = start as f64 + self.draw_gap(scale, phase.rate);
+        let mut pause_at = start as f64 + self.draw_gap(1.0, pause_rate);
         let (mut now, end) = (start, start + phase.duration);
         while now < end {
             let next = (query_at.min(pause_at) as Micros)
@@ -250,7 +248,7 @@ impl<'a> Run<'a> {
             now = next;
             if now >= query_at as Micros {
                 self.start_call();
-                query_at = self.draw_event_time(query_at, rate);
+                query_at += self.draw_gap(scale, phase.rate);
             }
             if let Some(pauses) = self.load.pauses.filter(|_| now >= pause_at as Micros) {
                 let [shortest, longest] = pauses.durations;
@@ -259,7 +257,7 @@ impl<'a> Run<'a> {
                     self.rng.random_range(shortest..=longest),
                 );
                 self.cluster.pause_node(node, duration);
-                pause_at = self.draw_event_time(pause_at, pause_rate);
+                pause_at += self.draw_gap(1.0, pause_rate);
             }
         }
     }

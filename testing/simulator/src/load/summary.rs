@@ -127,7 +127,7 @@ pub struct Summary {
     pub resubmission_fraction: f64,
     /// The proposals that a higher prepare kept from a quorum, per query.
     pub rejected_accept_fraction: f64,
-    /// The simulated frames per simulated query. Fewer queries share a frame at a higher scale.
+    /// The frames per query, as estimated for the real rate.
     pub frames_per_query: f64,
     /// The same for their bytes.
     pub bytes_per_query: f64,
@@ -202,8 +202,8 @@ impl Summary {
                 (query.attempts.submitted_to.count_ones() > 1).into()
             }),
             rejected_accept_fraction: get_mean(&|query| query.rejected_accept_count),
-            frames_per_query: statistics.frame_count as f64 / query_count,
-            bytes_per_query: statistics.byte_count as f64 / query_count,
+            frames_per_query: statistics.frame_count as f64 / (load.hardware.scale * query_count),
+            bytes_per_query: statistics.byte_count as f64 / (load.hardware.scale * query_count),
             busy_core_count: statistics.cpu_time as f64 / total_time,
         }
     }
