@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use nilhaven_manifest::{Holders, Manifest, MemberId};
+use nilhaven_standby::{HolderKind, OwnerCover};
 
 use crate::time::{Micros, SECOND};
 
@@ -26,6 +27,9 @@ pub struct Consortium {
     pub cohort_indices: Vec<usize>,
     /// The holders of each member index.
     pub holders: Vec<Holders>,
+    /// Of each member's holders, those that had the other kind in an earlier version, under that
+    /// kind. They answer from what they hold until the member, which may be absent, publishes again.
+    pub former_holders: Vec<Holders>,
     member_indices: HashMap<MemberId, usize>,
 }
 
@@ -48,11 +52,54 @@ impl Consortium {
         Self {
             hash: manifest.hash(),
             holders: manifest.assign_holders(),
+            former_holders: vec![Holders::default(); manifest.members.len()],
             manifest,
             cohorts,
             cohort_indices,
             member_indices,
         }
+    }
+
+    /// Derives [`Self::former_holders`] from the preceding version.
+    fn inherit_holders(&mut self, previous: &Self) {
+        let members = &self.manifest.members;
+        let get_previous_index = |index: usize| previous.get_member_index(members[index].id);
+        for (owner_index, holders) in self.holders.iter().enumerate() {
+            let Some(previous_index) = get_previous_index(owner_index) else {
+                continue;
+            };
+            let earlier = previous.list_possible_holders(previous_index);
+            let intersect = |indices: &[usize], earlier_indices: &[usize]| {
+                let is_earlier = |&index: &usize| {
+                    get_previous_index(index).is_some_and(|index| earlier_indices.contains(&index))
+                };
+                indices.iter().copied().filter(is_earlier).collect()
+            };
+            self.former_holders[owner_index] = Holders {
+                table: intersect(&holders.key, &earlier.table),
+                key: intersect(&holders.table, &earlier.key),
+            };
+        }
+    }
+
+    fn list_possible_holders(&self, owner_index: usize) -> Holders {
+        let (current, former) = (
+            &self.holders[owner_index],
+            &self.former_holders[owner_index],
+        );
+        Holders {
+            table: [&current.table[..], &former.table].concat(),
+            key: [&current.key[..], &former.key].concat(),
+        }
+    }
+
+    /// Returns the holders of `cover` that may answer for `owner_index`. The two lists are disjoint.
+    pub fn list_cover_holders(&self, owner_index: usize, cover: &OwnerCover) -> Holders {
+        let get_kind = |&index: &usize| cover.get_kind(self.manifest.members[index].id);
+        let mut holders = self.list_possible_holders(owner_index);
+        (holders.table).retain(|index| get_kind(index) == Some(HolderKind::Table));
+        (holders.key).retain(|index| get_kind(index) == Some(HolderKind::Key));
+        holders
     }
 
     /// Returns the index of `member` in this version's member list.
@@ -111,10 +158,13 @@ impl<S> Versions<S> {
         versions
     }
 
-    /// Adds a version.
-    pub fn insert(&mut self, version: Version<S>) {
-        self.by_number
-            .insert(version.consortium.manifest.version, Arc::new(version));
+    /// Adds a version. Versions are added in ascending order.
+    pub fn insert(&mut self, mut version: Version<S>) {
+        let number = version.consortium.manifest.version;
+        if let Some((_, previous)) = self.by_number.range(..number).next_back() {
+            version.consortium.inherit_holders(&previous.consortium);
+        }
+        self.by_number.insert(number, Arc::new(version));
     }
 
     /// Returns the version numbered `manifest_version`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nilhaven_manifest::MemberId;
 
-use crate::{HeldVersion, VersionId};
+use crate::{HeldVersion, HolderKind, VersionId};
 
 /// The complete versions that one node holds, by owner. Clones share the versions.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +44,19 @@ pub struct OwnerCover {
     pub version_id: VersionId,
     /// Each holder, with a bitmap of its nodes that have the version.
     pub holder_nodes: Vec<(MemberId, u16)>,
+    /// The holders that have the version's keys. The others have its tables.
+    pub key_holders: Vec<MemberId>,
     /// When the version may no longer be used, in local monotonic microseconds.
     pub valid_until: u64,
+}
+
+impl OwnerCover {
+    /// Returns which part of the version `member` has, if any.
+    pub fn get_kind(&self, member: MemberId) -> Option<HolderKind> {
+        if self.key_holders.contains(&member) {
+            return Some(HolderKind::Key);
+        }
+        let mut holders = self.holder_nodes.iter();
+        (holders.any(|holder| holder.0 == member)).then_some(HolderKind::Table)
+    }
 }

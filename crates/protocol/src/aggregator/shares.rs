@@ -32,8 +32,10 @@ impl<'a> CheckedAccept<'a> {
         });
         let has_seeds = |member_index| member_index < version.secrets.seeds.len();
         let is_by_key_holder = |cover: &Cover| {
-            let holders = consortium.holders.get(usize::from(cover.owner_index));
-            holders.is_some_and(|holders| holders.key.contains(&cover.key_holder_index.into()))
+            let assignments = [&consortium.holders, &consortium.former_holders].into_iter();
+            assignments
+                .filter_map(|assignment| assignment.get(usize::from(cover.owner_index)))
+                .any(|holders| holders.key.contains(&cover.key_holder_index.into()))
         };
         let valid_scoring = scoring.as_ref().filter(|(scoring, _)| {
             scoring.answered.iter().all(has_seeds) && scoring.covers.iter().all(is_by_key_holder)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nilhaven_manifest::MemberId;
-use nilhaven_standby::{OwnerCover, VersionId};
+use nilhaven_standby::{HolderKind, OwnerCover, VersionId};
 
 use super::inventories::{HolderNode, count_holders, group_by_member};
 use super::reads::Reads;
@@ -55,6 +55,10 @@ pub(super) fn choose_version(
         cover: OwnerCover {
             version_id: VersionId(id.0),
             holder_nodes: group_by_member(nodes).map(create_bitmap).collect(),
+            key_holders: group_by_member(nodes)
+                .filter(|group| group[0].kind == HolderKind::Key)
+                .map(|group| group[0].id.member)
+                .collect(),
             valid_until,
         },
         holder_counts,

@@ -124,7 +124,7 @@ impl CoverProgress {
                 words: None,
             })
         };
-        let holders = &consortium.holders[owner_index];
+        let holders = consortium.list_cover_holders(owner_index, plan);
         Self {
             owner: members[owner_index].id,
             owner_index,
