@@ -89,3 +89,46 @@ Fixed tables from `build_version` would have been simpler, but could never be st
 that the holders used, and requires levels that the owner once had, no older than its writes acknowledged 3 s before.
 
 [Heuristics](heuristics.md) has what the CPU model showed.
+
+## Separate machines
+
+Release 0.3.0 lost 5 to 14% of 45,000 queries/s on separate machines ([scale runs](scale-runs.md)), and the load simulation
+showed nothing of it. It had shared cores, a 10 Gbit/s queue for sending only, and no pause or loss.
+
+Each node now has a speed between 1 and 2, its own cores, and one queue for both directions. The fastest interface takes 10 us a
+frame plus its bytes at 4.5 Gbit/s, and drops frames beyond a backlog of 64 ms. Cores and interfaces lose 4% of their time, in
+intervals of 3 ms on average. These were first guesses from the machines' counters, and the CPU costs are the earlier ones. They
+were not adjusted, since unscaled runs agreed with the machines at once.
+
+A lost frame is sent again after 10 ms and 1.25 round trips, and then after 200 ms with backoff. Later frames wait for it. There is
+no congestion window, and the publishing traffic is that of tiny tables.
+
+### Scaling
+
+An unscaled run costs about 25 s of CPU time, and its profile is flat: the largest function, the curve's kernel, has 6%. Cheaper
+cryptography would therefore have gained little. Instead one simulated query stands for 16, and a run takes about 4 s.
+Bytes and jobs scale simply. Frames do not, because queries share them.
+
+Verdict fractions of 3 to 8 seeds. The prototype has a routing bias for each gateway, a 50 ms suspicion timeout, short fixed
+steps and batches, and one node that sends a small member's traffic.
+
+| | 0.3.0 at 17,000/s | at 30,000 | at 45,000 | at 100,000 or 110,000 | prototype at 45,000 |
+|---|---|---|---|---|---|
+| the machines | 0.997 to 0.9999 | 0.978 to 0.9985 | 0.86 to 0.95 | 0.17 to 0.20 | 0.992 to 0.9995 |
+| unscaled | 0.9996 | 0.997 | 0.92 | 0.36 | 0.9998 |
+| scale 16, every frame of a member node counts 3 times | 0.996 to 0.999 | 0.94 | 0.74 to 0.81 | 0.37 to 0.40 | |
+| each frame weighed by its link's traffic | 0.9986 | 0.994 | 0.86 | 0.41 | 0.984 |
+| and arrivals spaced as every 16th of a Poisson process (chosen) | 0.998 | | 0.89 | | 0.995 |
+| the same at scale 4 | | | 0.92 | | 0.9998 |
+
+**One weight for all frames was wrong.** It matched 0.3.0's total number of frames. But it tripled the cost of batches, whose number
+depends on a timer, and hid what merging saves on a busy link, so it was biased against short batch intervals. Now a frame with a query's own message
+counts as the number of 10 ms intervals, since the link's last such frame, that 16 queries would occupy. That gives 5.3 and 2.4 frames
+per query at 17,000 and 45,000 queries/s, against 6.0 and 3.2 unscaled.
+
+**Wrong guess: a scaled query makes a gateway's step too long.** Charging small gateways 3 times a query's cost, instead of 16, changed
+nothing beyond noise. It stayed, because such a step has one query at any scale.
+
+What remains: near capacity, the prototype's recall is 0.981 at scale 16, 0.994 at 4 and 0.998 unscaled. The likely causes are the coarser
+work and estimators that get fewer samples; they were not separated. The machines collapse further under overload than the model. With short
+pauses on one machine, 0.3.0 has 0.9999 here and 0.988 in a local cluster, so that load shows little without noisy machines.
