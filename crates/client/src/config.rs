@@ -7,12 +7,15 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls_platform_verifier::BuilderVerifierExt;
 use url::{Host, Url};
 
+use crate::connections::ConnectionSettings;
+
 /// Timing of the attempts of one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetryPolicy {
     /// Time limit of the whole call, over all attempts.
     pub timeout: Duration,
-    /// Time without a response after which another node also gets the request.
+    /// Time without a response after which another node also gets the request. If none is left, the
+    /// last one gets it once more, on a new connection.
     pub hedge_delay: Duration,
 }
 
@@ -77,20 +80,19 @@ impl ClientConfig {
         self.urls.iter().map(|url| parse_url(url)).collect()
     }
 
-    pub(crate) fn build_http_client(&self, urls: &[Url]) -> Result<reqwest::Client, ConfigError> {
+    pub(crate) fn build_connection_settings(
+        &self,
+        urls: &[Url],
+    ) -> Result<ConnectionSettings, ConfigError> {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", self.token))
             .ok()
             .filter(|_| !self.token.is_empty())
             .ok_or(ConfigError::InvalidToken)?;
         authorization.set_sensitive(true);
-        reqwest::Client::builder()
-            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
-            .tls_backend_preconfigured(self.build_tls_config(urls)?)
-            // Plaintext identifiers go only to the configured nodes.
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .build()
-            .map_err(ConfigError::Http)
+        Ok(ConnectionSettings {
+            headers: HeaderMap::from_iter([(AUTHORIZATION, authorization)]),
+            tls: self.build_tls_config(urls)?,
+        })
     }
 
     fn build_tls_config(&self, urls: &[Url]) -> Result<rustls::ClientConfig, ConfigError> {

@@ -22,6 +22,7 @@
 
 mod client;
 mod config;
+mod connections;
 mod data_management;
 mod error;
 pub mod failover;

@@ -1,6 +1,6 @@
 //! Single attempts against one node.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use nilhaven_api::{
@@ -14,12 +14,15 @@ use reqwest::{
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use crate::{ClientConfig, ClientError, ConfigError, failover::Probe, request::Request};
+use crate::{
+    ClientConfig, ClientError, ConfigError, connections::ConnectionPool, failover::Probe,
+    request::Request,
+};
 
 /// A client for one member node or aggregator. It never retries. Clones share connections.
 #[derive(Clone)]
 pub struct NodeClient {
-    http: reqwest::Client,
+    connections: Arc<ConnectionPool>,
     base_url: Url,
     timeout: Duration,
 }
@@ -33,13 +36,16 @@ impl NodeClient {
     /// Returns one client for each of `config.urls`; at least one.
     pub(crate) fn create_all(config: &ClientConfig) -> Result<Vec<Self>, ConfigError> {
         let urls = config.parse_urls()?;
-        let http = config.build_http_client(&urls)?;
-        let create_node = |base_url| Self {
-            http: http.clone(),
-            base_url,
-            timeout: config.report_policy.timeout,
+        let settings = config.build_connection_settings(&urls)?;
+        let create_node = |base_url| {
+            let connections = ConnectionPool::new(settings.clone()).map_err(ConfigError::Http)?;
+            Ok(Self {
+                connections: Arc::new(connections),
+                base_url,
+                timeout: config.report_policy.timeout,
+            })
         };
-        Ok(urls.into_iter().map(create_node).collect())
+        urls.into_iter().map(create_node).collect()
     }
 
     /// Replaces the time limit of each request.
@@ -148,7 +154,10 @@ impl NodeClient {
     async fn fetch_bytes(&self, request: Request<'_>) -> Result<Bytes, ClientError> {
         let timeout = self.timeout;
         let result = tokio::time::timeout(timeout, self.send_request(&request)).await;
-        result.map_err(|_| ClientError::Timeout { timeout })?
+        result.map_err(|_| {
+            self.connections.reset_connections();
+            ClientError::Timeout { timeout }
+        })?
     }
 
     async fn fetch_json<T: DeserializeOwned>(
@@ -166,16 +175,21 @@ impl NodeClient {
     /// Returns the body of a 2xx response. Has no time limit.
     pub(crate) async fn send_request(&self, request: &Request<'_>) -> Result<Bytes, ClientError> {
         let mut builder = self
-            .http
-            .request(request.method.clone(), self.build_url(request));
+            .connections
+            .create_request(request.method.clone(), self.build_url(request));
         if let Some(body) = &request.body {
             builder = builder
                 .header(CONTENT_TYPE, "application/json")
                 .body(body.clone());
         }
-        let convert_error = |source: reqwest::Error| ClientError::Connection {
-            url: self.url().to_owned(),
-            source: source.without_url(),
+        let convert_error = |source: reqwest::Error| {
+            if !source.is_connect() {
+                self.connections.reset_connections();
+            }
+            ClientError::Connection {
+                url: self.url().to_owned(),
+                source: source.without_url(),
+            }
         };
         let response = builder.send().await.map_err(convert_error)?;
         let status = response.status();
@@ -216,6 +230,12 @@ impl NodeClient {
 }
 
 impl Probe for NodeClient {
+    const CAN_RESET_CONNECTIONS: bool = true;
+
+    fn reset_connections(&self) {
+        self.connections.reset_connections();
+    }
+
     async fn probe_readiness(&self, timeout: Duration) -> Option<u16> {
         match self.clone().with_timeout(timeout).check_ready().await {
             Ok(()) => Some(200),

@@ -123,6 +123,8 @@ class NodePool:
                         raise
                     last_error = error
                 schedule.retry_node(node, outcome.retry_after_s)
+            for node in schedule.list_awaited_nodes():
+                self._transport.reset_connections(node.url)
         finally:
             schedule.cancel_attempts()
         if provisional:
@@ -243,6 +245,9 @@ class AttemptSchedule:
         self._latest_attempt = None
         self._not_before[node] = now + retry_after_s + backoff_s * random.uniform(0.5, 1.0)
         self._backoff_s[node] = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def list_awaited_nodes(self) -> list[Node]:
+        return list(self._attempts.values())
 
     def cancel_attempts(self) -> None:
         for attempt in self._attempts:

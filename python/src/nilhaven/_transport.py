@@ -3,8 +3,10 @@
 import asyncio
 import ipaddress
 import json
+import math
 import os
 import ssl
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
@@ -17,8 +19,10 @@ from ._models import JsonObject
 
 T = TypeVar("T")
 
-# Below the 120 s after which a node closes an idle connection.
+# Below the 120 s after which a node closes an idle connection by default.
 IDLE_CONNECTION_TIMEOUT_S = 90
+# Limits the handshakes that a client causes at a node that is only slow.
+MIN_RESET_INTERVAL_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -66,6 +70,14 @@ def check_url(url: str) -> str:
     return str(parsed).rstrip("/")
 
 
+@dataclass(eq=False, slots=True)
+class ConnectionPool:
+    """The connections to one node, until the next reset."""
+
+    session: aiohttp.ClientSession
+    request_count: int = 0
+
+
 class Transport:
     """The connections to a member's nodes. They belong to the event loop that opens them."""
 
@@ -76,27 +88,55 @@ class Transport:
             raise FileNotFoundError(f"ca_file {os.fspath(ca_file)!r} is not a file")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls = ca_file is None or ssl.create_default_context(cafile=ca_file)
-        self._session: aiohttp.ClientSession | None = None
+        self._pools: dict[str, ConnectionPool] = {}
+        # Replaced pools, which are closed once they have no request in flight.
+        self._retired_pools: set[ConnectionPool] = set()
+        self._closings: set[asyncio.Task[None]] = set()
+        self._reset_at: dict[str, float] = {}
 
     async def close(self) -> None:
-        session, self._session = self._session, None
-        if session is not None:
-            await session.close()
+        pools = [*self._pools.values(), *self._retired_pools]
+        self._pools, self._retired_pools = {}, set()
+        await asyncio.gather(*(pool.session.close() for pool in pools), *self._closings)
+
+    def reset_connections(self, url: str) -> None:
+        """Make later requests to `url` use new connections, at most once in `MIN_RESET_INTERVAL_S`.
+
+        A firewall or proxy that has dropped one connection has usually dropped the others.
+        """
+        now = time.monotonic()
+        if url in self._pools and now - self._reset_at.get(url, -math.inf) >= MIN_RESET_INTERVAL_S:
+            self._retired_pools.add(self._pools.pop(url))
+            self._reset_at[url] = now
+
+    def _create_pool(self) -> ConnectionPool:
+        connector = aiohttp.TCPConnector(
+            limit=0, keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S, ssl=self._tls
+        )
+        return ConnectionPool(
+            aiohttp.ClientSession(
+                connector=connector, headers=self._headers, cookie_jar=aiohttp.DummyCookieJar()
+            )
+        )
+
+    def _close_unused_pools(self) -> None:
+        for pool in [pool for pool in self._retired_pools if pool.request_count == 0]:
+            self._retired_pools.remove(pool)
+            # A task, since closing a dead TLS connection can wait for its peer.
+            closing = asyncio.create_task(pool.session.close())
+            self._closings.add(closing)
+            closing.add_done_callback(self._closings.discard)
 
     async def send_request(
         self, method: str, url: str, path: str, body: bytes | None, timeout_s: float
     ) -> Response:
         """Raise `ConnectionError` if no complete response arrives within `timeout_s`."""
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    limit=0, keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S, ssl=self._tls
-                ),
-                headers=self._headers,
-                cookie_jar=aiohttp.DummyCookieJar(),
-            )
+        if url not in self._pools:
+            self._pools[url] = self._create_pool()
+        pool = self._pools[url]
+        pool.request_count += 1
         try:
-            async with self._session.request(
+            async with pool.session.request(
                 method,
                 URL(url + path, encoded=True),
                 data=body,
@@ -107,6 +147,13 @@ class Transport:
                 retry_after_s = int(retry_after) if retry_after.isdecimal() else 0
                 return Response(url, response.status, retry_after_s, await response.read())
         except asyncio.TimeoutError as error:
+            self.reset_connections(url)
             raise ConnectionError(f"{url} did not answer within {timeout_s} s") from error
         except aiohttp.ClientError as error:
+            if not isinstance(error, aiohttp.ClientConnectorError):
+                self.reset_connections(url)
             raise ConnectionError(f"{url}: {error}") from error
+        finally:
+            pool.request_count -= 1
+            if self._retired_pools:
+                self._close_unused_pools()

@@ -35,7 +35,7 @@ pub struct Completion<T, S> {
 
 impl<N: Probe> NodePool<N> {
     /// Calls `send_attempt` with a node's index and client until a result is final or the timeout passes. At most one
-    /// attempt per node is in flight.
+    /// attempt per node is in flight, except for one repeat after every node has been tried.
     pub async fn execute_call<'a, T, F: Future<Output = (T, Disposition)>>(
         &'a self,
         options: CallOptions,
@@ -79,6 +79,9 @@ impl<N: Probe> NodePool<N> {
                 }
             }
         }
+        if let Some(index) = call.awaited_node.filter(|_| now >= deadline) {
+            self.nodes[index].client.reset_connections();
+        }
         Completion {
             result: best.map(|(result, _)| result),
             remaining: attempts.map(|(_, (result, _))| result),
@@ -109,12 +112,16 @@ struct Call<'a, N> {
     is_early_hedge: bool,
     /// Whether that can still happen; once for each attempt.
     may_hedge_early: bool,
+    /// Whether a node may still get a second attempt beside one in flight.
+    may_repeat: bool,
     failure_count: usize,
 }
 
 struct IdleNode {
     index: usize,
     not_before: Instant,
+    /// Whether the node has an attempt in flight, whose connection may be dead.
+    is_repeat: bool,
 }
 
 impl<'a, N: Probe> Call<'a, N> {
@@ -128,12 +135,14 @@ impl<'a, N: Probe> Call<'a, N> {
                 .map(|index| IdleNode {
                     index,
                     not_before: now,
+                    is_repeat: false,
                 })
                 .collect(),
             awaited_node: None,
             hedge_at: now,
             is_early_hedge: false,
             may_hedge_early: false,
+            may_repeat: N::CAN_RESET_CONNECTIONS,
             failure_count: 0,
         }
     }
@@ -164,7 +173,20 @@ impl<'a, N: Probe> Call<'a, N> {
             return None;
         }
         self.may_hedge_early = self.is_watched();
-        self.awaited_node = Some(self.idle_nodes.remove(position).index);
+        let IdleNode {
+            index, is_repeat, ..
+        } = self.idle_nodes.remove(position);
+        if is_repeat {
+            self.may_repeat = false;
+            self.pool.nodes[index].client.reset_connections();
+        } else if self.may_repeat && self.idle_nodes.is_empty() {
+            self.idle_nodes.push(IdleNode {
+                index,
+                not_before: self.hedge_at,
+                is_repeat: true,
+            });
+        }
+        self.awaited_node = Some(index);
         self.awaited_node
     }
 
@@ -173,6 +195,9 @@ impl<'a, N: Probe> Call<'a, N> {
         let is_early = std::mem::take(&mut self.is_early_hedge);
         if is_early && target_health == Health::Silent {
             return false;
+        }
+        if !is_early {
+            node.client.reset_connections();
         }
         // A node that is still silent after the whole hedge delay is not working on the first attempt.
         if !is_early && node.get_health() == Health::Silent && target_health == Health::Healthy {
@@ -211,7 +236,12 @@ impl<'a, N: Probe> Call<'a, N> {
         let round = (self.failure_count / self.pool.nodes.len()) as u32;
         let backoff = MAX_BACKOFF.min(INITIAL_BACKOFF * 2_u32.saturating_pow(round));
         let not_before = now + retry_after + backoff.mul_f64(rand::random_range(0.5..1.0));
-        self.idle_nodes.push(IdleNode { index, not_before });
+        self.idle_nodes.retain(|node| node.index != index);
+        self.idle_nodes.push(IdleNode {
+            index,
+            not_before,
+            is_repeat: false,
+        });
         self.failure_count += 1;
         if self.awaited_node == Some(index) {
             (self.awaited_node, self.hedge_at, self.is_early_hedge) = (None, now, false);

@@ -21,6 +21,13 @@ use self::health::MonitoredNode;
 
 /// A client for one node, as far as the pool itself uses it.
 pub trait Probe: Send + Sync + 'static {
+    /// Whether the client implements [`Self::reset_connections`]. Only then does a call send a second
+    /// attempt to a node that has not answered the first.
+    const CAN_RESET_CONNECTIONS: bool = false;
+
+    /// Makes later attempts use new connections, because an attempt has had no response in time.
+    fn reset_connections(&self) {}
+
     /// Returns the HTTP status of `GET /readyz`, or `None` without a response within `timeout`.
     fn probe_readiness(&self, timeout: Duration) -> impl Future<Output = Option<u16>> + Send;
 }
