@@ -49,6 +49,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has reached its HTTP connection limit"
 
+      # The expiry time is 0 on a node without TLS.
+      - alert: NilhavenCertificateExpiring
+        expr: (nilhaven_http_certificate_expiry_timestamp_seconds > time()) < time() + 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The HTTP certificate of {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}"
+
+      - alert: NilhavenCertificateExpired
+        expr: (nilhaven_http_certificate_expiry_timestamp_seconds > 0) <= time()
+        labels: {severity: critical}
+        annotations:
+          summary: "The HTTP certificate of {{ $labels.instance }} has expired, so clients cannot connect"
+
       - alert: NilhavenAuthenticationFailures
         expr: rate(nilhaven_http_problems_total{code="unauthorized"}[5m]) > 0.1
         for: 10m

@@ -113,3 +113,17 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="NilhavenWrongKeyShare", aggregator="a1"}', value: 1}
+
+  - name: a certificate raises a warning 14 days before its expiry, and a critical alert after it
+    interval: 1m
+    input_series:
+      - {series: 'nilhaven_http_certificate_expiry_timestamp_seconds{instance="no-tls"}', values: 0x20}
+      - {series: 'nilhaven_http_certificate_expiry_timestamp_seconds{instance="expired"}', values: 600x20}
+      - {series: 'nilhaven_http_certificate_expiry_timestamp_seconds{instance="13-days"}', values: 1123200x20}
+      - {series: 'nilhaven_http_certificate_expiry_timestamp_seconds{instance="15-days"}', values: 1296000x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NilhavenCertificateExpired", instance="expired"}', value: 1}
+          - {labels: '{alertname="NilhavenCertificateExpiring", instance="13-days"}', value: 1}

@@ -2,8 +2,8 @@
 
 use nilhaven_api::{
     CompactionReceipt, CompactionRequest, CreatedToken, PurgeRequest, PurgeResponse, ReportPage,
-    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TokenInfo, TokenList,
-    TokenRequest, TokenSecret, parse_token_name,
+    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TokenBackup, TokenInfo,
+    TokenList, TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
 use reqwest::Method;
 
@@ -56,6 +56,21 @@ impl Client {
     /// Returns the member's API tokens, revoked ones included.
     pub async fn list_tokens(&self) -> Result<TokenList, ClientError> {
         self.execute(Request::new(Method::GET, "v1/tokens")).await
+    }
+
+    /// Returns the member's API tokens with the hashes of their secrets.
+    pub async fn back_up_tokens(&self) -> Result<TokenBackup, ClientError> {
+        self.execute(Request::new(Method::GET, "v1/token-backup"))
+            .await
+    }
+
+    /// Adds the tokens and revocations of `backup`, if it is of this member.
+    pub async fn restore_tokens(
+        &self,
+        backup: &TokenBackup,
+    ) -> Result<TokenRestoreReceipt, ClientError> {
+        self.execute(Request::new(Method::POST, "v1/token-backup").with_json(backup))
+            .await
     }
 
     /// Revokes an API token permanently. The name of `http.api_token` is `config`.

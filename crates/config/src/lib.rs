@@ -5,6 +5,7 @@
 
 mod aggregator;
 mod approvals;
+mod certificate_validity;
 mod error;
 pub mod files;
 mod key_share;
@@ -16,6 +17,7 @@ mod sections;
 
 pub use aggregator::AggregatorConfig;
 pub use approvals::Approvals;
+pub use certificate_validity::CertificateValidity;
 pub use error::ConfigError;
 pub use key_share::{activate_staged_share, find_staged_share, get_staged_share_path};
 pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKeyFiles};

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ConfigError, TlsIdentity, keys::load_tls_identity};
 
 const MIN_API_TOKEN_BYTES: usize = 16;
+const MAX_IDLE_TIMEOUT_S: u32 = 86_400;
 const MAX_WORKER_THREADS: usize = 256;
 
 /// The bearer token of a node's HTTP API.
@@ -61,6 +62,8 @@ pub struct HttpSection {
     pub api_token: ApiToken,
     /// A token for every route that cannot be revoked, to replace lost tokens. It is never generated.
     pub recovery_token: Option<ApiToken>,
+    /// The least time for which a connection without a new request stays open. The default is 120.
+    pub idle_timeout_s: Option<u32>,
     /// The server's certificate. It is required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
 }
@@ -86,6 +89,12 @@ impl HttpSection {
         self.api_token.validate("http.api_token")?;
         if let Some(token) = &self.recovery_token {
             token.validate("http.recovery_token")?;
+        }
+        if let Some(timeout_s) = self.idle_timeout_s
+            && !(1..=MAX_IDLE_TIMEOUT_S).contains(&timeout_s)
+        {
+            let reason = format!("{timeout_s} is not between 1 and {MAX_IDLE_TIMEOUT_S}");
+            return Err(ConfigError::describe_setting("http.idle_timeout_s", reason));
         }
         if self.tls.is_none() && !self.listen.ip().is_loopback() {
             let reason = format!(

@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, IdentifierResult, Injection,
-    ManifestReceipt, NodeStatus, NormalizedIdentifier, RefusalCause, ReportOutcome, ReportState,
-    TokenError, TokenFreshness, TokenInfo, TokenName, TokenSecret, ValidReport,
+    Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError, IdentifierResult,
+    Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, RefusalCause, ReportOutcome,
+    ReportState, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
+    TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use uuid::Uuid;
@@ -193,6 +194,20 @@ pub trait MemberBackend: NodeBackend {
         &self,
         _name: TokenName,
     ) -> impl Future<Output = Result<Result<TokenInfo, TokenError>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
+    /// Returns the member's tokens with the hashes of their secrets.
+    fn back_up_tokens(&self) -> impl Future<Output = Result<TokenBackup, Unavailable>> + Send {
+        async { Err(Unavailable(UNSUPPORTED.into())) }
+    }
+
+    /// Durably adds the tokens and revocations of `backup`, unless it is of another member.
+    fn restore_tokens(
+        &self,
+        _backup: TokenBackup,
+    ) -> impl Future<Output = Result<Result<TokenRestoreReceipt, FieldError>, ReportError>> + Send
+    {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 }

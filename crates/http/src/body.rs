@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::future::poll_immediate;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
@@ -124,14 +124,23 @@ async fn collect_frames(
     max_bytes: usize,
     mut charge: MemoryCharge,
 ) -> Result<Bytes, Rejection> {
-    charge.add_bytes(REQUEST_STATE_BYTES + first_frame.len())?;
-    let mut buffer = BytesMut::from(&first_frame[..]);
-    // It would keep the connection's read buffer allocated.
-    drop(first_frame);
-    while let Some(data) = read_frame(incoming).await? {
-        check_size((buffer.len() + data.len()) as u64, max_bytes)?;
-        charge.add_bytes(data.len())?;
+    charge.add_bytes(REQUEST_STATE_BYTES)?;
+    let mut buffer = Vec::new();
+    // A frame is dropped before the next read, since it keeps the connection's read buffer allocated.
+    let mut next_frame = Some(first_frame);
+    while let Some(data) = next_frame {
+        let length = buffer.len() + data.len();
+        check_size(length as u64, max_bytes)?;
+        if length > buffer.capacity() {
+            let remaining_bytes = incoming.size_hint().upper().unwrap_or(max_bytes as u64);
+            let final_length = max_bytes.min(length + remaining_bytes as usize);
+            let capacity = length.max(final_length.min(2 * buffer.capacity()));
+            charge.add_bytes(capacity - buffer.capacity())?;
+            buffer.reserve_exact(capacity - buffer.len());
+        }
         buffer.extend_from_slice(&data);
+        drop(data);
+        next_frame = read_frame(incoming).await?;
     }
-    Ok(buffer.freeze())
+    Ok(buffer.into())
 }

@@ -19,8 +19,9 @@ use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
 use crate::connection_table::ConnectionState;
 use crate::routes::{Router, answer_request};
+use crate::short_reads::ShortReads;
 
-/// Limit on the size of a request header. For HTTP/1.1 it is also the read buffer's size.
+/// Limit on the size of a request header.
 const MAX_HEADER_BYTES: u32 = 32 * 1024;
 /// At 200 ms per query, one HTTP/2 connection can carry 20,000 queries/s.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
@@ -103,7 +104,8 @@ impl<R: Router> ConnectionServer<R> {
             let router = self.router.clone();
             async move { Ok::<_, Infallible>(answer_request(router, request).await) }
         });
-        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(ShortReads::new(stream));
+        let mut connection = pin!(self.builder.serve_connection(stream, service));
         tokio::select! {
             biased;
             result = connection.as_mut() => return result,
@@ -111,7 +113,8 @@ impl<R: Router> ConnectionServer<R> {
             _ = shutdown.changed() => {}
         }
         connection.as_mut().graceful_shutdown();
-        timeout(self.idle_timeout, connection).await?
+        // A short idle timeout must not cut off a request whose body is still allowed to arrive.
+        timeout(self.idle_timeout.max(2 * self.body_timeout), connection).await?
     }
 
     /// Returns after `idle_timeout` without a request; fails if the first request is late.

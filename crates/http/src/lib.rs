@@ -8,6 +8,7 @@
 mod backend;
 mod background;
 mod body;
+mod certificate;
 mod connection;
 mod connection_table;
 mod exposition;
@@ -19,12 +20,14 @@ mod request_metrics;
 mod response;
 mod routes;
 mod server;
+mod short_reads;
 mod traffic;
 
 pub use backend::{
     AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, PurgeCursor,
     QueryError, QueryOutcome, ReportError, RetractOutcome, SavedReport, Unavailable, ValidQuery,
 };
+pub use certificate::ServerCertificate;
 pub use exposition::install_metrics_recorder;
 pub use nilhaven_transport::certificates::TlsIdentity;
 pub use server::{HttpServer, ServeError, ServerOptions, serve_aggregator, serve_member};

@@ -8,13 +8,12 @@ use nilhaven_transport::certificates::TlsIdentity;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsAcceptor;
 
 use crate::connection::ConnectionServer;
 use crate::connection_table::ConnectionTable;
 use crate::exposition::{install_metrics_recorder, run_metrics_upkeep};
 use crate::routes::{AggregatorRouter, MemberRouter, Router};
-use crate::{AggregatorBackend, MemberBackend};
+use crate::{AggregatorBackend, MemberBackend, ServerCertificate};
 
 /// Replaces the default of 128, beyond which a connection attempt is retransmitted after 1 s.
 /// The kernel limits it to `net.core.somaxconn`.
@@ -79,6 +78,7 @@ pub enum ServeError {
 #[must_use = "dropping the handle stops the server"]
 pub struct HttpServer {
     local_address: SocketAddr,
+    certificate: Option<Arc<ServerCertificate>>,
     /// Never sent to: connections watch for it to be dropped.
     shutdown_sender: watch::Sender<()>,
     accept_task: JoinHandle<()>,
@@ -88,6 +88,11 @@ impl HttpServer {
     /// Returns the address of the listener.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the server's certificate, if it uses TLS.
+    pub fn get_certificate(&self) -> Option<Arc<ServerCertificate>> {
+        self.certificate.clone()
     }
 
     /// Closes the listener, and waits up to one second for requests in progress.
@@ -142,7 +147,11 @@ fn start_server(
         return Err(ServeError::InvalidToken);
     }
     rustix::net::listen(&listener, LISTEN_BACKLOG).map_err(std::io::Error::from)?;
-    let acceptor = tls.map(create_tls_acceptor).transpose()?;
+    let certificate = tls.map(ServerCertificate::new).transpose()?.map(Arc::new);
+    let acceptor = certificate
+        .clone()
+        .map(ServerCertificate::create_acceptor)
+        .transpose()?;
     let server = Arc::new(ConnectionServer::new(router, acceptor, &options));
     let (shutdown_sender, mut shutdown) = watch::channel(());
     let table = Arc::new(ConnectionTable::new(options.max_connections));
@@ -157,6 +166,7 @@ fn start_server(
     });
     Ok(HttpServer {
         local_address,
+        certificate,
         shutdown_sender,
         accept_task,
     })
@@ -168,17 +178,6 @@ fn check_tls_requirement(address: SocketAddr, has_tls: bool) -> Result<(), Serve
     } else {
         Err(ServeError::TlsRequired(address))
     }
-}
-
-fn create_tls_acceptor(identity: TlsIdentity) -> Result<TlsAcceptor, rustls::Error> {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let mut config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(identity.certificate_chain, identity.private_key)?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
 async fn accept_connections<R: Router>(

@@ -1,6 +1,6 @@
-//! Backups: all reports and retractions of a member, in a versioned file with a checksum.
+//! Backups: all reports, retractions and API tokens of a member, in a versioned file with a checksum.
 //!
-//! A backup has identifiers and no tokens, so it can be restored under any OPRF key.
+//! A backup has identifiers and no OPRF tokens, so it can be restored under any OPRF key.
 
 use std::{
     fs::File,
@@ -12,20 +12,24 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules, ValidReport, validate_report_id,
+    ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules, TokenRestoreReceipt,
+    ValidReport, validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
+    backup_tokens::{MAX_TOKEN_LINE_BYTES, TokenLine},
     export::stream_pages,
     output::write_json_line,
     upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
 };
 
 /// Version of the backup format.
-pub const BACKUP_VERSION: u32 = 1;
+pub const BACKUP_VERSION: u32 = 2;
+/// The version of a backup without API tokens, which release 0.3.0 can also restore.
+const VERSION_WITHOUT_TOKENS: u32 = 1;
 const FORMAT_NAME: &str = "nilhaven-backup";
 /// Exceeds the largest report: 64 identifiers of 512 bytes, each byte escaped.
 const MAX_LINE_BYTES: u64 = 256 * 1024;
@@ -58,6 +62,9 @@ pub struct BackupSummary {
     pub reports: u64,
     /// Retracted report IDs.
     pub retractions: u64,
+    /// Whether the node's release cannot export API tokens.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub tokens_omitted: bool,
 }
 
 /// The result of a restore.
@@ -70,6 +77,9 @@ pub struct RestoreSummary {
     pub retractions: u64,
     /// The first few IDs with the outcome `conflict`.
     pub first_conflicts: Vec<String>,
+    /// The outcome of the backup's API tokens, if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<TokenRestoreReceipt>,
 }
 
 /// Checks that `path` is missing, empty or an earlier backup, and not the source of an import.
@@ -91,15 +101,25 @@ pub async fn create_backup(
     let mut file = AtomicFile::create(path)?;
     check_replaceable(path)?;
     let mut pages = pin!(stream_pages(client).await?);
-    let mut summary = BackupSummary::default();
+    let token_line = TokenLine::fetch(client).await?;
+    let mut summary = BackupSummary {
+        tokens_omitted: token_line.is_none(),
+        ..BackupSummary::default()
+    };
+    let token_line = token_line.filter(TokenLine::has_named_tokens);
     let mut hasher = blake3::Hasher::new();
     let mut lines = Vec::new();
     let header = Header {
         format: FORMAT_NAME.to_owned(),
-        version: BACKUP_VERSION,
+        version: token_line
+            .as_ref()
+            .map_or(VERSION_WITHOUT_TOKENS, |_| BACKUP_VERSION),
         created_at: Some(Timestamp::now()),
     };
     write_json_line(&mut lines, &header)?;
+    if let Some(token_line) = token_line {
+        write_json_line(&mut lines, &token_line)?;
+    }
     while let Some(page) = pages.try_next().await? {
         let entries = page.reports.into_iter().map(|record| match record.state {
             ReportState::Live | ReportState::Expired => Entry::Report(record.report),
@@ -126,8 +146,8 @@ pub async fn create_backup(
     Ok(summary)
 }
 
-/// Verifies the checksum of the backup at `path`, then adds its reports and retractions to the
-/// member. Reports that the member already has or has retracted are unchanged, so an interrupted
+/// Verifies the checksum of the backup at `path`, then adds its reports, retractions and API tokens
+/// to the member. Reports that the member already has or has retracted are unchanged, so an interrupted
 /// restore can be repeated. `on_progress` gets the completed and the total number of entries.
 pub async fn restore_backup(
     client: &Client,
@@ -139,6 +159,10 @@ pub async fn restore_backup(
     let mut uploader = Uploader::connect(client).await?;
     uploader.is_restore = true;
     let mut reader = BackupReader::open(path)?;
+    let token_line = reader.token_line.take();
+    if let Some(token_line) = &token_line {
+        token_line.restore_named_tokens(client).await?;
+    }
     let results = stream_batches(move || reader.read_batch())
         .map(|lines| async { restore_batch(&uploader, lines?).await })
         .buffer_unordered(concurrency.max(1));
@@ -156,6 +180,11 @@ pub async fn restore_backup(
             }
         }
         on_progress(completed_count, entry_count);
+    }
+    // This is the last request, because it can revoke the token of `client`.
+    if let Some(token_line) = token_line {
+        let receipt = token_line.restore_all_tokens(client).await?;
+        summary.tokens = Some(receipt.ok_or(ImportError::TokensNotRestored)?);
     }
     Ok(summary)
 }
@@ -245,6 +274,7 @@ struct BackupReader {
     hasher: blake3::Hasher,
     line: u64,
     is_finished: bool,
+    token_line: Option<TokenLine>,
 }
 
 impl BackupReader {
@@ -262,18 +292,27 @@ impl BackupReader {
             hasher: blake3::Hasher::new(),
             line: 0,
             is_finished: false,
+            token_line: None,
         };
-        let bytes = reader.read_line()?;
+        let bytes = reader.read_line(MAX_LINE_BYTES)?;
         reader.hasher.update(&bytes);
         match parse_header(&bytes).ok_or(ImportError::NotBackup)?.version {
-            BACKUP_VERSION => Ok(reader),
+            VERSION_WITHOUT_TOKENS => Ok(reader),
+            BACKUP_VERSION => {
+                let bytes = reader.read_line(MAX_TOKEN_LINE_BYTES)?;
+                reader.hasher.update(&bytes);
+                let token_line = serde_json::from_slice(&bytes)
+                    .map_err(|_| create_damage_error(reader.line, "expected the API tokens"))?;
+                reader.token_line = Some(token_line);
+                Ok(reader)
+            }
             version => Err(ImportError::UnsupportedBackupVersion(version)),
         }
     }
 
-    fn read_line(&mut self) -> Result<Vec<u8>, ImportError> {
+    fn read_line(&mut self, max_bytes: u64) -> Result<Vec<u8>, ImportError> {
         let mut bytes = Vec::new();
-        let mut limited = self.input.by_ref().take(MAX_LINE_BYTES);
+        let mut limited = self.input.by_ref().take(max_bytes);
         limited
             .read_until(b'\n', &mut bytes)
             .map_err(ImportError::Read)?;
@@ -284,7 +323,7 @@ impl BackupReader {
     fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
         let mut lines = Vec::new();
         while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
-            let bytes = self.read_line()?;
+            let bytes = self.read_line(MAX_LINE_BYTES)?;
             self.is_finished = self.input.fill_buf().map_err(ImportError::Read)?.is_empty();
             if !self.is_finished {
                 self.hasher.update(&bytes);

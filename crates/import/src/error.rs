@@ -49,6 +49,10 @@ pub enum ImportError {
     DestinationNotBackup(PathBuf),
     #[error("the backup has format version {0}, which this release cannot read")]
     UnsupportedBackupVersion(u32),
+    #[error(
+        "the reports are restored, but the node's release cannot restore API tokens; upgrade the member's nodes, and repeat the restore"
+    )]
+    TokensNotRestored,
     #[error("the backup is damaged at line {line}: {cause}")]
     DamagedBackup { line: u64, cause: String },
     #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]

@@ -4,6 +4,7 @@
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_tokens;
 mod checkpoint;
 mod error;
 mod export;

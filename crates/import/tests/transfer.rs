@@ -21,6 +21,8 @@ struct Member {
     /// `None` is a retracted ID.
     reports: BTreeMap<String, Option<ReportRequest>>,
     received_count: usize,
+    /// The token names of each restore request, and the number of report IDs at that time.
+    token_restores: Vec<(Vec<String>, usize)>,
     /// A batch with this ID gets a permanent error.
     failing_id: Option<String>,
 }
@@ -71,6 +73,17 @@ async fn retract_report(
     })
 }
 
+async fn restore_tokens(
+    State(member): State<SharedMember>,
+    Json(backup): Json<TokenBackup>,
+) -> Json<TokenRestoreReceipt> {
+    let mut member = member.lock();
+    let names = backup.tokens.into_iter().map(|token| token.name).collect();
+    let report_count = member.reports.len();
+    member.token_restores.push((names, report_count));
+    Json(TokenRestoreReceipt::default())
+}
+
 async fn start_member() -> (Client, SharedMember) {
     let member = SharedMember::default();
     let mut status = Status::default();
@@ -79,6 +92,7 @@ async fn start_member() -> (Client, SharedMember) {
         .route("/v1/status", get(Json(status)))
         .route("/v1/reports/batch", post(save_batch))
         .route("/v1/reports/{report_id}", delete(retract_report))
+        .route("/v1/token-backup", post(restore_tokens))
         .with_state(member.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -307,6 +321,19 @@ async fn the_version_1_backup_restores() {
 }
 
 #[tokio::test]
+async fn the_version_2_backup_restores_named_tokens_first_and_config_last() {
+    let (client, member) = start_member().await;
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v2.jsonl");
+    restore_backup(&client, &path, 2, |_, _| {}).await.unwrap();
+    let member = member.lock();
+    let requests = member.token_restores.iter();
+    let requests: Vec<_> = requests
+        .map(|(names, count)| format!("{} after {count}", names.join(",")))
+        .collect();
+    assert_eq!(requests, ["operator after 0", "config,operator after 6"]);
+}
+
+#[tokio::test]
 async fn a_damaged_backup_restores_nothing() {
     let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
     let path = directory.path().join("backup");
@@ -322,8 +349,16 @@ async fn a_damaged_backup_restores_nothing() {
             "incomplete",
         ),
         (
+            BACKUP.replace("\"version\":1", "\"version\":3"),
+            "format version 3",
+        ),
+        (
             BACKUP.replace("\"version\":1", "\"version\":2"),
-            "format version 2",
+            "line 2: expected the API tokens",
+        ),
+        (
+            include_str!("data/backup-v2.jsonl").replace("true", "false"),
+            "checksum does not match",
         ),
         (
             include_str!("data/reports.jsonl").to_owned(),

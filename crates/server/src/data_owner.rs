@@ -12,6 +12,15 @@ use nilhaven_manifest::{Manifest, NodeId};
 /// The owner is the rest of an empty file's name, which no damage to file contents can change.
 const MARKER_PREFIX: &str = "owner-1-";
 
+/// Returns the text that identifies the group of `node` and its consortium.
+pub(crate) fn format_owner(node: NodeId, manifest: &Manifest) -> String {
+    let consortium = hex::encode(&manifest.oprf.public_keys.group_key()[..8]);
+    match node {
+        NodeId::Member { member, .. } => format!("member-{}-of-{consortium}", member.0),
+        NodeId::Aggregator { committee, .. } => format!("committee-{committee}-of-{consortium}"),
+    }
+}
+
 /// Marks `directory` as belonging to the group of `node`, or fails if it belongs to another.
 ///
 /// A copy from a node of the same member or committee is accepted: recovery treats it as old.
@@ -20,11 +29,7 @@ pub fn claim_data_directory(
     node: NodeId,
     manifest: &Manifest,
 ) -> anyhow::Result<()> {
-    let consortium = hex::encode(&manifest.oprf.public_keys.group_key()[..8]);
-    let expected = match node {
-        NodeId::Member { member, .. } => format!("member-{}-of-{consortium}", member.0),
-        NodeId::Aggregator { committee, .. } => format!("committee-{committee}-of-{consortium}"),
-    };
+    let expected = format_owner(node, manifest);
     create_private_directory(directory)?;
     let entries = std::fs::read_dir(directory)
         .with_context(|| format!("cannot list data_dir {}", directory.display()))?;

@@ -1,5 +1,7 @@
 //! Starting and stopping a node's process.
 
+use std::time::Duration;
+
 use anyhow::Context as _;
 use nilhaven_config::HttpSection;
 use nilhaven_http::{ServerOptions, TlsIdentity};
@@ -38,10 +40,11 @@ pub async fn bind_http(
         .await
         .with_context(|| format!("cannot listen on http.listen = {}", http.listen))?;
     let tls = http.load_tls()?;
-    let options = ServerOptions {
-        recovery_token: http.recovery_token.clone().map(|token| token.0),
-        ..ServerOptions::new(http.api_token.as_str())
-    };
+    let mut options = ServerOptions::new(http.api_token.as_str());
+    options.recovery_token = http.recovery_token.clone().map(|token| token.0);
+    if let Some(timeout_s) = http.idle_timeout_s {
+        options.idle_timeout = Duration::from_secs(timeout_s.into());
+    }
     Ok((listener, tls, options))
 }
 

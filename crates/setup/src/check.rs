@@ -3,8 +3,8 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nilhaven_config::{
-    AggregatorConfig, ConfigError, ManifestDirectory, MemberConfig, NodeConfig, TlsIdentity,
-    find_staged_share,
+    AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
+    NodeConfig, TlsIdentity, find_staged_share,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
@@ -32,13 +32,18 @@ pub fn check_node(path: &Path) -> Result<CheckReport, SetupError> {
     let config = NodeConfig::load(path)?;
     check_private_mode(path)?;
     let http = config.get_http();
+    // This is no error: a node that clients cannot reach must still start, for its siblings and its peers.
+    let mut validity_warning = None;
     if let (Some(files), Some(identity)) = (&http.tls, http.load_tls()?) {
+        validity_warning = CertificateValidity::from_chain(&identity.certificate_chain)
+            .find_warning(jiff::Timestamp::now());
         check_key_pair(&files.private_key, identity)?;
     }
     let mut report = match &config {
         NodeConfig::Member(config) => check_member(config)?,
         NodeConfig::Aggregator(config) => check_aggregator(config)?,
     };
+    report.warnings.extend(validity_warning);
     let manifest = report.manifest.manifest();
     if !SUPPORTED_VERSIONS.contains(&manifest.normalization_version) {
         return Err(SetupError::UnsupportedNormalization(

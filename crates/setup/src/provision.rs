@@ -107,6 +107,7 @@ impl Organization {
             listen: options.http_listen,
             api_token: self.read_api_token()?,
             recovery_token: None,
+            idle_timeout_s: None,
             tls: options.http_tls.clone(),
         };
         Ok(match self.find_node_id(manifest, options.number)? {

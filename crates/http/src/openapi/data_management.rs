@@ -2,7 +2,7 @@
 
 use nilhaven_api::ProblemCode::*;
 use nilhaven_api::limits::{
-    MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_REPORT_IDENTIFIERS, MAX_TOKEN_NAME_BYTES,
+    MAX_ID_CHARACTERS, MAX_PAGE_REPORTS, MAX_REPORT_IDENTIFIERS, MAX_TOKEN_NAME_BYTES, MAX_TOKENS,
 };
 use nilhaven_api::{IdentifierType, Scope, TokenSecret};
 use serde_json::{Value, json};
@@ -87,6 +87,26 @@ pub(super) fn build_paths() -> Value {
         .with_scope(Scope::Admin)
         .with_json(200, "Revoked, now or before.", "TokenInfo")
         .with_problems(&[TokenNotFound, TokenConflict, InvalidRequest, NotSaved]);
+    let back_up_tokens = Operation::new("backUpTokens", "Export the member's API tokens")
+        .with_scope(Scope::Admin)
+        .with_json(
+            200,
+            "The tokens, with the hashes of their secrets.",
+            "TokenBackup",
+        )
+        .with_problems(&[NotReady]);
+    let restore_tokens = Operation::new(
+        "restoreTokens",
+        "Add the tokens and revocations of a backup",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("TokenBackup")
+    .with_json(
+        200,
+        "Restored, unless the backup has another owner.",
+        "TokenRestoreReceipt",
+    )
+    .with_problems(&[NotSaved]);
     json!({
         "/v1/normalizations": {"post": normalize.build()},
         "/v1/report-searches": {"post": search.build()},
@@ -95,6 +115,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/rescorings": {"post": rescore.build()},
         "/v1/manifest-approvals": {"post": approve.build()},
         "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
+        "/v1/token-backup": {"get": back_up_tokens.build(), "post": restore_tokens.build()},
         "/v1/tokens/{name}": {
             "parameters": [{
                 "name": "name", "in": "path", "required": true,
@@ -143,6 +164,17 @@ pub(super) fn build_schemas() -> Value {
     let revoked = describe_type("boolean", "A revocation is permanent.");
     let token_request =
         json!({"name": name, "scopes": scopes, "token": allow_null(secret.clone())});
+    let hash = json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}$"});
+    let hashed_token = json!({"name": name, "scopes": scopes, "revoked": revoked, "hash": hash});
+    let token_backup = json!({
+        "owner": describe_type("string", "Identifies the member and its consortium."),
+        "tokens": {"type": "array", "maxItems": MAX_TOKENS, "items": reference_schema("HashedToken")},
+    });
+    let token_receipt = json!({
+        "same_owner": describe_type("boolean", "If false, no token has changed."),
+        "active": describe_array("TokenName"),
+        "rejected": describe_array("TokenName"),
+    });
     json!({
         "UncheckedIdentifier": describe_request(unchecked_identifier, &["country"]),
         "NormalizationRequest": describe_request(normalization, &[]),
@@ -154,8 +186,7 @@ pub(super) fn build_schemas() -> Value {
         "CompactionReceipt": describe_object(compaction, &[]),
         "RescoringRequest": describe_request(json!({}), &[]),
         "RescoringReceipt": describe_object(rescoring, &[]),
-        "ManifestApproval":
-            describe_request(json!({"hash": {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}}), &[]),
+        "ManifestApproval": describe_request(json!({"hash": hash}), &[]),
         "ApprovalReceipt":
             describe_object(json!({"version": describe_count("The version, if it is installed.")}), &["version"]),
         "TokenName": {
@@ -167,6 +198,9 @@ pub(super) fn build_schemas() -> Value {
             describe_object(json!({"name": name, "scopes": scopes, "token": secret}), &[]),
         "TokenInfo":
             describe_object(json!({"name": name, "scopes": scopes, "revoked": revoked}), &[]),
+        "HashedToken": describe_request(hashed_token, &[]),
+        "TokenBackup": describe_request(token_backup, &[]),
+        "TokenRestoreReceipt": describe_object(token_receipt, &[]),
         "TokenList": describe_object(json!({"tokens": describe_array("TokenInfo")}), &[]),
     })
 }

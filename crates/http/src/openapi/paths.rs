@@ -229,6 +229,18 @@ fn build_aggregator_paths() -> Value {
     json!({"/v1/decisions": {"get": decisions.build()}})
 }
 
+/// Returns the path item in which OPTIONS has the responses of the operation `get`.
+fn describe_health_route(get: Operation) -> Value {
+    let get = get.build();
+    let mut options = get.clone();
+    options["operationId"] = format!(
+        "{}WithOptions",
+        get["operationId"].as_str().unwrap_or_default()
+    )
+    .into();
+    json!({"get": get, "options": options})
+}
+
 fn build_node_paths() -> Value {
     let status =
         Operation::new("getStatus", "Read the node's state").with_json(200, "The state.", "Status");
@@ -291,9 +303,9 @@ fn build_node_paths() -> Value {
         "/v1/manifest": {"get": get_manifest.build(), "put": submit_manifest.build()},
         "/v1/attestation": {"put": attestation.build()},
         "/v1/injection": {"put": injection.build()},
-        "/healthz": {"get": health.build()},
-        "/readyz/queries": {"get": query_readiness.build()},
-        "/readyz": {"get": readiness.build()},
+        "/healthz": describe_health_route(health),
+        "/readyz/queries": describe_health_route(query_readiness),
+        "/readyz": describe_health_route(readiness),
         "/metrics": {"get": metrics.build()},
         "/openapi.json": {"get": document.build()},
     })

@@ -106,6 +106,14 @@ impl<B: MemberBackend> MemberRouter<B> {
                 authorize(Access::Read(Scope::Admin)).await?;
                 tokens::list_tokens(&*self.backend).await
             }
+            (&Method::GET, "/v1/token-backup", _) => {
+                let caller = authorize(Access::Read(Scope::Admin)).await?;
+                tokens::back_up_tokens(&*self.backend, caller).await
+            }
+            (&Method::POST, "/v1/token-backup", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                tokens::restore_tokens(&*self.backend, caller, request.into_body()).await
+            }
             (&Method::GET, "/v1/traffic", _) => {
                 authorize(Access::Status).await?;
                 Ok(create_json_response(
@@ -117,7 +125,9 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/report-searches" | "/v1/report-purges", _) => Ok(reject_method("POST")),
             (_, "/v1/traffic", _) => Ok(reject_method("GET, HEAD")),
-            (_, "/v1/reports" | "/v1/tokens", _) => Ok(reject_method("GET, HEAD, POST")),
+            (_, "/v1/reports" | "/v1/tokens" | "/v1/token-backup", _) => {
+                Ok(reject_method("GET, HEAD, POST"))
+            }
             (_, "/v1/reports/batch", _) => Ok(reject_method("POST")),
             (_, _, Some(_)) => Ok(reject_method("DELETE, GET, HEAD")),
             _ => self.node.route_request(request).await,

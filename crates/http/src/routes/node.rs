@@ -39,9 +39,12 @@ impl<B: NodeBackend> NodeRoutes<B> {
     pub(super) async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         let authorize = |access| self.authorizer.authorize(&request, access);
         match (request.method(), request.uri().path()) {
-            (&Method::GET, "/healthz") => Ok(create_response(TEXT, "ok\n")),
-            (&Method::GET, "/readyz") => self.report_readiness(self.backend.is_ready()).await,
-            (&Method::GET, "/readyz/queries") => {
+            // OPTIONS is the default method of HAProxy's health checks.
+            (&Method::GET | &Method::OPTIONS, "/healthz") => Ok(create_response(TEXT, "ok\n")),
+            (&Method::GET | &Method::OPTIONS, "/readyz") => {
+                self.report_readiness(self.backend.is_ready()).await
+            }
+            (&Method::GET | &Method::OPTIONS, "/readyz/queries") => {
                 self.report_readiness(self.backend.can_serve_queries())
                     .await
             }
@@ -74,9 +77,10 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 authorize(Access::Operation).await?;
                 self.set_injection(request).await
             }
-            (_, "/healthz" | "/readyz" | "/readyz/queries" | "/metrics" | "/v1/status") => {
-                Ok(reject_method("GET, HEAD"))
+            (_, "/healthz" | "/readyz" | "/readyz/queries") => {
+                Ok(reject_method("GET, HEAD, OPTIONS"))
             }
+            (_, "/metrics" | "/v1/status") => Ok(reject_method("GET, HEAD")),
             (_, "/v1/manifest") => Ok(reject_method("GET, HEAD, PUT")),
             (_, "/v1/attestation" | "/v1/injection") => Ok(reject_method("PUT")),
             (method, path) => match assets::create_asset_response(path, self.role) {

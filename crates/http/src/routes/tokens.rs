@@ -1,10 +1,10 @@
-//! The `/v1/tokens` routes.
+//! The `/v1/tokens` and `/v1/token-backup` routes.
 
 use hyper::StatusCode;
-use nilhaven_api::limits::MAX_BODY_BYTES;
+use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BODY_BYTES, MAX_TOKENS};
 use nilhaven_api::{
-    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenError, TokenList,
-    TokenRequest, TokenSecret, parse_token_name,
+    Caller, CreatedToken, FieldError, ProblemCode, RECOVERY_TOKEN_NAME, TokenBackup, TokenError,
+    TokenList, TokenRequest, TokenSecret, parse_token_name,
 };
 
 use super::AUDIT_TARGET;
@@ -54,6 +54,35 @@ pub(super) async fn revoke_token(
     let token = backend.revoke_token(name).await??;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revoked");
     Ok(create_json_response(&token))
+}
+
+pub(super) async fn back_up_tokens(
+    backend: &impl MemberBackend,
+    caller: Caller,
+) -> Result<Response, Rejection> {
+    let backup = backend.back_up_tokens().await?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "token hashes exported");
+    Ok(create_json_response(&backup))
+}
+
+pub(super) async fn restore_tokens(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let backup: TokenBackup = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
+    if backup.tokens.len() > MAX_TOKENS {
+        let cause = format!(
+            "expected at most {MAX_TOKENS} tokens, got {}",
+            backup.tokens.len()
+        );
+        return Err(FieldError::new("tokens", cause).into());
+    }
+    let receipt = backend.restore_tokens(backup).await??;
+    if receipt.same_owner {
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, active = ?receipt.active, "tokens restored");
+    }
+    Ok(create_json_response(&receipt))
 }
 
 impl From<TokenError> for Rejection {

@@ -152,6 +152,7 @@ async fn silent_slow_and_idle_connections_are_closed() {
     let node = start_with_options(|options| {
         options.header_timeout = SHORT_TIMEOUT * 5;
         options.idle_timeout = SHORT_TIMEOUT;
+        options.body_timeout = SHORT_TIMEOUT;
     })
     .await;
     let slow_second_request = [HEALTH_REQUEST, b"GET /hea"].concat();
@@ -227,4 +228,29 @@ async fn query_in_progress_survives_half_close_and_shutdown() {
     drop(query_guard);
     assert!(read_until_closed(stream).await.starts_with("HTTP/1.1 200"));
     shutdown.await.unwrap();
+}
+
+#[tokio::test]
+async fn options_has_the_status_of_get_on_health_routes() {
+    let node = TestNode::start_member().await;
+    node.backend.status.lock().not_ready_reasons = vec!["quorum".into()];
+    for (is_ready, expected) in [(false, [200, 503, 503]), (true, [200; 3])] {
+        if is_ready {
+            let mut status = node.backend.status.lock();
+            (status.ready, status.not_ready_reasons) = (true, Vec::new());
+        }
+        for (path, status) in ["/healthz", "/readyz", "/readyz/queries"]
+            .iter()
+            .zip(expected)
+        {
+            let mut stream = node.connect().await;
+            let request = format!("OPTIONS {path} HTTP/1.0\r\n\r\n");
+            stream.write_all(request.as_bytes()).await.unwrap();
+            let response = read_until_closed(stream).await;
+            assert!(
+                response.starts_with(&format!("HTTP/1.0 {status}")),
+                "{path}: {response}"
+            );
+        }
+    }
 }

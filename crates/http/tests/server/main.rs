@@ -1,6 +1,7 @@
 //! Tests of the HTTP server on loopback, with a mock backend.
 
 mod backend;
+mod body_memory;
 mod client;
 mod connections;
 mod isolation;

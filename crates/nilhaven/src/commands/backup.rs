@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use nilhaven_client::api::TokenRestoreReceipt;
 use nilhaven_import::{BackupSummary, create_backup, restore_backup};
 
 use super::import::{UploadArgs, format_outcomes};
@@ -38,7 +39,11 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let BackupSummary {
         reports,
         retractions,
+        tokens_omitted,
     } = summary;
+    if tokens_omitted {
+        eprintln!("warning: the node's release cannot export API tokens, so the backup has none");
+    }
     let path = args.file.display();
     let text = format!("wrote {reports} reports and {retractions} retractions to {path}");
     print_result(args.json, &summary, &text)
@@ -56,9 +61,14 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         Ok(restore_backup(&client, &args.file, concurrency, on_progress).await?)
     })?;
     let text = format!(
-        "{}\nretractions: {}",
+        "{}\nretractions: {}{}",
         format_outcomes(&summary.reports),
-        summary.retractions
+        summary.retractions,
+        summary
+            .tokens
+            .as_ref()
+            .map(format_tokens)
+            .unwrap_or_default()
     );
     print_result(args.upload.json, &summary, &text)?;
     ensure!(
@@ -68,4 +78,17 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         summary.first_conflicts
     );
     Ok(())
+}
+
+fn format_tokens(receipt: &TokenRestoreReceipt) -> String {
+    if !receipt.same_owner {
+        return "\nAPI tokens: not restored, because the backup is of another member or consortium"
+            .to_owned();
+    }
+    let mut text = format!("\nactive API tokens: {}", receipt.active.join(", "));
+    if !receipt.rejected.is_empty() {
+        text += "\nAPI tokens that the member has revoked or replaced: ";
+        text += &receipt.rejected.join(", ");
+    }
+    text
 }

@@ -5,7 +5,8 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    TestCluster, build_command, build_query, build_report, list_files, run_failing, wait_until,
+    TestCluster, TestDirectory, build_command, build_query, build_report, list_files, run_failing,
+    wait_until,
 };
 
 const NODES: [&str; 3] = ["m00-0", "m00-1", "m00-2"];
@@ -222,4 +223,103 @@ fn tokens_have_scopes_and_stay_revoked_on_a_rebuilt_node() {
     let statuses = [config, &payments, &operator, RECOVERY]
         .map(|token| get_status("m00-2", token, "POST", "/v1/verdicts", &query));
     assert_eq!(statuses, [401, 401, 200, 200]);
+}
+
+#[test]
+fn tokens_and_revocations_survive_empty_data_directories_and_a_restore() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let config = &cluster.file.members[0].api_token;
+    let [leaked, leaked_later, payments, operator] =
+        ["leaked", "leaked-later", "payments", "operator"].map(|name| {
+            run_command(
+                &cluster,
+                config,
+                &format!("token create {name} --scope admin"),
+            )
+        });
+    let run = |token: &str, arguments: &str| run_command(&cluster, token, arguments);
+    run(&operator, "token revoke config");
+    run(&operator, "token revoke leaked");
+    let backup = directory.join("backup");
+    run(&operator, &format!("backup {}", backup.display()));
+    run(&operator, "token revoke leaked-later");
+    let restore = format!("restore {}", backup.display());
+    let assert_statuses = |tokens: &[&String], expected: u16| {
+        for (node, token) in NODES
+            .iter()
+            .flat_map(|node| tokens.iter().map(move |token| (node, token)))
+        {
+            let status = wait_until("a status other than 503", || {
+                let response = cluster.send_with_token(node, token, "GET", "/v1/tokens", "");
+                (response.status != 503)
+                    .then_some(response.status)
+                    .ok_or(response)
+            });
+            assert_eq!(status, expected, "{node}");
+        }
+    };
+    let restart_with_empty_data = |erases_token_files: bool| {
+        cluster.kill_member("m00");
+        for node in NODES {
+            cluster.processes.erase_data(node).unwrap();
+            if erases_token_files {
+                let config = &cluster.file.find_node(node).unwrap().config;
+                std::fs::remove_file(config.with_file_name("manifests/api-tokens.json")).unwrap();
+            }
+            cluster.processes.start_node(node).unwrap();
+        }
+        for node in NODES {
+            let address = cluster
+                .file
+                .find_node(node)
+                .unwrap()
+                .url
+                .replace("http://", "");
+            wait_until("the node listens", || {
+                std::net::TcpStream::connect(&address)
+            });
+        }
+    };
+
+    restart_with_empty_data(false);
+    assert_statuses(&[config, &leaked, &leaked_later], 401);
+    assert_statuses(&[&payments, &operator], 200);
+    let output = run(&operator, &restore);
+    assert!(
+        output.ends_with("revoked or replaced: leaked-later"),
+        "{output}"
+    );
+    assert_statuses(&[config, &leaked, &leaked_later], 401);
+
+    // On new machines, the backup is the only copy.
+    run(&operator, &format!("backup {}", backup.display()));
+    restart_with_empty_data(true);
+    assert_statuses(&[&operator], 401);
+    let output = run(config, &restore);
+    assert!(
+        output.ends_with("active API tokens: operator, payments"),
+        "{output}"
+    );
+    assert_statuses(&[&payments, &operator], 200);
+    for node in NODES {
+        wait_until("config is revoked", || {
+            let response = cluster.send_with_token(node, config, "GET", "/v1/tokens", "");
+            (response.status == 401).then_some(()).ok_or(response)
+        });
+    }
+    assert_statuses(&[&leaked, &leaked_later], 401);
+
+    let other_member = &cluster.file.members[1];
+    let mut command = build_command(&["restore", "--url", &other_member.nodes[0].url]);
+    let output = command
+        .arg(&backup)
+        .env("NILHAVEN_TOKEN", &other_member.api_token)
+        .output()
+        .unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(stdout.contains("API tokens: not restored"), "{output:?}");
+    let tokens = cluster
+        .send_until_available("m01-0", "GET", "/v1/tokens", "")
+        .json;
+    assert_eq!(tokens["tokens"].as_array().unwrap().len(), 1, "{tokens}");
 }

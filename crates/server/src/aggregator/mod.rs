@@ -9,6 +9,7 @@ mod node;
 
 use std::sync::Arc;
 
+use crate::http_certificate::CertificateReloader;
 use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
 use futures::FutureExt as _;
 use nilhaven_config::AggregatorConfig;
@@ -22,9 +23,11 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
 
     build_runtime(config.get_worker_threads())?.block_on(async {
         let shutdown = listen_for_shutdown()?;
+        let reloader = CertificateReloader::install(&config.http)?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let node = Node::start(&config, &tuning)?;
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
+        reloader.start(&server);
         tracing::info!(node = %config.node_id(), "aggregator node started");
         let shutdown = shutdown.shared();
         tokio::join!(

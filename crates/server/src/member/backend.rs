@@ -6,9 +6,9 @@ use crate::Network;
 use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
-    AggregatorLink, Caller, Credential, Injection, ManifestReceipt, NodeStatus,
-    NormalizedIdentifier, RefusalCause, ReportOutcome, StoreState, TokenError, TokenFreshness,
-    TokenInfo, TokenName, TokenSecret, ValidReport,
+    AggregatorLink, Caller, Credential, FieldError, Injection, ManifestReceipt, NodeStatus,
+    NormalizedIdentifier, RefusalCause, ReportOutcome, StoreState, TokenBackup, TokenError,
+    TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
@@ -293,10 +293,22 @@ impl MemberBackend for Node {
         &self,
         name: TokenName,
     ) -> Result<Result<TokenInfo, TokenError>, ReportError> {
-        self.store
-            .revoke_api_token(name)
-            .await
-            .map_err(convert_write_error)
+        let result = self.store.revoke_api_token(name).await;
+        self.token_backups.update_file().await;
+        result.map_err(convert_write_error)
+    }
+
+    async fn back_up_tokens(&self) -> Result<TokenBackup, Unavailable> {
+        let backup = self.token_backups.create_backup().await;
+        backup.map_err(convert_read_error)
+    }
+
+    async fn restore_tokens(
+        &self,
+        backup: TokenBackup,
+    ) -> Result<Result<TokenRestoreReceipt, FieldError>, ReportError> {
+        let receipt = self.token_backups.restore_backup(backup).await;
+        receipt.map_err(convert_write_error)
     }
 }
 

@@ -7,10 +7,12 @@ mod node;
 mod query;
 mod reports;
 mod retokenization;
+mod token_backup;
 mod waiters;
 
 use std::sync::Arc;
 
+use crate::http_certificate::CertificateReloader;
 use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
 use nilhaven_config::MemberConfig;
 
@@ -21,11 +23,13 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
     let tuning = parse_tuning(&config.tuning)?;
     build_runtime(config.worker_threads)?.block_on(async {
         let shutdown = listen_for_shutdown()?;
+        let reloader = CertificateReloader::install(&config.http)?;
         nilhaven_identifier::warm_up();
         let node = Node::start(&config, &tuning)?;
         node.wait_for_start().await;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
+        reloader.start(&server);
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;
         tokio::join!(

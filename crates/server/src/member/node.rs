@@ -18,10 +18,12 @@ use parking_lot::Mutex;
 
 use super::declines::Declines;
 use super::levels::{ResponderControls, StoredLevels};
+use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::budget_metrics::record_budget_use;
 use crate::clock::{read_clocks, read_monotonic};
+use crate::data_owner::format_owner;
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
 use crate::standby::MemberStandby;
@@ -45,6 +47,7 @@ pub struct Node {
     pub responder: Arc<ResponderControls>,
     pub declines: Mutex<Declines>,
     pub store: Store,
+    pub token_backups: Arc<TokenBackups>,
     pub standby: MemberStandby,
     pub fingerprint_key: FingerprintKey,
 }
@@ -93,6 +96,8 @@ impl Node {
             options: Default::default(),
         })?;
         store.set_levels_withheld(true);
+        let owner = format_owner(config.node_id(), manifest);
+        let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir);
         let standby = MemberStandby::start(
             config,
             identity.tls.clone(),
@@ -136,6 +141,7 @@ impl Node {
             declines: Mutex::default(),
             manifests,
             store,
+            token_backups,
             standby,
             fingerprint_key,
         });

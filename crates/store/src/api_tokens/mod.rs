@@ -88,10 +88,12 @@ impl Store {
 
     /// Returns the tokens by name. The result reflects every change acknowledged before the call.
     pub async fn list_api_tokens(&self) -> Result<Vec<TokenInfo>, StoreError> {
-        Ok(self
-            .restore_api_tokens(TokenTable::default())
-            .await?
-            .list_tokens())
+        Ok(self.read_api_tokens().await?.list_tokens())
+    }
+
+    /// Returns the member's table. The result reflects every change acknowledged before the call.
+    pub async fn read_api_tokens(&self) -> Result<TokenTable, StoreError> {
+        self.restore_api_tokens(TokenTable::default()).await
     }
 
     /// Adds the tokens and revocations of `restored`, with the durability of a save, and returns the

@@ -70,10 +70,6 @@ impl Default for TokenTable {
 impl TokenTable {
     /// Creates the table of `tokens`. Fails if one has an invalid name or no scope.
     pub fn from_hashed_tokens(tokens: &[HashedToken]) -> Result<Self, FieldError> {
-        if tokens.len() > MAX_TOKENS {
-            let cause = format!("expected at most {MAX_TOKENS} tokens, got {}", tokens.len());
-            return Err(FieldError::new("tokens", cause));
-        }
         let mut table = Self::default();
         for token in tokens {
             let record = TokenRecord {

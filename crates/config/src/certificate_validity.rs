@@ -1,0 +1,85 @@
+//! The period in which clients accept the certificate of the HTTP API.
+
+use jiff::{SignedDuration, Timestamp};
+use nilhaven_transport::CertificateDer;
+
+/// The alert `NilhavenCertificateExpiring` has the same threshold.
+const WARNING_PERIOD: SignedDuration = SignedDuration::from_hours(14 * 24);
+
+/// The period in which every certificate of a chain is valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CertificateValidity {
+    /// The latest start.
+    pub not_before: Timestamp,
+    /// The earliest end.
+    pub not_after: Timestamp,
+}
+
+impl CertificateValidity {
+    /// Returns the validity of `chain`. A certificate that cannot be parsed does not restrict it.
+    pub fn from_chain(chain: &[CertificateDer]) -> Self {
+        let (mut not_before, mut not_after) = (Timestamp::MIN, Timestamp::MAX);
+        for (_, certificate) in chain
+            .iter()
+            .flat_map(|der| x509_parser::parse_x509_certificate(der))
+        {
+            let validity = certificate.validity();
+            // The conversion fails only for the year 9999, which stands for no expiry.
+            let [start, end] = [validity.not_before, validity.not_after]
+                .map(|time| Timestamp::from_second(time.timestamp()).unwrap_or(Timestamp::MAX));
+            (not_before, not_after) = (not_before.max(start), not_after.min(end));
+        }
+        Self {
+            not_before,
+            not_after,
+        }
+    }
+
+    /// Returns whether clients accept the chain at `now`.
+    pub fn contains(self, now: Timestamp) -> bool {
+        (self.not_before..=self.not_after).contains(&now)
+    }
+
+    /// Returns a message if the chain is invalid at `now`, or expires within 14 days.
+    pub fn find_warning(self, now: Timestamp) -> Option<String> {
+        let Self {
+            not_before,
+            not_after,
+        } = self;
+        let condition = if now > not_after {
+            format!("expired at {not_after}, so clients cannot connect")
+        } else if now < not_before {
+            format!("is not valid before {not_before}, so clients cannot connect")
+        } else if not_after.duration_since(now) < WARNING_PERIOD {
+            format!("expires at {not_after}")
+        } else {
+            return None;
+        };
+        Some(format!(
+            "a certificate in http.tls.certificate {condition}; replace the file, and send the node SIGHUP"
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn warnings_name_the_start_or_the_end_of_the_period() {
+        let parse_date = |date| format!("{date}T00:00:00Z").parse().unwrap();
+        let validity = CertificateValidity {
+            not_before: parse_date("2027-01-01"),
+            not_after: parse_date("2027-04-01"),
+        };
+        assert_eq!(validity.find_warning(parse_date("2027-03-17")), None);
+        for (date, expected) in [
+            ("2026-12-31", "is not valid before 2027-01-01T00:00:00Z"),
+            ("2027-03-19", "expires at 2027-04-01T00:00:00Z"),
+            ("2027-04-02", "expired at 2027-04-01T00:00:00Z"),
+        ] {
+            let warning = validity.find_warning(parse_date(date)).unwrap();
+            assert!(warning.contains(expected), "{warning}");
+        }
+    }
+}
