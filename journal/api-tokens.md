@@ -11,10 +11,33 @@ One token per member could do everything, rotating it gave 401s, and `config gen
 | Where does a check read? | An `ArcSwap` copy of the replicated table, by BLAKE3 hash. | The leased state: queries would fail whenever the store is stale. |
 | What does revoking `config` revoke? | Every node's `http.api_token`, whatever its value. | One value's hash: nodes can differ, and `config generate` can write another. |
 | A well-formed unknown token? | Ask the leader, in one shared request per 10 ms; 503 without a lease. | 401 at once: clients do not retry it, and a follower may lag. |
-| A node that has just started? | 503 for queries until a confirmed sibling or a majority has sent its table. | Trusting its disk, which may be old; waiting for a leader, which may need every node. |
 | Can a name be reused? | No, so tables merge by union and late retries change nothing. | Reuse: a late revocation would hit the new token. |
-
-The cost: a node that starts while all its siblings are down answers no queries, which it did in 0.2.0. A majority whose
-disks all missed a revocation accepts that token for queries until it reaches a node that has it.
+| How do `read` and `submit` reach a node of 0.3.0? | As new bits of the scope byte, for which it grants nothing. | `report` with a restricting bit: that node would ignore the restriction. |
 
 One check among 100 tokens costs 352 ns of CPU (`measure_store tokens`, one run, development profile).
+
+## A revoked token must stay revoked
+
+In 0.3.0 a starting node trusted the disks of a majority. Tests showed four ways back for a revoked token, and a fifth fault:
+
+| fault | choice | rejected |
+|---|---|---|
+| Two of three nodes start on old or empty disks. | No disk confirms a table. The leader does, or N - 2 confirmed nodes, which must include one of the three that hold a revocation. | All disks, or attested ones: a follower's disk may hold the revocation only in its log, which is not replayed without a leader. |
+| With five nodes, one that missed the revocation confirms a new node. | The same rule. A revocation also returns only once three nodes have applied it, or after the request timeout. | Failing after that timeout: the revocation is committed. |
+| Every data directory is empty. | Each node mirrors its table to `manifest_dir`, which must outlive `data_dir`, and commits what the replicated table lacks. | The aggregators as witnesses: they would learn of a member's credentials, and a revocation would wait for them. |
+| A restore onto new machines. | The backup carries the hashes, bound to the member and consortium. Named tokens are restored first, and the revocation of `config` last. | Unbound tokens: backups also move reports to a staging system. |
+| A revocation shares a batch with a report, and waits for its publication. | Token changes and compactions bypass the write queue. | Answering early from the shared batch: a full queue would still refuse a revocation. |
+
+A missing token is committed as a creation, followed in the same entry by its revocation if it has one, so nodes of 0.3.0 need no new
+command. Revocations are always inherited. Active tokens are inherited only by a table that was never changed; otherwise a stale disk
+could bring back a token that its own history revoked later. A node no longer tells peers that it has read its disk, since a peer of
+0.3.0 would count that towards a majority.
+
+The costs:
+
+- When a majority restarts while a node is missing, queries get 503 until the store has a leader: about 4 s after a process
+  restart (`attestation.md`), and until the attestation after a reboot. 0.3.0 answered at once.
+- A starting node refuses status requests for up to 2 s if a sibling is missing.
+
+What remains: if every node directory is old or lost, only the backup is left, and it lacks later revocations. A node that is cut off
+from all its siblings uses its own table for status, manifests and attestation.

@@ -32,3 +32,16 @@ node paused after 2 s, in alternating runs:
 The machine had a load average of 73, and 9 of its 32 cores were stolen just before. The median query took 132 to 157 ms, so a hedge
 after 40 ms had little chance. Without probes 0, 1 and 0 calls got no verdict, and with them 0, 20 and 33. My guess is that
 hedges in stalls of the whole machine spent the budget that retries needed. This needs repeating on a quiet machine.
+
+## Dead pooled connections
+
+A firewall that forgets its state leaves every pooled connection silent. The Python client tried them one by one, so with 34 pooled,
+8 queries in a row failed. With one URL the Rust client made one attempt per call, and an import waited out its 120 s.
+
+| option | verdict |
+|---|---|
+| TCP keep-alive or a user timeout | Rejected: a proxy that has lost its other side still acknowledges. |
+| A timeout per attempt in Rust | Rejected: it adds a timer to each query, and abandons a slow batch that would have succeeded. |
+| Replace a node's whole pool after an overdue attempt, and in Rust hedge once at the same node when no other is left | Chosen. It uses the call's existing timer and the hedge budget. |
+
+A slow node looks the same as a dead connection, so a pool is replaced at most once in 5 s, which bounds the extra handshakes.

@@ -90,6 +90,29 @@ and `skip_invalid` also covers an entry of an unknown type. A body that arrives 
 timed by itself. In a cluster profile, hyper, `http`, h2, httparse, serde_json and this crate together took about 16 us per
 query, which bounds what a parser of our own could gain.
 
+## Memory of unfinished HTTP/1.1 bodies
+
+The budgets allow 96 MiB for 8,192 connections, but a node grew by several times that. hyper doubles a connection's read buffer
+after each read that fills it, and the body buffer's spare capacity was not charged. The table has the peak growth of a member node's
+resident memory in MiB, with 8,000 connections without TLS (development profile, one run each):
+
+| each connection has sent | 0.3.0 | reads of at most 8,191 bytes, and capacity charged |
+|---|---|---|
+| one complete request | 198 | 198 |
+| 4,000 bytes of a body | 232 | 230 |
+| 12,000 bytes of a body | 366 | 234 |
+| 60,000 bytes of a body | 650 | 238 |
+| 30,000 bytes of a header | 524 | 388 |
+
+The two changes were not measured apart. Lowering hyper's `max_buf_size` was rejected, because it is also the limit of a header.
+The 25 KiB of an idle connection are mostly hyper's two buffers, and are now documented. A query fits one read, and HTTP/2 is not
+limited; a batch of 4 MiB takes about 512 reads instead of 128.
+
+## Certificates
+
+`config check` only warns of an expired certificate. It runs before each start under systemd, and a failure would also take the node's
+replica and responder down. For the same reason `/readyz` ignores the expiry.
+
 ## Behaviour that needed care
 
 - **Early errors.** Closing a socket with unread data resets it, so a client that is still sending would
