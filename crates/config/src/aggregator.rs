@@ -2,6 +2,7 @@
 
 use std::{
     net::SocketAddr,
+    num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
@@ -42,6 +43,9 @@ pub struct AggregatorConfig {
     pub manifest_dir: PathBuf,
     /// The number of threads for sockets and steps. Curve arithmetic and the acceptor have their own.
     pub worker_threads: Option<usize>,
+    /// The node's traffic, received and sent, that standby tables may fill up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bandwidth_mbit_s: Option<NonZeroU32>,
     /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
@@ -76,6 +80,7 @@ impl AggregatorConfig {
             runtime_dir: None,
             manifest_dir: get_default_manifest_dir(),
             worker_threads: None,
+            bandwidth_mbit_s: None,
             local_cluster: false,
             http,
             keys: AggregatorKeyFiles::default(),
@@ -109,6 +114,12 @@ impl AggregatorConfig {
     /// Returns `worker_threads`, or by default 1.
     pub fn get_worker_threads(&self) -> usize {
         self.worker_threads.unwrap_or(1)
+    }
+
+    /// Returns `bandwidth_mbit_s` in bytes. The default of 500 is a third of what a measured machine
+    /// carried, from where its delay's tail grew.
+    pub fn get_bandwidth_bytes_per_s(&self) -> u64 {
+        u64::from(self.bandwidth_mbit_s.map_or(500, NonZeroU32::get)) * 125_000
     }
 
     /// Returns the node's ID.

@@ -43,6 +43,9 @@ pub struct MemberConfig {
     /// The number of runtime threads. 1 uses the least CPU per query.
     #[serde(default = "get_default_worker_threads")]
     pub worker_threads: usize,
+    /// The most memory for other members' standby tables. Without it, only free memory limits them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby_memory_mib: Option<u32>,
     /// Marks a node of a test cluster, which alone may have `[injection]`.
     #[serde(default)]
     pub local_cluster: bool,
@@ -154,6 +157,7 @@ impl MemberConfig {
             runtime_dir: None,
             manifest_dir: get_default_manifest_dir(),
             worker_threads: get_default_worker_threads(),
+            standby_memory_mib: None,
             local_cluster: false,
             http,
             keys: MemberKeyFiles::default(),

@@ -7,8 +7,11 @@ use nilhaven_standby::{HolderKind, Part, VersionSeed};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::inventory::{InventoryChanges, VersionList};
 use crate::message::*;
 use crate::minimum::{Minimum, Session, Stamp};
+use crate::outbox::Lane;
+use crate::outbox::link::{Chunk, LinkMessage};
 use crate::payload::*;
 use crate::testing::HashAuthenticator;
 use crate::{HolderCounts, LeaderTerm, Topology, Uncovered};
@@ -159,5 +162,58 @@ fn standby_frames_match_the_version_1_fixture() {
     assert!(
         lines == include_str!("../tests/fixtures/v1-frames.hex"),
         "the frames differ from v1-frames.hex:\n{lines}"
+    );
+}
+
+#[test]
+fn standby_frames_match_the_version_2_fixture() {
+    let (_, _, payload) = seal_sample_payload();
+    let (owner, id) = (OWNER, ID);
+    let list = VersionList {
+        kind: HolderKind::Table,
+        versions: vec![(STAMP, id)],
+    };
+    let member_messages = [MemberMessage::InventoryChanges(InventoryChanges {
+        sequence: 7,
+        linked_siblings: 6,
+        owners: vec![(owner, Some((1, list))), (MemberId(1), None)],
+    })];
+    let relay_messages = [
+        RelayMessage::SharedPayload {
+            receipt_node: 1,
+            siblings: 6,
+            payload: payload.clone(),
+        },
+        RelayMessage::RequestInventory,
+        RelayMessage::UnlinkedSiblings(3),
+        RelayMessage::Queued(vec![id]),
+    ];
+    let sibling_messages = [
+        SiblingMessage::Payload(payload),
+        SiblingMessage::EndOfBatch,
+        SiblingMessage::Fetch { owner, id },
+        SiblingMessage::Missing { owner, id },
+    ];
+    let link_messages = [
+        LinkMessage::Chunk(Chunk {
+            lane: Lane::Shard,
+            sequence: 9,
+            is_first: true,
+            is_last: false,
+            is_ack_requested: true,
+            bytes: Bytes::from_static(&[3; 4]),
+        }),
+        LinkMessage::Ack(9),
+    ];
+    let lines: String = (member_messages.iter().map(encode_value))
+        .chain(relay_messages.iter().map(encode_value))
+        .chain(sibling_messages.iter().map(encode_value))
+        .chain(link_messages.iter().map(LinkMessage::encode_frame))
+        .map(|frame| format!("{frame:x}\n"))
+        .collect();
+    assert_eq!(WIRE_PROTOCOL_2, "nilhaven-standby/2");
+    assert!(
+        lines == include_str!("../tests/fixtures/v2-frames.hex"),
+        "the frames differ from v2-frames.hex:\n{lines}"
     );
 }

@@ -9,12 +9,15 @@ mod coverage;
 #[cfg(test)]
 mod format_tests;
 mod holder;
+mod inventory;
 mod member;
 mod message;
 mod minimum;
+mod outbox;
 mod payload;
 mod publisher;
 mod relays;
+mod siblings;
 mod sizing;
 mod store;
 pub mod testing;
@@ -26,7 +29,9 @@ mod witness_reader;
 pub use aggregator::StandbyAggregator;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use member::StandbyMember;
-pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL};
+pub use message::{
+    FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WireVersion,
+};
 pub use minimum::Authenticator;
 pub use payload::PayloadId;
 pub use publisher::{BuiltShard, ShardBuild};

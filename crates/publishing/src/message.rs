@@ -1,19 +1,31 @@
 //! The wire format: one postcard-encoded message in each frame, whose type the two roles determine.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nilhaven_manifest::{MemberId, NodeId};
-use nilhaven_standby::HolderKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::{Coverage, HolderCounts};
+use crate::inventory::{Inventory, InventoryChanges};
 use crate::minimum::{Session, SignedMinimum, Stamp};
 use crate::payload::{PayloadId, SealedPayload};
 
-/// The ALPN name of the connections that carry these messages.
+/// The ALPN name of [`WireVersion::V1`], which every node accepts.
 pub const WIRE_PROTOCOL: &str = "nilhaven-standby/1";
+/// The ALPN name of [`WireVersion::V2`].
+pub const WIRE_PROTOCOL_2: &str = "nilhaven-standby/2";
+
+/// The messages that a connection may carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WireVersion {
+    /// Those of release 0.3.0.
+    #[default]
+    V1,
+    /// Also chunks, links between siblings, and the variants that are marked as version 2.
+    V2,
+}
 
 /// One node of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,15 +41,6 @@ impl From<MemberNodeId> for NodeId {
         Self::Member { member, node }
     }
 }
-
-/// The complete versions that one node has of one owner, oldest first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct VersionList {
-    pub kind: HolderKind,
-    pub versions: Vec<(Stamp, PayloadId)>,
-}
-
-pub(crate) type Inventory = BTreeMap<MemberId, VersionList>;
 
 /// A holder's confirmation of one payload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +85,8 @@ pub(crate) enum MemberMessage {
     },
     /// Asks for [`RelayMessage::Superseded`], if it applies.
     CheckSession(Session),
+    /// Version 2. Replaces [`Self::Inventory`].
+    InventoryChanges(InventoryChanges),
 }
 
 /// From a relay to a member node.
@@ -108,6 +113,35 @@ pub(crate) enum RelayMessage {
     },
     /// The relay has this minimum, of a higher session than the one that the receiver uses.
     Superseded(SignedMinimum),
+    /// Version 2. A [`Self::Payload`] that the receiver passes to the bitmap `siblings`.
+    SharedPayload {
+        receipt_node: u8,
+        siblings: u16,
+        payload: SealedPayload,
+    },
+    /// Version 2. The aggregator lacks the inventory that the receiver's changes apply to.
+    RequestInventory,
+    /// Version 2. A bitmap of the receiver's siblings that accept a link, and have none to it.
+    UnlinkedSiblings(u16),
+    /// Version 2. Shards that the receiver published or fetched, and that wait for the relay's budget.
+    Queued(Vec<PayloadId>),
+}
+
+/// Between the nodes of one member, in version 2.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SiblingMessage {
+    Payload(SealedPayload),
+    /// Follows the versions of one second. Alone, it keeps the link alive.
+    EndOfBatch,
+    Fetch {
+        owner: MemberId,
+        id: PayloadId,
+    },
+    /// The sender lacks the payload of a [`Self::Fetch`].
+    Missing {
+        owner: MemberId,
+        id: PayloadId,
+    },
 }
 
 /// Between aggregator nodes.
@@ -155,22 +189,4 @@ pub struct Transmit {
     pub destination: NodeId,
     /// The frame.
     pub frame: Bytes,
-}
-
-#[derive(Default)]
-pub(crate) struct Outbox(VecDeque<Transmit>);
-
-impl Outbox {
-    pub fn push_message(&mut self, destination: impl Into<NodeId>, message: &impl Serialize) {
-        self.push_frame(destination, encode_value(message));
-    }
-
-    pub fn push_frame(&mut self, destination: impl Into<NodeId>, frame: Bytes) {
-        let destination = destination.into();
-        self.0.push_back(Transmit { destination, frame });
-    }
-
-    pub fn pop_transmit(&mut self) -> Option<Transmit> {
-        self.0.pop_front()
-    }
 }

@@ -16,6 +16,8 @@ pub(crate) struct Relays {
     states: BTreeMap<u8, RelayState>,
     /// Wins ties, so that one connection's congestion window stays open.
     preferred: u8,
+    /// The first choice for the next shard. Shards take turns, because each relay has its own budget.
+    next_for_shard: u8,
 }
 
 impl Relays {
@@ -23,6 +25,7 @@ impl Relays {
         Self {
             states: BTreeMap::new(),
             preferred,
+            next_for_shard: preferred,
         }
     }
 
@@ -49,16 +52,30 @@ impl Relays {
         (self.list_current(now)).any(|(_, state)| state.reachable.has_both_kinds())
     }
 
-    /// Selects the relay that reaches most holders, other than those in the bitmap `excluded`.
-    pub fn select_relay(&mut self, excluded: u32, now: Micros) -> Option<(u8, HolderCounts)> {
+    pub fn is_current(&self, relay: u8, now: Micros) -> bool {
+        self.list_current(now).any(|(other, _)| other == relay)
+    }
+
+    /// Selects a relay that reaches most holders, other than those in the bitmap `excluded`.
+    pub fn select_relay(
+        &mut self,
+        is_shard: bool,
+        excluded: u32,
+        now: Micros,
+    ) -> Option<(u8, HolderCounts)> {
+        let first = [self.preferred, self.next_for_shard][usize::from(is_shard)];
         let (relay, reachable) = (self.list_current(now))
             .filter(|(relay, _)| excluded & 1 << relay == 0)
             .map(|(relay, state)| (relay, state.reachable))
             .max_by_key(|(relay, reachable)| {
-                let distance = relay.wrapping_sub(self.preferred);
+                let distance = relay.wrapping_sub(first);
                 (reachable.get_redundancy(), std::cmp::Reverse(distance))
             })?;
-        self.preferred = relay;
+        if is_shard {
+            self.next_for_shard = relay + 1;
+        } else {
+            self.preferred = relay;
+        }
         Some((relay, reachable))
     }
 

@@ -18,7 +18,9 @@ pub const MINIMUM_LEASE: Micros = 3 * SECOND;
 
 /// How long an owner waits for a version's receipts before it tries another relay.
 pub(crate) const VERSION_RECEIPT_TIMEOUT: Micros = 200 * MILLISECOND;
-/// The same for a shard, which has up to 3 MB.
+/// What each byte of a version adds to that, in nanoseconds: one upload and four copies at 200 Mbit/s.
+pub(crate) const VERSION_BYTE_TIMEOUT_NS: u64 = 200;
+/// The same for a shard, which has up to 3 MB. It starts again while the shard is in a queue.
 pub(crate) const SHARD_RECEIPT_TIMEOUT: Micros = 2 * SECOND;
 /// An import counts as finished this long after its last write.
 pub(crate) const IMPORT_IDLE_TIMEOUT: Micros = 2 * SECOND;
@@ -33,11 +35,28 @@ pub(crate) const INVENTORY_TIMEOUT: Micros = 2_500 * MILLISECOND;
 pub(crate) const STATUS_INTERVAL: Micros = 3_500 * MILLISECOND;
 /// A member node gives up on an aggregator node that has sent nothing for this long.
 pub const STATUS_TIMEOUT: Micros = 6 * SECOND;
+/// A node that gets versions from a sibling leaves its next inventory this late to the next batch.
+pub(crate) const SIBLING_BATCH_MARGIN: Micros = 100 * MILLISECOND;
+/// A relay passes over a holder's node whose inventory is older than this, if another's is not.
+pub(crate) const LATE_INVENTORY_AGE: Micros = INVENTORY_INTERVAL + 3 * SIBLING_BATCH_MARGIN;
+/// How long a link between siblings may be idle before the next inventory sends a keep-alive on it.
+pub(crate) const SIBLING_KEEP_ALIVE_INTERVAL: Micros = 3_500 * MILLISECOND;
 /// How long a holder waits for a payload before it requests it again.
 pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
+/// That timeout doubles up to this one while fetches fail.
+pub(crate) const MAX_FETCH_TIMEOUT: Micros = 8 * SECOND;
+/// The least time for which a node that is short of memory declines an owner's table.
+pub(crate) const DECLINE_DURATION: Micros = 60 * SECOND;
 /// An offered version may be superseded, yet allowed until its lease ends. The offer of the newer
 /// version then follows within this time.
 pub(crate) const CATCH_UP_DELAY: Micros = MINIMUM_LEASE + 2 * INVENTORY_INTERVAL;
+
+/// A version that has waited this long in a queue is dropped, because a newer one follows it.
+pub(crate) const MAX_VERSION_QUEUE_TIME: Micros = VERSION_INTERVAL;
+/// The same for a shard.
+pub(crate) const MAX_SHARD_QUEUE_TIME: Micros = 30 * SECOND;
+/// How often one chunk passes a full window, in case an acknowledgement was dropped.
+pub(crate) const WINDOW_PROBE_INTERVAL: Micros = 2 * SECOND;
 
 /// The least time between an aggregator's disk syncs. Each covers all owners.
 pub(crate) const SYNC_INTERVAL: Micros = 125 * MILLISECOND;
@@ -56,6 +75,7 @@ pub(crate) const HELD_VERSION_COUNT: usize = 5;
 
 const _: () = {
     assert!(STATUS_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);
+    assert!(SIBLING_KEEP_ALIVE_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);
     assert!(QUORUM_TIMEOUT < RECOVERY_DELAY);
     assert!(MINIMUM_LEASE + VERSION_INTERVAL < HELD_VERSION_COUNT as Micros * VERSION_INTERVAL);
     assert!(VERSION_INTERVAL + 3 * VERSION_RECEIPT_TIMEOUT < WITHDRAWAL_TIMEOUT);

@@ -118,7 +118,7 @@ impl Network {
             private_key: identity.private_key,
             listen,
             protocol: WIRE_PROTOCOL,
-            secondary_protocol: listen.and(Some(nilhaven_publishing::WIRE_PROTOCOL)),
+            secondary_protocol: Some(nilhaven_publishing::WIRE_PROTOCOL),
             trust: Trust::default(),
             faults: self.faults.clone(),
         };

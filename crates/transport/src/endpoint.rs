@@ -105,7 +105,7 @@ pub(crate) struct Shared {
     pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
     pub(crate) secondary_protocol: Option<&'static str>,
-    /// Gets the accepted connections that ask for `secondary_protocol`.
+    /// Gets the accepted connections that ask for none of `offered_protocols`.
     pub(crate) secondary_endpoint: SetOnce<Arc<Shared>>,
     /// Locked before `links` where both are held.
     pub(crate) trust: Arc<RwLock<Trust>>,
@@ -195,7 +195,8 @@ impl Endpoint {
         Ok(Self(shared))
     }
 
-    /// Makes this endpoint's listener pass connections that ask for the protocol of `secondary` to it.
+    /// Makes this endpoint's listener pass connections that ask for another protocol to `secondary`,
+    /// which may pass them on in the same way.
     ///
     /// Only the TLS ClientHello is read here. The handshake and all traffic use the runtime, trust
     /// and faults of `secondary`. Until this call, such connections wait.

@@ -93,11 +93,12 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
         tokio::spawn(async move {
             let routing = async {
                 let hello = read_client_hello(&shared, socket).await?;
-                let endpoint = if offers_secondary_protocol(&shared, &hello.accepted) {
-                    shared.secondary_endpoint.wait().await
-                } else {
-                    &shared
-                };
+                let mut endpoint = &shared;
+                while endpoint.secondary_protocol.is_some()
+                    && !offers_protocol(endpoint, &hello.accepted)
+                {
+                    endpoint = endpoint.secondary_endpoint.wait().await;
+                }
                 Ok((endpoint.clone(), hello))
             };
             let (shared, hello) = match complete_handshake(&shared, routing).await {
@@ -146,10 +147,11 @@ async fn read_client_hello(
     })
 }
 
-fn offers_secondary_protocol(shared: &Shared, accepted: &Accepted) -> bool {
+fn offers_protocol(shared: &Shared, accepted: &Accepted) -> bool {
     let hello = accepted.client_hello();
     let mut protocols = hello.alpn().into_iter().flatten();
-    protocols.any(|protocol| Some(protocol) == shared.secondary_protocol.map(str::as_bytes))
+    protocols
+        .any(|protocol| (shared.offered_protocols.iter()).any(|own| own.as_bytes() == protocol))
 }
 
 async fn accept_session(

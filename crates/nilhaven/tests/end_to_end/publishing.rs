@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
+use nilhaven_config::MemberConfig;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, VISIBILITY_DELAY, build_query, wait_until};
@@ -217,5 +218,37 @@ fn member_saves_reports_without_table_holders_and_is_covered_when_they_return() 
     cluster.wait_for_coverage(OWNER_NODE);
     cluster.processes.stop_node(OWNER_NODE).unwrap();
     let verdict = query_after_delay(&cluster, "m00-0", "mule", written_at);
+    assert_eq!(verdict["identifiers"][0]["flagged_by"], 1);
+}
+
+fn wait_for_metric(cluster: &TestCluster, node: &str, expected_line: &str) {
+    wait_until(expected_line, || {
+        let metrics = cluster.send(node, "GET", "/metrics", "").text;
+        let is_present = metrics.lines().any(|line| line == expected_line);
+        is_present.then_some(()).ok_or(metrics)
+    });
+}
+
+#[test]
+fn node_without_memory_for_tables_declines_them_and_its_siblings_hold_them() {
+    let cluster = TestCluster::start();
+    let [table_nodes, _] = list_holder_nodes(&cluster);
+    let short_node = table_nodes[0];
+    let path = &cluster.file.find_node(short_node).unwrap().config;
+    let mut config = MemberConfig::load(path).unwrap();
+    config.standby_memory_mib = Some(0);
+    config.save(path).unwrap();
+    cluster.processes.stop_node(short_node).unwrap();
+    cluster.restart_nodes(&[short_node]);
+    cluster.wait_for_log(short_node, "declining these members' standby tables");
+    // Three aggregators and two siblings.
+    let connections = r#"nilhaven_transport_connections{protocol="nilhaven-standby/1"} 5"#;
+    wait_for_metric(&cluster, short_node, connections);
+
+    cluster.wait_for_coverage(OWNER_NODE);
+    cluster.save_report(OWNER_NODE, "case-1", &["mule"]);
+    let written_at = Instant::now();
+    cluster.kill_member(OWNER);
+    let verdict = query_after_delay(&cluster, short_node, "mule", written_at);
     assert_eq!(verdict["identifiers"][0]["flagged_by"], 1);
 }

@@ -6,7 +6,8 @@ use nilhaven_manifest::MemberId;
 use nilhaven_standby::HolderKind;
 
 use crate::coverage::HolderCounts;
-use crate::message::{Inventory, MemberNodeId};
+use crate::inventory::{Inventory, InventoryChanges};
+use crate::message::MemberNodeId;
 use crate::minimum::Stamp;
 use crate::payload::PayloadId;
 use crate::timing::{INVENTORY_TIMEOUT, Micros};
@@ -19,6 +20,9 @@ pub(super) struct HolderNode<'a> {
     pub kind: HolderKind,
     /// Its complete versions of that owner.
     pub versions: &'a [(Stamp, PayloadId)],
+    pub linked_siblings: u16,
+    /// When its inventory arrived.
+    pub listed_at: Micros,
 }
 
 impl HolderNode<'_> {
@@ -38,13 +42,47 @@ pub(super) fn count_holders(nodes: &[HolderNode]) -> HolderCounts {
     group_by_member(nodes).map(|group| group[0].kind).collect()
 }
 
-/// Each node's latest inventory, and when it arrived.
+/// One node's latest inventory.
 #[derive(Default)]
-pub(super) struct Inventories(BTreeMap<MemberNodeId, (Inventory, Micros)>);
+pub(super) struct Listing {
+    pub inventory: Inventory,
+    /// See [`InventoryChanges`].
+    pub linked_siblings: u16,
+    next_sequence: u64,
+    received_at: Micros,
+}
+
+impl From<Inventory> for Listing {
+    fn from(inventory: Inventory) -> Self {
+        Self {
+            inventory,
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Inventories(BTreeMap<MemberNodeId, Listing>);
 
 impl Inventories {
-    pub fn insert_inventory(&mut self, node: MemberNodeId, inventory: Inventory, now: Micros) {
-        self.0.insert(node, (inventory, now));
+    /// Returns the listing that results from `changes`, or `None` if earlier changes are missing.
+    pub fn apply_changes(&self, node: MemberNodeId, changes: InventoryChanges) -> Option<Listing> {
+        let mut listing = Listing::default();
+        if changes.sequence > 0 {
+            let previous = self.0.get(&node);
+            let previous =
+                previous.filter(|previous| previous.next_sequence == changes.sequence)?;
+            listing.inventory = previous.inventory.clone();
+        }
+        listing.next_sequence = changes.sequence + 1;
+        listing.linked_siblings = changes.linked_siblings;
+        changes.apply_to(&mut listing.inventory);
+        Some(listing)
+    }
+
+    pub fn insert_listing(&mut self, node: MemberNodeId, mut listing: Listing, now: Micros) {
+        listing.received_at = now;
+        self.0.insert(node, listing);
     }
 
     pub fn remove_node(&mut self, node: MemberNodeId) {
@@ -52,19 +90,24 @@ impl Inventories {
     }
 
     pub fn remove_expired(&mut self, now: Micros) {
-        (self.0).retain(|_, (_, received_at)| now < *received_at + INVENTORY_TIMEOUT);
+        (self.0).retain(|_, listing| now < listing.received_at + INVENTORY_TIMEOUT);
     }
 
-    /// Returns the nodes in ascending order.
+    /// Returns the nodes in ascending order, except those that decline `owner`.
     pub fn list_holder_nodes(&self, owner: MemberId, topology: &Topology) -> Vec<HolderNode<'_>> {
         let mut nodes = Vec::new();
         for (member, kind) in topology.list_holders(owner) {
             let [first, last] = [0, u8::MAX].map(|node| MemberNodeId { member, node });
-            for (&id, (inventory, _)) in self.0.range(first..=last) {
-                let list = inventory.get(&owner).filter(|list| list.kind == kind);
-                let versions = list.map_or(&[][..], |list| &list.versions);
-                nodes.push(HolderNode { id, kind, versions });
-            }
+            nodes.extend(self.0.range(first..=last).filter_map(|(&id, listing)| {
+                let list = (listing.inventory.get(&owner)).filter(|list| list.kind == kind)?;
+                Some(HolderNode {
+                    id,
+                    kind,
+                    versions: &list.versions,
+                    linked_siblings: listing.linked_siblings,
+                    listed_at: listing.received_at,
+                })
+            }));
         }
         nodes
     }

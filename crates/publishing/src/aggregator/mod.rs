@@ -18,16 +18,18 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::coverage::{Coverage, HolderCounts, Uncovered};
+use crate::inventory::Inventory;
 use crate::message::{
-    FrameError, Inventory, MemberMessage, MemberNodeId, Outbox, PeerMessage, ReadReply,
-    RelayMessage, Status, Transmit, decode_value, encode_value,
+    FrameError, MemberMessage, MemberNodeId, PeerMessage, ReadReply, RelayMessage, Status,
+    Transmit, decode_value, encode_value,
 };
 use crate::minimum::{Authenticator, Session, SignedMinimum};
+use crate::outbox::{Lane, Outbox};
 use crate::payload::PayloadId;
 use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, STATUS_INTERVAL};
 use crate::topology::{Topology, get_relay_id, get_relay_index};
 use choice::{Choice, choose_version};
-use inventories::{Inventories, count_holders};
+use inventories::{Inventories, Listing, count_holders};
 use minimums::MinimumTable;
 use reads::Reads;
 use recovery::Recovery;
@@ -127,6 +129,7 @@ impl StandbyAggregator {
 
     /// Handles the end of the connection to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
+        self.outbox.handle_disconnect(peer);
         if let NodeId::Member { member, node } = peer {
             self.sent_statuses.remove(&MemberNodeId { member, node });
             self.inventories.remove_node(MemberNodeId { member, node });
@@ -141,10 +144,18 @@ impl StandbyAggregator {
         frame: &[u8],
         now: Micros,
     ) -> Result<(), FrameError> {
+        let Some(received) = self.outbox.receive_frame(sender, frame, now)? else {
+            return Ok(());
+        };
+        let (frame, lane) = (&received.frame, received.lane);
         match sender {
-            NodeId::Member { member, node } if node < MAX_MEMBER_NODES => {
-                self.handle_member_message(MemberNodeId { member, node }, decode_value(frame)?, now)
-            }
+            NodeId::Member { member, node } if node < MAX_MEMBER_NODES => self
+                .handle_member_message(
+                    MemberNodeId { member, node },
+                    decode_value(frame)?,
+                    lane,
+                    now,
+                ),
             NodeId::Member { .. } => Err(FrameError::Invalid("node number is out of range")),
             NodeId::Aggregator { .. } => {
                 self.handle_peer_message(sender, decode_value(frame)?, now);
@@ -161,13 +172,24 @@ impl StandbyAggregator {
         &mut self,
         sender: MemberNodeId,
         message: MemberMessage,
+        lane: Lane,
         now: Micros,
     ) -> Result<(), FrameError> {
         match message {
-            MemberMessage::Inventory(inventory) => self.handle_inventory(sender, inventory, now)?,
+            MemberMessage::Inventory(inventory) => {
+                self.handle_inventory(sender, inventory.into(), now)?
+            }
+            MemberMessage::InventoryChanges(changes) => {
+                match self.inventories.apply_changes(sender, changes) {
+                    Some(listing) => self.handle_inventory(sender, listing, now)?,
+                    None => self
+                        .outbox
+                        .push_message(sender, &RelayMessage::RequestInventory),
+                }
+            }
             _ if !self.is_relay() => return Err(FrameError::Invalid("receiver is not a relay")),
             MemberMessage::Publish(payload) if payload.header.owner == sender.member => {
-                self.forward_payload(sender, payload);
+                self.forward_payload(sender, payload, lane, now);
             }
             MemberMessage::StoreMinimum { request_id, signed }
                 if signed.minimum.owner == sender.member =>
@@ -190,7 +212,7 @@ impl StandbyAggregator {
             }
             MemberMessage::Fetch { owner, id } => self.forward_fetch(sender, owner, id),
             MemberMessage::FetchReply { requester, payload } => {
-                self.forward_fetch_reply(sender.member, requester, payload);
+                self.forward_fetch_reply(sender.member, requester, payload, lane);
             }
         }
         Ok(())
@@ -209,9 +231,10 @@ impl StandbyAggregator {
     fn handle_inventory(
         &mut self,
         sender: MemberNodeId,
-        inventory: Inventory,
+        listing: Listing,
         now: Micros,
     ) -> Result<(), FrameError> {
+        let inventory = &listing.inventory;
         if inventory.len() > MAX_MEMBERS
             || (inventory.values()).any(|list| list.versions.len() > HELD_VERSION_COUNT)
         {
@@ -222,7 +245,7 @@ impl StandbyAggregator {
         let status = Status {
             reachable,
             coverage: self.get_coverage(sender.member, reachable),
-            offers: self.list_offers(&inventory),
+            offers: self.list_offers(inventory),
         };
         let is_known = (self.sent_statuses.get(&sender))
             .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
@@ -230,7 +253,8 @@ impl StandbyAggregator {
             self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
-        self.inventories.insert_inventory(sender, inventory, now);
+        self.announce_siblings(sender, listing.linked_siblings);
+        self.inventories.insert_listing(sender, listing, now);
         Ok(())
     }
 
@@ -315,6 +339,7 @@ impl StandbyAggregator {
 
     /// Does the work that is due at [`Self::get_next_timeout`].
     pub fn handle_timeout(&mut self, now: Micros) {
+        self.outbox.advance_time(now);
         if now < self.next_read_at {
             return;
         }
@@ -331,13 +356,21 @@ impl StandbyAggregator {
             }
         }
         self.handle_peer_message(self.local, read, now);
+        self.report_queued_shards(now);
         self.inventories.remove_expired(now);
         self.choose_versions(now);
     }
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn get_next_timeout(&self) -> Micros {
-        (self.minimums.get_sync_time().unwrap_or(Micros::MAX)).min(self.next_read_at)
+        let timeouts = [
+            self.minimums.get_sync_time(),
+            self.outbox.get_next_timeout(),
+        ];
+        timeouts
+            .into_iter()
+            .flatten()
+            .fold(self.next_read_at, Ord::min)
     }
 
     /// Returns the next frame to send.

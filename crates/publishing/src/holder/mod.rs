@@ -1,5 +1,6 @@
 //! The holder: keeps other members' versions, and fetches what it missed from holders of its kind.
 
+mod fetches;
 mod replica;
 
 use std::collections::BTreeMap;
@@ -8,62 +9,50 @@ use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::MemberId;
 use nilhaven_standby::{HolderKind, Holdings};
 
+use crate::inventory::{Inventory, VersionList};
 use crate::member::Context;
-use crate::message::{Inventory, MemberMessage, Receipt, VersionList};
+use crate::message::Receipt;
 use crate::minimum::Session;
 use crate::payload::{Opener, PayloadId, SealedPayload};
-use crate::timing::{CATCH_UP_DELAY, FETCH_TIMEOUT, INVENTORY_TIMEOUT, Micros};
-use crate::topology::get_relay_id;
+use crate::timing::{DECLINE_DURATION, Micros};
+use fetches::{Fetcher, Offer};
 use replica::Replica;
 
-/// Payloads of one owner that a node fetches at a time.
-const MAX_FETCHES: usize = 2;
-
-/// A version that other holder nodes have, and the relay that reaches them.
-#[derive(Clone, Copy)]
-struct Offer {
-    id: PayloadId,
-    relay: u8,
-    received_at: Micros,
+/// When a node tries again to hold a table that it had no memory for.
+struct Decline {
+    retry_at: Micros,
+    required_bytes: usize,
 }
 
 struct OwnerState {
     kind: HolderKind,
     replica: Replica,
-    offer: Option<Offer>,
-    /// The deadline of each outstanding fetch.
-    fetches: BTreeMap<PayloadId, Micros>,
+    /// The size of `replica`.
+    held_bytes: usize,
+    fetcher: Fetcher,
+    decline: Option<Decline>,
 }
 
 impl OwnerState {
-    fn send_fetches(&mut self, owner: MemberId, context: &mut Context, now: Micros) {
-        let Some(offer) = self
-            .offer
-            .filter(|offer| now < offer.received_at + INVENTORY_TIMEOUT)
-        else {
-            return;
-        };
-        self.fetches.retain(|_, deadline| now < *deadline);
-        let replica = &self.replica;
-        let version = replica.find_payload(offer.id).is_none().then_some(offer.id);
-        let shards = ([offer.id].into_iter().chain(replica.get_newest_id()))
-            .flat_map(|version| replica.list_missing_shards(version));
-        for id in version.into_iter().chain(shards) {
-            if self.fetches.len() >= MAX_FETCHES {
-                break;
-            }
-            self.fetches.entry(id).or_insert_with(|| {
-                let fetch = MemberMessage::Fetch { owner, id };
-                (context.outbox).push_message(get_relay_id(offer.relay), &fetch);
-                now + FETCH_TIMEOUT
-            });
+    fn new(kind: HolderKind) -> Self {
+        Self {
+            kind,
+            replica: Replica::default(),
+            held_bytes: 0,
+            fetcher: Fetcher::default(),
+            decline: None,
         }
+    }
+
+    fn send_fetches(&mut self, owner: MemberId, context: &mut Context, now: Micros) {
+        (self.fetcher).send_fetches(owner, &self.replica, context, now);
     }
 }
 
 pub(crate) struct Holder {
     opener: Opener,
     owners: BTreeMap<MemberId, OwnerState>,
+    memory_limit_bytes: usize,
     has_changed: bool,
 }
 
@@ -72,6 +61,7 @@ impl Holder {
         let mut holder = Self {
             opener: Opener::new(context.member, secret_key),
             owners: BTreeMap::new(),
+            memory_limit_bytes: usize::MAX,
             has_changed: false,
         };
         holder.apply_topology(context);
@@ -85,18 +75,61 @@ impl Holder {
         (self.owners).retain(|&owner, state| get_kind(owner) == Some(state.kind));
         for &owner in context.topology.owners.keys() {
             if let Some(kind) = get_kind(owner) {
-                self.owners.entry(owner).or_insert_with(|| OwnerState {
-                    kind,
-                    replica: Replica::default(),
-                    offer: None,
-                    fetches: BTreeMap::new(),
-                });
+                (self.owners.entry(owner)).or_insert_with(|| OwnerState::new(kind));
             }
         }
         self.has_changed = true;
     }
 
-    /// Stores `payload`. Returns `None` if it is not authentic or not for this member.
+    /// Declines tables until the others fit in `limit_bytes`, and accepts again one that has room.
+    pub fn set_memory_limit(&mut self, limit_bytes: usize, now: Micros) {
+        self.memory_limit_bytes = limit_bytes;
+        self.enforce_memory_limit(now);
+        let mut free_bytes = limit_bytes.saturating_sub(self.count_bytes());
+        for state in self.owners.values_mut() {
+            let can_retry = |decline: &mut Decline| {
+                now >= decline.retry_at && decline.required_bytes <= free_bytes
+            };
+            if let Some(decline) = state.decline.take_if(can_retry) {
+                free_bytes -= decline.required_bytes;
+                self.has_changed = true;
+            }
+        }
+    }
+
+    /// Discards incomplete tables first, because a complete one may be covering an absent owner, and
+    /// then the largest, so that most owners stay held.
+    fn enforce_memory_limit(&mut self, now: Micros) {
+        while self.count_bytes() > self.memory_limit_bytes {
+            let tables = (self.owners.values_mut())
+                .filter(|state| state.kind == HolderKind::Table && state.held_bytes > 0);
+            let Some(state) = tables.max_by_key(|state| {
+                let is_incomplete = state.replica.list_complete().next().is_none();
+                (is_incomplete, state.held_bytes)
+            }) else {
+                return;
+            };
+            *state = OwnerState {
+                decline: Some(Decline {
+                    retry_at: now + DECLINE_DURATION,
+                    // With the margin, a table that only just fits is not fetched again and again.
+                    required_bytes: state.held_bytes + state.held_bytes / 4,
+                }),
+                ..OwnerState::new(state.kind)
+            };
+            self.has_changed = true;
+        }
+    }
+
+    pub fn list_declined_owners(&self) -> impl Iterator<Item = MemberId> {
+        (self.owners.iter()).filter_map(|(&owner, state)| state.decline.as_ref().map(|_| owner))
+    }
+
+    fn find_accepted(&mut self, owner: MemberId) -> Option<&mut OwnerState> {
+        (self.owners.get_mut(&owner)).filter(|state| state.decline.is_none())
+    }
+
+    /// Stores `payload`. Returns `None` if it is not authentic, not for this member, or declined.
     pub fn handle_payload(
         &mut self,
         payload: SealedPayload,
@@ -105,18 +138,22 @@ impl Holder {
     ) -> Option<Receipt> {
         let (owner, id) = (payload.header.owner, payload.header.id);
         let state = self.owners.get_mut(&owner);
-        let state = state.filter(|state| state.kind == payload.header.kind)?;
+        let state =
+            state.filter(|state| state.kind == payload.header.kind && state.decline.is_none())?;
         if state.replica.find_payload(id).is_none() {
             let (metadata, opened) =
                 (self.opener).open_payload(payload, &*context.authenticator, &context.topology)?;
             if !state.replica.insert_payload(metadata, opened) {
                 return None;
             }
+            state.held_bytes = state.replica.count_bytes();
             self.has_changed = true;
+            self.enforce_memory_limit(now);
         }
+        let state = self.find_accepted(owner)?;
         // A version that is older than all held ones has been evicted at once.
         state.replica.find_payload(id)?;
-        if state.fetches.remove(&id).is_some() {
+        if state.fetcher.handle_payload(id) {
             state.send_fetches(owner, context, now);
         }
         let missing_shards = state.replica.list_missing_shards(id).collect();
@@ -130,8 +167,8 @@ impl Holder {
         context: &mut Context,
         now: Micros,
     ) {
-        if let Some(state) = self.owners.get_mut(&owner) {
-            state.offer = Some(Offer {
+        if let Some(state) = self.find_accepted(owner) {
+            state.fetcher.offer = Some(Offer {
                 id,
                 relay,
                 received_at: now,
@@ -140,9 +177,34 @@ impl Holder {
         }
     }
 
-    pub fn reseal_payload(&self, owner: MemberId, id: PayloadId) -> Option<SealedPayload> {
-        let payload = self.owners.get(&owner)?.replica.find_payload(id)?;
-        Some(payload.reseal_payload())
+    /// Handles a sibling's reply that it lacks payload `id`.
+    pub fn handle_missing(
+        &mut self,
+        owner: MemberId,
+        id: PayloadId,
+        context: &mut Context,
+        now: Micros,
+    ) {
+        if let Some(state) = self.find_accepted(owner) {
+            state.fetcher.handle_missing(id, now);
+            state.send_fetches(owner, context, now);
+        }
+    }
+
+    /// Handles the notice that payload `id` waits in a relay's queue.
+    pub fn handle_queued(&mut self, id: PayloadId, now: Micros) {
+        for state in self.owners.values_mut() {
+            state.fetcher.extend_deadline(id, now);
+        }
+    }
+
+    /// Returns payload `id` as its owner sent it, and whether it is a shard.
+    pub fn reseal_payload(&self, owner: MemberId, id: PayloadId) -> Option<(SealedPayload, bool)> {
+        let replica = &self.owners.get(&owner)?.replica;
+        Some((
+            replica.find_payload(id)?.reseal_payload(),
+            replica.is_shard(id),
+        ))
     }
 
     /// Returns the session of the newest complete version of `owner`.
@@ -159,6 +221,7 @@ impl Holder {
                 .collect(),
         };
         (self.owners.iter())
+            .filter(|(_, state)| state.decline.is_none())
             .map(|(&owner, state)| (owner, list_versions(state)))
             .collect()
     }
@@ -175,16 +238,13 @@ impl Holder {
     }
 
     pub fn count_owners(&self, now: Micros) -> usize {
-        let owners = self.owners.iter().filter(|(_, state)| {
-            (state.offer).is_none_or(|offer| now >= offer.received_at + CATCH_UP_DELAY)
-        });
+        let owners = (self.owners.iter()).filter(|(_, state)| !state.fetcher.is_catching_up(now));
         owners
             .filter_map(|(&owner, _)| self.get_session(owner))
             .count()
     }
 
     pub fn count_bytes(&self) -> usize {
-        let states = self.owners.values();
-        states.map(|state| state.replica.count_bytes()).sum()
+        self.owners.values().map(|state| state.held_bytes).sum()
     }
 }

@@ -129,6 +129,10 @@ impl Replica {
         version.or_else(|| self.shards.get(&id))
     }
 
+    pub fn is_shard(&self, id: PayloadId) -> bool {
+        self.shards.contains_key(&id)
+    }
+
     /// Returns the newest version, complete or not.
     pub fn get_newest_id(&self) -> Option<PayloadId> {
         Some(self.versions.last_key_value()?.1.payload.header.id)

@@ -9,8 +9,11 @@ use nilhaven_standby::HolderKind;
 use crate::coverage::HolderCounts;
 use crate::member::Context;
 use crate::message::Receipt;
+use crate::outbox::{Lane, Ticket};
 use crate::payload::PayloadId;
-use crate::timing::Micros;
+use crate::timing::{
+    Micros, SHARD_RECEIPT_TIMEOUT, VERSION_BYTE_TIMEOUT_NS, VERSION_RECEIPT_TIMEOUT,
+};
 use crate::topology::get_relay_id;
 
 /// Receipts of each kind that an owner waits for. A query uses two holders of each kind, and
@@ -21,6 +24,10 @@ const MAX_ATTEMPTS: u32 = 3;
 
 pub(super) struct Delivery {
     frames: Vec<(HolderKind, Bytes)>,
+    /// `None` for a version.
+    shard: Option<Ticket>,
+    /// The relay of the current attempt.
+    relay: u8,
     /// Doubles with each attempt.
     timeout: Micros,
     deadline: Micros,
@@ -32,14 +39,33 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    pub fn start(
+    pub fn start_version(
         frames: Vec<(HolderKind, Bytes)>,
+        context: &mut Context,
+        now: Micros,
+    ) -> Self {
+        let byte_count: usize = frames.iter().map(|(_, frame)| frame.len()).sum();
+        let timeout = VERSION_RECEIPT_TIMEOUT + byte_count as u64 * VERSION_BYTE_TIMEOUT_NS / 1_000;
+        Self::start(frames, None, timeout, context, now)
+    }
+
+    pub fn start_shard(id: PayloadId, frame: Bytes, context: &mut Context, now: Micros) -> Self {
+        let (frames, requester) = (vec![(HolderKind::Table, frame)], None);
+        let ticket = Some(Ticket { id, requester });
+        Self::start(frames, ticket, SHARD_RECEIPT_TIMEOUT, context, now)
+    }
+
+    fn start(
+        frames: Vec<(HolderKind, Bytes)>,
+        shard: Option<Ticket>,
         timeout: Micros,
         context: &mut Context,
         now: Micros,
     ) -> Self {
         let mut delivery = Self {
             frames,
+            shard,
+            relay: 0,
             timeout,
             deadline: now,
             expired_attempt_count: 0,
@@ -53,16 +79,24 @@ impl Delivery {
 
     fn send_frames(&mut self, context: &mut Context, now: Micros) {
         self.deadline = now + (self.timeout << self.expired_attempt_count);
-        let Some((relay, reachable)) = context.relays.select_relay(self.tried_relays, now) else {
+        let selection = (context.relays).select_relay(self.shard.is_some(), self.tried_relays, now);
+        let Some((relay, reachable)) = selection else {
             return;
         };
         self.tried_relays |= 1 << relay;
-        self.reachable = reachable;
+        (self.relay, self.reachable) = (relay, reachable);
         for (kind, frame) in &self.frames {
             if !self.has_target_count(*kind) {
-                (context.outbox).push_frame(get_relay_id(relay), frame.clone());
+                let lane =
+                    (self.shard).map_or(Lane::select_for_version(frame.len()), |_| Lane::Shard);
+                (context.outbox).push_payload(get_relay_id(relay), lane, frame.clone(), self.shard);
             }
         }
+    }
+
+    /// Starts the timeout again, because the shard is still in a queue.
+    pub fn extend_deadline(&mut self, now: Micros) {
+        self.deadline = self.deadline.max(now + self.timeout);
     }
 
     pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &Context) {
@@ -88,6 +122,10 @@ impl Delivery {
     }
 
     pub fn retry_if_due(&mut self, context: &mut Context, now: Micros) {
+        let is_queued = |ticket| context.outbox.is_queued(get_relay_id(self.relay), ticket);
+        if self.shard.is_some_and(is_queued) && context.relays.is_current(self.relay, now) {
+            self.extend_deadline(now);
+        }
         if self.get_deadline().is_some_and(|deadline| now >= deadline) {
             self.expired_attempt_count += 1;
             if !self.has_failed() {

@@ -19,9 +19,7 @@ use crate::minimum::{Session, SignedMinimum, Stamp};
 use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
 use crate::sizing::Layout;
 use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
-use crate::timing::{
-    IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, VERSION_RECEIPT_TIMEOUT, WITHDRAWAL_TIMEOUT,
-};
+use crate::timing::{IMPORT_IDLE_TIMEOUT, Micros, VERSION_INTERVAL, WITHDRAWAL_TIMEOUT};
 use crate::witness::Witness;
 use budget::ChangeBudget;
 pub use build::{BuiltShard, ShardBuild};
@@ -140,12 +138,20 @@ impl Publisher {
     }
 
     pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &Context) {
-        match (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id) {
-            Some(version) => version.delivery.handle_receipt(holder, receipt, context),
-            None => self.shards.handle_receipt(holder, receipt, context),
+        let version = (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id);
+        let delivery = version.map(|version| &mut version.delivery);
+        if let Some(delivery) = delivery.or_else(|| self.shards.find_delivery(receipt.id)) {
+            delivery.handle_receipt(holder, receipt, context);
         }
         if !receipt.missing_shards.is_empty() {
             self.invalidate_lost_shards(Delivery::has_all_table_receipts);
+        }
+    }
+
+    /// Handles the notice that shard `id` waits in a relay's queue.
+    pub fn handle_queued(&mut self, id: PayloadId, now: Micros) {
+        if let Some(delivery) = self.shards.find_delivery(id) {
+            delivery.extend_deadline(now);
         }
     }
 
@@ -235,7 +241,7 @@ impl Publisher {
             id,
             sequence,
             position,
-            delivery: Delivery::start(frames.into(), VERSION_RECEIPT_TIMEOUT, context, now),
+            delivery: Delivery::start_version(frames.into(), context, now),
         });
     }
 

@@ -4,21 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_manifest::MemberId;
 use nilhaven_standby::HolderKind;
 use rand::RngExt;
 
 use super::build::{BuiltShard, ShardBuild, ShardRecord};
 use super::delivery::Delivery;
 use crate::member::Context;
-use crate::message::Receipt;
 use crate::payload::{PayloadId, Sealer, ShardReference};
 use crate::sizing::Layout;
 use crate::store::{ShardLabel, StoreRequest};
-use crate::timing::{Micros, SHARD_RECEIPT_TIMEOUT};
+use crate::timing::Micros;
 
-/// Shards that are scanned, built or in transit at a time.
-const MAX_ACTIVE_JOBS: usize = 4;
+/// Shards that are scanned, built or in transit at a time: two for each of five relays.
+const MAX_ACTIVE_JOBS: usize = 10;
 
 enum Phase {
     Building,
@@ -187,8 +185,7 @@ impl ShardScheduler {
     ) {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.phase = shard.map_or(FINISHED, |BuiltShard { key, frame }| {
-                let frames = vec![(HolderKind::Table, frame)];
-                let delivery = Delivery::start(frames, SHARD_RECEIPT_TIMEOUT, context, now);
+                let delivery = Delivery::start_shard(id, frame, context, now);
                 Phase::Delivering { key, delivery }
             });
         } else {
@@ -196,11 +193,10 @@ impl ShardScheduler {
         }
     }
 
-    pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &Context) {
-        if let Some(job) = self.jobs.get_mut(&receipt.id)
-            && let Phase::Delivering { delivery, .. } = &mut job.phase
-        {
-            delivery.handle_receipt(holder, receipt, context);
+    pub fn find_delivery(&mut self, id: PayloadId) -> Option<&mut Delivery> {
+        match &mut self.jobs.get_mut(&id)?.phase {
+            Phase::Delivering { delivery, .. } => Some(delivery),
+            _ => None,
         }
     }
 

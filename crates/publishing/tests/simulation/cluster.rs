@@ -54,6 +54,10 @@ pub fn list_all_nodes() -> Vec<NodeId> {
     members.chain(list_aggregators()).collect()
 }
 
+pub fn are_siblings(first: NodeId, second: NodeId) -> bool {
+    matches!(first, NodeId::Member { member, .. } if first != second && list_nodes(member).contains(&second))
+}
+
 /// `None` where the words are ambiguous, which they are for a few tokens in a million.
 type DecodedLevels = BTreeMap<Token, Option<u8>>;
 
@@ -73,6 +77,9 @@ enum Input {
     LeaderTerm(Option<LeaderTerm>),
     Write(LogPosition, bool),
     WitnessRead,
+    MemoryLimit(usize),
+    /// The total, and that of queries, in bytes a second.
+    Bandwidth(u64, u64),
 }
 
 pub struct Write {
@@ -96,6 +103,10 @@ pub struct Cluster {
     pub link_delays: BTreeMap<(NodeId, NodeId), Micros>,
     /// The time, receiver and length of each frame that a node has sent.
     pub traffic: Vec<(Micros, NodeId, usize)>,
+    /// The bytes that each node has sent to each other node.
+    pub link_bytes: BTreeMap<(NodeId, NodeId), usize>,
+    /// The nodes whose next connections have wire version 1.
+    pub version_1_nodes: BTreeSet<NodeId>,
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
@@ -126,6 +137,8 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             traffic: Vec::new(),
+            link_bytes: BTreeMap::new(),
+            version_1_nodes: BTreeSet::new(),
             shard_build_count: 0,
             gap_count: 0,
             processes: BTreeMap::new(),
@@ -158,7 +171,30 @@ impl Cluster {
     fn list_peers(&self, node: NodeId) -> Vec<NodeId> {
         let is_member = |node: &NodeId| matches!(node, NodeId::Member { .. });
         let peers = self.processes.keys().copied();
-        Vec::from_iter(peers.filter(|peer| is_member(peer) != is_member(&node)))
+        Vec::from_iter(peers.filter(|&peer| {
+            is_member(&peer) != is_member(&node)
+                || (are_siblings(node, peer)
+                    && self.get_wire_version(node, peer) == WireVersion::V2)
+        }))
+    }
+
+    fn get_wire_version(&self, first: NodeId, second: NodeId) -> WireVersion {
+        if self.version_1_nodes.contains(&first) || self.version_1_nodes.contains(&second) {
+            WireVersion::V1
+        } else {
+            WireVersion::V2
+        }
+    }
+
+    pub fn set_memory_limit(&mut self, node: NodeId, limit_bytes: usize) {
+        self.schedule_input(self.now, node, Input::MemoryLimit(limit_bytes));
+    }
+
+    pub fn set_bandwidth(&mut self, total_bytes_per_s: u64, query_bytes_per_s: u64) {
+        for node in list_aggregators() {
+            let input = Input::Bandwidth(total_bytes_per_s, query_bytes_per_s);
+            self.schedule_input(self.now, node, input);
+        }
     }
 
     pub fn kill_nodes(&mut self, nodes: &[NodeId]) {
@@ -368,7 +404,8 @@ impl Cluster {
         }
         match input {
             Input::Timeout => state.handle_timeout(now),
-            Input::Connect(peer) => state.handle_connect(peer),
+            Input::Connect(peer) => state.handle_connect(peer, self.get_wire_version(node, peer)),
+            Input::MemoryLimit(limit_bytes) => state.set_memory_limit(limit_bytes, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
             Input::Topology => state.set_topology(self.topology.clone(), now),
@@ -378,7 +415,7 @@ impl Cluster {
             Input::Store(term, reply) if state.get_leader_term() == Some(term) => {
                 state.handle_store_reply(reply, now);
             }
-            Input::Store(..) | Input::Synced(_) => {}
+            Input::Store(..) | Input::Synced(_) | Input::Bandwidth(..) => {}
         }
         if let Some(changed) = state.poll_holdings() {
             *holdings = changed;
@@ -418,6 +455,8 @@ impl Cluster {
         let now = self.now;
         match input {
             Input::Timeout => state.handle_timeout(now),
+            Input::Connect(peer) => state.handle_connect(peer, self.get_wire_version(node, peer)),
+            Input::Bandwidth(total, queries) => state.set_bandwidth(total, queries, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer, now),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
             Input::Topology => state.set_topology(self.topology.clone(), now),
@@ -445,7 +484,21 @@ impl Cluster {
     fn send_frame(&mut self, sender: NodeId, Transmit { destination, frame }: Transmit) {
         self.traffic.push((self.now, destination, frame.len()));
         let link = (sender, destination);
-        let delay = self.rng.random_range(5 * MILLISECOND..22 * MILLISECOND)
+        *self.link_bytes.entry(link).or_default() += frame.len();
+        if self.get_wire_version(sender, destination) == WireVersion::V1 {
+            let variant_count = if matches!(sender, NodeId::Member { .. }) {
+                7
+            } else {
+                6
+            };
+            assert!(frame[0] < variant_count, "{link:?} has wire version 1");
+        }
+        let divisor = if are_siblings(sender, destination) {
+            20
+        } else {
+            1
+        };
+        let delay = self.rng.random_range(5 * MILLISECOND..22 * MILLISECOND) / divisor
             + self.link_delays.get(&link).unwrap_or(&0);
         if !self.blocked_links.contains(&link) {
             let last_arrival = self.last_arrivals.entry(link).or_default();

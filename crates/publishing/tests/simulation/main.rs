@@ -1,5 +1,6 @@
 //! Publishers, holders and aggregators on a simulated network, with seeded faults.
 
+mod budgets;
 mod cluster;
 mod faults;
 mod random_faults;

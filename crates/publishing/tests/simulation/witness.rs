@@ -46,6 +46,8 @@ fn read_waits_for_a_relay_that_has_the_minimum() {
     let mut cluster = Cluster::start(3);
     let index = write_and_restart_owner(&mut cluster);
     let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    // The write waited only for a majority, which need not include the disk that survives below.
+    cluster.run_for(200 * MILLISECOND);
     cluster.kill_nodes(&relays);
     assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
 

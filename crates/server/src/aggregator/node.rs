@@ -119,7 +119,7 @@ impl Node {
             .start(identity.tls, Some(config.listen), move |event| {
                 driver.handle_network_event(event)
             })?;
-        (node.driver.network.get_endpoint()).share_listener(&node.standby.endpoint);
+        node.standby.attach_to(node.driver.network.get_endpoint());
         let (follower, mut roster) = (Arc::clone(&node), manifest.roster);
         node.manifests.follow_versions(move |versions| {
             let manifest = &versions.get_newest().manifest;

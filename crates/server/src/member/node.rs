@@ -179,6 +179,7 @@ impl Node {
                 .update_node(|state| state.set_versions(versions));
         });
         node.store.share_listener(network.get_endpoint());
+        (network.get_endpoint()).share_listener(&node.standby.endpoint);
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(
             node.standby.holdings.clone(),

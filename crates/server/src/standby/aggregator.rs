@@ -1,6 +1,6 @@
 //! Connects an aggregator node's [`StandbyAggregator`] to its sockets and its disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
 use nilhaven_config::{AggregatorConfig, TlsIdentity};
@@ -12,16 +12,18 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::bandwidth::BandwidthMonitor;
 use super::links::Links;
 use super::minimum_files::MinimumFiles;
 use crate::clock::{convert_to_instant, read_monotonic};
 
 /// The handle of an aggregator node's standby thread.
 pub struct AggregatorStandby {
-    /// The query endpoint must share its listener with this one.
+    /// The standby connections.
     pub endpoint: Endpoint,
     /// The owners that this node's coordinator can cover.
     pub cover_plan: watch::Receiver<CoverPlan>,
+    query_endpoint: Arc<OnceLock<Endpoint>>,
     manifest: watch::Sender<Manifest>,
 }
 
@@ -39,7 +41,10 @@ impl AggregatorStandby {
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (plan_sender, cover_plan) = watch::channel(CoverPlan::default());
         let local = config.node_id();
-        let endpoint = Links::spawn_thread(local, identity, faults, move |links| {
+        let query_endpoint = Arc::<OnceLock<_>>::default();
+        let bandwidth =
+            BandwidthMonitor::new(config.get_bandwidth_bytes_per_s(), query_endpoint.clone());
+        let endpoint = Links::spawn_thread(local, identity, faults, move |mut links| {
             let topology = links.apply_manifest(&manifests.borrow());
             let authenticator = links.authenticator.clone();
             let (seed, now) = (rand::random(), read_monotonic());
@@ -47,13 +52,20 @@ impl AggregatorStandby {
             if let Some(Err(error)) = contents.map(|contents| state.load_minimums(&contents)) {
                 tracing::error!(%error, "discarded the stored minimums");
             }
-            run_aggregator(state, links, files, manifests, plan_sender)
+            run_aggregator(state, links, bandwidth, files, manifests, plan_sender)
         })?;
         Ok(Self {
             endpoint,
             cover_plan,
+            query_endpoint,
             manifest,
         })
+    }
+
+    /// Accepts connections on the listener of `query_endpoint`, and yields to its traffic.
+    pub fn attach_to(&self, query_endpoint: &Endpoint) {
+        query_endpoint.share_listener(&self.endpoint);
+        self.query_endpoint.get_or_init(|| query_endpoint.clone());
     }
 
     /// Switches to the newest `manifest`.
@@ -65,6 +77,7 @@ impl AggregatorStandby {
 async fn run_aggregator(
     mut state: StandbyAggregator,
     mut links: Links,
+    mut bandwidth: BandwidthMonitor,
     files: MinimumFiles,
     mut manifests: watch::Receiver<Manifest>,
     cover_plan: watch::Sender<CoverPlan>,
@@ -74,7 +87,7 @@ async fn run_aggregator(
         let next_timeout = convert_to_instant(state.get_next_timeout());
         tokio::select! {
             Some(event) = links.events.recv() => match event {
-                Event::Connected(_) => {}
+                Event::Connected(peer) => state.handle_connect(peer, links.get_wire_version(peer)),
                 Event::Disconnected(peer) => state.handle_disconnect(peer, read_monotonic()),
                 Event::Frame(peer, frame) => {
                     let result = state.handle_frame(peer, &frame, read_monotonic());
@@ -87,6 +100,7 @@ async fn run_aggregator(
             }
             () = tokio::time::sleep_until(next_timeout) => state.handle_timeout(read_monotonic()),
         }
+        bandwidth.update_budget(&mut state, read_monotonic());
         while let Some(transmit) = state.poll_transmit() {
             links.send_frame(transmit);
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
 use nilhaven_manifest::{Manifest, NodeId};
-use nilhaven_publishing::{FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL};
+use nilhaven_publishing::{
+    FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WireVersion,
+};
 use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Trust};
 use tokio::sync::mpsc;
@@ -30,6 +32,8 @@ fn should_dial(local: NodeId, peer: NodeId) -> bool {
 
 pub struct Links {
     local: NodeId,
+    aggregator_targets: Vec<(NodeId, String)>,
+    sibling_targets: Vec<(NodeId, String)>,
     pub endpoint: Endpoint,
     pub authenticator: Arc<CertificateAuthenticator>,
     /// Stays short, because its consumer shares a thread with the connections.
@@ -67,10 +71,13 @@ impl Links {
         let (sender, events) = mpsc::unbounded_channel();
         let endpoint = {
             let _context = runtime.enter();
-            Endpoint::start(config, Arc::new(move |event| drop(sender.send(event))))?
+            let handler = Arc::new(move |event| drop(sender.send(event)));
+            Endpoint::start_with_newer_protocols(config, &[WIRE_PROTOCOL_2], handler)?
         };
         let links = Self {
             local,
+            aggregator_targets: Vec::new(),
+            sibling_targets: Vec::new(),
             endpoint: endpoint.clone(),
             authenticator,
             events,
@@ -83,14 +90,33 @@ impl Links {
     }
 
     /// Trusts the organizations of `manifest`, dials its aggregators, and returns its topology.
-    pub fn apply_manifest(&self, manifest: &Manifest) -> Arc<Topology> {
+    pub fn apply_manifest(&mut self, manifest: &Manifest) -> Arc<Topology> {
         let (local, trust) = (self.local, Trust::from_manifest(manifest));
         self.authenticator.set_trust(trust.clone());
         (self.endpoint).set_trust(trust.with_role_filter(move |peer| may_connect(local, peer)));
-        let mut targets = list_aggregator_addresses(manifest);
-        targets.retain(|&(peer, _)| should_dial(local, peer));
-        self.endpoint.set_dial_targets(targets);
+        self.aggregator_targets = list_aggregator_addresses(manifest);
+        (self.aggregator_targets).retain(|&(peer, _)| should_dial(local, peer));
+        self.update_dial_targets();
         Arc::new(Topology::new(manifest))
+    }
+
+    /// Replaces the nodes of this member to dial.
+    pub fn set_sibling_targets(&mut self, targets: Vec<(NodeId, String)>) {
+        self.sibling_targets = targets;
+        self.update_dial_targets();
+    }
+
+    fn update_dial_targets(&self) {
+        let targets = [&self.aggregator_targets[..], &self.sibling_targets].concat();
+        self.endpoint.set_dial_targets(targets);
+    }
+
+    /// Returns the version of the current connection to `peer`.
+    pub fn get_wire_version(&self, peer: NodeId) -> WireVersion {
+        match self.endpoint.get_peer_protocol(peer) {
+            Some(WIRE_PROTOCOL_2) => WireVersion::V2,
+            _ => WireVersion::V1,
+        }
     }
 
     pub fn send_frame(&self, transmit: Transmit) {

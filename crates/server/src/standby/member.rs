@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
-use nilhaven_manifest::Manifest;
+use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_publishing::timing::STATUS_TIMEOUT;
 use nilhaven_publishing::{Coverage, LogPosition, Sizing, StandbyMember, Uncovered};
 use nilhaven_standby::Holdings;
@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::coverage::{convert_coverage, record_coverage};
 use super::links::Links;
+use super::memory::MemoryMonitor;
 use super::store_tasks::{StoreTasks, convert_position};
 use crate::clock::{convert_to_instant, read_monotonic};
 
@@ -68,27 +69,35 @@ impl MemberStandby {
         let (holdings_sender, holdings) = watch::channel(Holdings::default());
         let (coverage_sender, coverage) = watch::channel(Err(Uncovered::AggregatorsUnavailable));
         record_coverage(*coverage.borrow());
-        let member = config.member;
-        let endpoint = Links::spawn_thread(config.node_id(), identity, faults, move |links| {
-            let state = StandbyMember::new(
-                member,
-                encryption_key,
-                links.authenticator.clone(),
-                links.apply_manifest(&manifests.borrow()),
-                Sizing::default(),
-                rand::random(),
-            );
-            let driver = Driver {
-                state,
-                links,
-                store_tasks: StoreTasks::new(store),
-                waiting_writes: Vec::new(),
-                waiting_flush: None,
-                holdings: holdings_sender,
-                coverage: coverage_sender,
-            };
-            driver.run_loop(manifests, command_receiver)
-        })?;
+        let (member, memory) = (config.member, MemoryMonitor::new(config.standby_memory_mib));
+        let mut siblings = config.store.list_peers();
+        siblings.retain(|&(node, _)| node < config.node);
+        let endpoint =
+            Links::spawn_thread(config.node_id(), identity, faults, move |mut links| {
+                let state = StandbyMember::new(
+                    member,
+                    encryption_key,
+                    links.authenticator.clone(),
+                    links.apply_manifest(&manifests.borrow()),
+                    Sizing::default(),
+                    rand::random(),
+                );
+                let driver = Driver {
+                    state,
+                    links,
+                    member,
+                    siblings,
+                    dialed_siblings: 0,
+                    memory,
+                    declined_owners: Vec::new(),
+                    store_tasks: StoreTasks::new(store),
+                    waiting_writes: Vec::new(),
+                    waiting_flush: None,
+                    holdings: holdings_sender,
+                    coverage: coverage_sender,
+                };
+                driver.run_loop(manifests, command_receiver)
+            })?;
         endpoint.set_idle_timeout(Duration::from_micros(STATUS_TIMEOUT));
         Ok(Self {
             endpoint,
@@ -120,6 +129,12 @@ impl MemberStandby {
 struct Driver {
     state: StandbyMember,
     links: Links,
+    member: MemberId,
+    /// The numbers and addresses of the siblings that this node may dial, and a bitmap of those that it does.
+    siblings: Vec<(u8, String)>,
+    dialed_siblings: u16,
+    memory: MemoryMonitor,
+    declined_owners: Vec<MemberId>,
     store_tasks: StoreTasks,
     waiting_writes: Vec<(LogPosition, oneshot::Sender<bool>)>,
     waiting_flush: Option<oneshot::Sender<()>>,
@@ -135,6 +150,8 @@ impl Driver {
     ) {
         loop {
             self.update_leader_term();
+            self.update_memory_limit();
+            self.update_sibling_targets();
             self.deliver_outputs();
             let next_timeout = convert_to_instant(self.state.get_next_timeout());
             tokio::select! {
@@ -164,9 +181,30 @@ impl Driver {
         }
     }
 
+    fn update_memory_limit(&mut self) {
+        let now = read_monotonic();
+        if let Some(limit_bytes) = self.memory.poll_limit(self.state.count_held_bytes(), now) {
+            self.state.set_memory_limit(limit_bytes, now);
+            metrics::gauge!("nilhaven_standby_memory_limit_bytes").set(limit_bytes as f64);
+        }
+    }
+
+    fn update_sibling_targets(&mut self) {
+        let linkable = self.state.get_linkable_siblings(read_monotonic());
+        if std::mem::replace(&mut self.dialed_siblings, linkable) != linkable {
+            let member = self.member;
+            let targets = (self.siblings.iter())
+                .filter(|(node, _)| linkable & 1 << node != 0)
+                .map(|&(node, ref address)| (NodeId::Member { member, node }, address.clone()));
+            self.links.set_sibling_targets(targets.collect());
+        }
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Connected(peer) => self.state.handle_connect(peer),
+            Event::Connected(peer) => {
+                (self.state).handle_connect(peer, self.links.get_wire_version(peer))
+            }
             Event::Disconnected(peer) => self.state.handle_disconnect(peer),
             Event::Frame(peer, frame) => {
                 let result = self.state.handle_frame(peer, &frame, read_monotonic());
@@ -199,6 +237,18 @@ impl Driver {
         if let Some(holdings) = state.poll_holdings() {
             metrics::gauge!("nilhaven_standby_held_bytes").set(state.count_held_bytes() as f64);
             self.holdings.send_replace(holdings);
+            let owners = state.list_declined_owners();
+            metrics::gauge!("nilhaven_standby_declined_owners").set(owners.len() as f64);
+            if owners
+                .iter()
+                .any(|owner| !self.declined_owners.contains(owner))
+            {
+                tracing::warn!(
+                    ?owners,
+                    "declining these members' standby tables: free memory or standby_memory_mib is too low"
+                );
+            }
+            self.declined_owners = owners;
         }
         metrics::gauge!("nilhaven_standby_held_owners").set(state.count_held_owners(now) as f64);
         while let Some(transmit) = state.poll_transmit() {

@@ -2,9 +2,11 @@
 
 mod aggregator;
 mod authenticator;
+mod bandwidth;
 mod coverage;
 mod links;
 mod member;
+mod memory;
 mod minimum_files;
 mod store_tasks;
 

@@ -80,6 +80,29 @@ async fn connection_waits_until_the_secondary_endpoint_has_started() {
 }
 
 #[tokio::test]
+async fn secondary_endpoint_passes_a_third_protocol_on() {
+    const THIRD_PROTOCOL: &str = "third/1";
+    let authorities = Authorities::generate();
+    let start_third_node = |local| {
+        TestNode::start(EndpointConfig {
+            protocol: THIRD_PROTOCOL,
+            ..build_secondary_config(&authorities, local)
+        })
+    };
+    let listener = start_primary_server(&authorities);
+    let secondary_server = TestNode::start(EndpointConfig {
+        secondary_protocol: Some(THIRD_PROTOCOL),
+        ..build_secondary_config(&authorities, AGGREGATOR)
+    });
+    let mut third_server = start_third_node(AGGREGATOR);
+    listener.endpoint.share_listener(&secondary_server.endpoint);
+    (secondary_server.endpoint).share_listener(&third_server.endpoint);
+    let client = start_third_node(MEMBER);
+    client.dial(&listener);
+    third_server.expect_event(Event::Connected(MEMBER)).await;
+}
+
+#[tokio::test]
 async fn newer_protocol_is_used_only_if_both_sides_offer_it() {
     const NEWER_PROTOCOL: &str = "secondary/2";
     let authorities = Authorities::generate();

@@ -7,7 +7,7 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_publishing::testing::{HashAuthenticator, MemoryStore};
 use nilhaven_publishing::{
     FrameError, LeaderTerm, LogPosition, Sizing, StandbyAggregator, StandbyMember, StoreReply,
-    Transmit,
+    Transmit, WireVersion,
 };
 use nilhaven_standby::Holdings;
 use rand::RngExt as _;
@@ -233,7 +233,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
-            PublishingInput::Connect(peer) => state.handle_connect(peer),
+            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V2),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::LeaderTerm(term) => state.set_leader_term(Some(term), now),
@@ -302,6 +302,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
+            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V2),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer, now),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::Synced(contents) => {

@@ -1,27 +1,30 @@
 //! A member node's side of the protocol: always a holder, and the publisher while it leads its store.
 
-use std::collections::{BTreeSet, VecDeque};
+mod holding;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nilhaven_crypto::envelope::EncryptionSecretKey;
-use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId, NodeId};
 use nilhaven_standby::Holdings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
+use crate::inventory::InventorySender;
 use crate::message::{
-    FrameError, MemberMessage, MemberNodeId, Outbox, RelayMessage, Transmit, decode_value,
-    encode_value,
+    FrameError, MemberMessage, RelayMessage, Transmit, WireVersion, decode_value, encode_value,
 };
 use crate::minimum::{Authenticator, Session};
-use crate::payload::SealedPayload;
+use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 use crate::relays::Relays;
+use crate::siblings::Siblings;
 use crate::sizing::Sizing;
 use crate::store::{LeaderTerm, LogPosition, StoreReply, StoreRequest};
-use crate::timing::{INVENTORY_INTERVAL, Micros, URGENT_INVENTORY_DELAY};
+use crate::timing::{INVENTORY_INTERVAL, Micros};
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
@@ -35,6 +38,7 @@ pub(crate) struct Context {
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
+    pub siblings: Siblings,
     pub outbox: Outbox,
     pub store_requests: VecDeque<StoreRequest>,
 }
@@ -73,7 +77,9 @@ pub struct StandbyMember {
     session_count: u32,
     witness: Witness,
     witness_reader: WitnessReader,
-    aggregators: BTreeSet<NodeId>,
+    inventories: InventorySender,
+    /// Whether a sibling has sent a payload since the end of its last batch.
+    has_sibling_payload: bool,
     next_inventory_at: Micros,
 }
 
@@ -95,6 +101,7 @@ impl StandbyMember {
             witness_key: WitnessKey::new(&secret_key),
             sizing,
             rng: StdRng::from_seed(seed),
+            siblings: Siblings::new(member),
             outbox: Outbox::default(),
             store_requests: VecDeque::new(),
         };
@@ -105,7 +112,8 @@ impl StandbyMember {
             witness_reader: WitnessReader::default(),
             context,
             publisher: None,
-            aggregators: BTreeSet::new(),
+            inventories: InventorySender::default(),
+            has_sibling_payload: false,
             next_inventory_at: 0,
         }
     }
@@ -165,24 +173,39 @@ impl StandbyMember {
 
     fn update_publisher(&mut self, now: Micros, update: impl FnOnce(&mut Publisher, &mut Context)) {
         if let Some(publisher) = &mut self.publisher {
+            self.context.outbox.advance_time(now);
             update(publisher, &mut self.context);
             publisher.advance_state(&mut self.context, now);
         }
     }
 
-    /// Handles a new connection to the aggregator node `peer`.
-    pub fn handle_connect(&mut self, peer: NodeId) {
-        self.aggregators.insert(peer);
+    /// Returns the number of `peer` if it is a node of this member.
+    fn find_sibling(&self, peer: NodeId) -> Option<u8> {
+        let NodeId::Member { member, node } = peer else {
+            return None;
+        };
+        (member == self.context.member && node < MAX_MEMBER_NODES).then_some(node)
+    }
+
+    /// Handles a new connection to `peer`, which is an aggregator node or a sibling.
+    pub fn handle_connect(&mut self, peer: NodeId, wire_version: WireVersion) {
+        self.context.outbox.handle_connect(peer, wire_version);
+        if let Some(node) = self.find_sibling(peer) {
+            return self.context.siblings.handle_connect(node);
+        }
         if let Some(relay) = get_relay_index(peer) {
             self.witness_reader.handle_connect(relay, &mut self.context);
         }
-        let inventory = MemberMessage::Inventory(self.holder.create_inventory());
-        self.context.outbox.push_message(peer, &inventory);
+        self.send_whole_inventory(peer);
     }
 
     /// Handles the end of the connection to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId) {
-        self.aggregators.remove(&peer);
+        self.context.outbox.handle_disconnect(peer);
+        self.inventories.remove_peer(peer);
+        if let Some(node) = self.find_sibling(peer) {
+            self.context.siblings.handle_disconnect(node);
+        }
         if let Some(relay) = get_relay_index(peer) {
             self.context.relays.handle_disconnect(relay);
             self.witness_reader.handle_disconnect(relay);
@@ -196,11 +219,22 @@ impl StandbyMember {
         frame: &[u8],
         now: Micros,
     ) -> Result<(), FrameError> {
-        let Some(relay) = get_relay_index(sender) else {
-            // The statuses of other committees only keep their connections alive.
+        let Some(received) = self.context.outbox.receive_frame(sender, frame, now)? else {
             return Ok(());
         };
-        match decode_value(frame)? {
+        if let Some(node) = self.find_sibling(sender) {
+            self.handle_sibling_message(node, decode_value(&received.frame)?, now);
+            return Ok(());
+        }
+        let message = decode_value(&received.frame)?;
+        let Some(relay) = get_relay_index(sender) else {
+            // The statuses of other committees only keep their connections alive.
+            if message == RelayMessage::RequestInventory {
+                self.send_whole_inventory(sender);
+            }
+            return Ok(());
+        };
+        match message {
             RelayMessage::Status(status) => {
                 self.context.relays.handle_status(relay, &status, now);
                 self.witness_reader.handle_status(relay, &status);
@@ -218,7 +252,29 @@ impl StandbyMember {
             RelayMessage::Payload {
                 receipt_node,
                 payload,
-            } => self.handle_payload(sender, receipt_node, payload, now),
+            } => drop(self.handle_payload(sender, receipt_node, payload, now)),
+            RelayMessage::SharedPayload {
+                receipt_node,
+                siblings,
+                payload,
+            } => self.share_payload(
+                sender,
+                receipt_node,
+                (siblings, received.lane),
+                payload,
+                now,
+            ),
+            RelayMessage::RequestInventory => self.send_whole_inventory(sender),
+            RelayMessage::UnlinkedSiblings(siblings) => {
+                self.context.siblings.handle_announcement(siblings, now);
+            }
+            RelayMessage::Queued(ids) => {
+                ids.iter()
+                    .for_each(|&id| self.holder.handle_queued(id, now));
+                self.update_publisher(now, |publisher, _| {
+                    ids.iter().for_each(|&id| publisher.handle_queued(id, now));
+                });
+            }
             RelayMessage::Receipt { holder, receipt } => {
                 self.update_publisher(now, |publisher, context| {
                     publisher.handle_receipt(holder, &receipt, context)
@@ -229,10 +285,8 @@ impl StandbyMember {
                 owner,
                 id,
             } => {
-                if let Some(payload) = self.holder.reseal_payload(owner, id) {
-                    let reply = MemberMessage::FetchReply { requester, payload };
-                    self.context.outbox.push_message(sender, &reply);
-                }
+                let create_reply = |payload| MemberMessage::FetchReply { requester, payload };
+                self.answer_fetch(sender, requester, (owner, id), create_reply);
             }
             RelayMessage::MinimumStored { request_id } => {
                 self.update_publisher(now, |publisher, context| {
@@ -241,26 +295,6 @@ impl StandbyMember {
             }
         }
         Ok(())
-    }
-
-    fn handle_payload(
-        &mut self,
-        sender: NodeId,
-        receipt_node: Option<u8>,
-        payload: SealedPayload,
-        now: Micros,
-    ) {
-        let member = payload.header.owner;
-        let previous_session = self.holder.get_session(member);
-        let receipt = self.holder.handle_payload(payload, &mut self.context, now);
-        if let Some((receipt, node)) = receipt.zip(receipt_node) {
-            let publisher = MemberNodeId { member, node };
-            let message = MemberMessage::Receipt { publisher, receipt };
-            self.context.outbox.push_message(sender, &message);
-        }
-        if self.holder.get_session(member) != previous_session {
-            self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
-        }
     }
 
     /// Handles the result of a [`StoreRequest`] of the current leader term.
@@ -292,6 +326,7 @@ impl StandbyMember {
 
     /// Publishes a version ahead of schedule, before a shutdown.
     pub fn start_flush(&mut self, now: Micros) {
+        (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.update_publisher(now, |publisher, _| publisher.start_flush());
     }
 
@@ -302,15 +337,18 @@ impl StandbyMember {
 
     /// Does the work that is due at [`Self::get_next_timeout`].
     pub fn handle_timeout(&mut self, now: Micros) {
+        self.context.outbox.advance_time(now);
         if now >= self.next_inventory_at {
             self.next_inventory_at = now + INVENTORY_INTERVAL;
-            self.witness_reader.send_checks(&mut self.context);
-            let frame = encode_value(&MemberMessage::Inventory(self.holder.create_inventory()));
-            for &aggregator in &self.aggregators {
-                self.context.outbox.push_frame(aggregator, frame.clone());
-            }
+            self.run_periodic_work(now);
         }
         self.update_publisher(now, |_, _| {});
+    }
+
+    fn run_periodic_work(&mut self, now: Micros) {
+        self.witness_reader.send_checks(&mut self.context);
+        (self.context.siblings).send_batches(&mut self.context.outbox, now);
+        self.send_inventory(None);
     }
 
     /// Returns when to call [`Self::handle_timeout`].

@@ -1,0 +1,156 @@
+//! A member node's messages as a holder: payloads, fetches and inventories.
+
+use nilhaven_manifest::{MemberId, NodeId};
+use serde::Serialize;
+
+use super::StandbyMember;
+use crate::message::{MemberMessage, MemberNodeId, SiblingMessage, encode_value};
+use crate::outbox::{Lane, Ticket};
+use crate::payload::{PayloadId, SealedPayload};
+use crate::siblings::list_nodes;
+use crate::timing::{INVENTORY_INTERVAL, Micros, SIBLING_BATCH_MARGIN, URGENT_INVENTORY_DELAY};
+
+/// With fewer holders of its kind, a version must not wait on one node of each.
+const MIN_HOLDERS_FOR_BATCHES: usize = 3;
+
+impl StandbyMember {
+    /// Sets the most memory for other members' tables. The node declines those that exceed it.
+    pub fn set_memory_limit(&mut self, limit_bytes: usize, now: Micros) {
+        self.holder.set_memory_limit(limit_bytes, now);
+    }
+
+    /// Returns the owners whose tables this node has no memory for.
+    pub fn list_declined_owners(&self) -> Vec<MemberId> {
+        self.holder.list_declined_owners().collect()
+    }
+
+    /// Returns a bitmap of the siblings that accept a standby link. The others would refuse one.
+    pub fn get_linkable_siblings(&self, now: Micros) -> u16 {
+        self.context.siblings.get_linkable_bitmap(now)
+    }
+
+    pub(super) fn send_whole_inventory(&mut self, aggregator: NodeId) {
+        self.inventories.reset_peer(aggregator);
+        self.send_inventory(Some(aggregator));
+    }
+
+    /// Sends the inventory to `destination`, or with `None` to every aggregator node.
+    pub(super) fn send_inventory(&mut self, destination: Option<NodeId>) {
+        self.inventories.send_inventory(
+            destination,
+            &self.holder.create_inventory(),
+            self.context.siblings.get_linked_bitmap(),
+            &mut self.context.outbox,
+        );
+    }
+
+    /// Returns whether `payload` was stored.
+    pub(super) fn handle_payload(
+        &mut self,
+        sender: NodeId,
+        receipt_node: Option<u8>,
+        payload: SealedPayload,
+        now: Micros,
+    ) -> bool {
+        let member = payload.header.owner;
+        let previous_session = self.holder.get_session(member);
+        let receipt = self.holder.handle_payload(payload, &mut self.context, now);
+        let is_stored = receipt.is_some();
+        if let Some((receipt, node)) = receipt.zip(receipt_node) {
+            let publisher = MemberNodeId { member, node };
+            let message = MemberMessage::Receipt { publisher, receipt };
+            self.context.outbox.push_message(sender, &message);
+        }
+        if self.holder.get_session(member) != previous_session {
+            self.next_inventory_at = self.next_inventory_at.min(now + URGENT_INVENTORY_DELAY);
+        }
+        is_stored
+    }
+
+    /// Stores `payload`, which arrived in `lane`, and passes it to the bitmap `siblings`.
+    pub(super) fn share_payload(
+        &mut self,
+        relay: NodeId,
+        receipt_node: u8,
+        (siblings, lane): (u16, Lane),
+        payload: SealedPayload,
+        now: Micros,
+    ) {
+        let (owner, kind) = (payload.header.owner, payload.header.kind);
+        let frame = encode_value(&SiblingMessage::Payload(payload.clone()));
+        if !self.handle_payload(relay, Some(receipt_node), payload, now) {
+            return;
+        }
+        let context = &mut self.context;
+        let holders = context.topology.list_holders(owner);
+        let holder_count = holders.filter(|holder| holder.1 == kind).count();
+        if lane != Lane::Shard && holder_count >= MIN_HOLDERS_FOR_BATCHES {
+            return context.siblings.add_to_batches(siblings, &frame);
+        }
+        for node in list_nodes(siblings & context.siblings.get_linked_bitmap()) {
+            let member = context.member;
+            (context.outbox).push_payload(MemberNodeId { member, node }, lane, frame.clone(), None);
+        }
+    }
+
+    /// Sends payload `id` of `owner` to `destination`, for `requester`. Returns false if it is not held.
+    pub(super) fn answer_fetch<M: Serialize>(
+        &mut self,
+        destination: NodeId,
+        requester: MemberNodeId,
+        (owner, id): (MemberId, PayloadId),
+        create_reply: impl FnOnce(SealedPayload) -> M,
+    ) -> bool {
+        let Some((payload, is_shard)) = self.holder.reseal_payload(owner, id) else {
+            return false;
+        };
+        let frame = encode_value(&create_reply(payload));
+        let lane = match is_shard {
+            true => Lane::Shard,
+            false => Lane::select_for_version(frame.len()),
+        };
+        let requester = Some(requester);
+        (self.context.outbox).push_payload(
+            destination,
+            lane,
+            frame,
+            Some(Ticket { id, requester }),
+        );
+        true
+    }
+
+    pub(super) fn handle_sibling_message(
+        &mut self,
+        node: u8,
+        message: SiblingMessage,
+        now: Micros,
+    ) {
+        let member = self.context.member;
+        let sibling = MemberNodeId { member, node };
+        match message {
+            SiblingMessage::Payload(payload) => {
+                self.has_sibling_payload |= self.handle_payload(sibling.into(), None, payload, now);
+            }
+            SiblingMessage::EndOfBatch => {
+                if std::mem::take(&mut self.has_sibling_payload) {
+                    self.next_inventory_at = now + INVENTORY_INTERVAL + SIBLING_BATCH_MARGIN;
+                    self.run_periodic_work(now);
+                }
+            }
+            SiblingMessage::Fetch { owner, id } => {
+                if !self.answer_fetch(
+                    sibling.into(),
+                    sibling,
+                    (owner, id),
+                    SiblingMessage::Payload,
+                ) {
+                    (self.context.outbox)
+                        .push_message(sibling, &SiblingMessage::Missing { owner, id });
+                }
+            }
+            SiblingMessage::Missing { owner, id } => {
+                (self.holder).handle_missing(owner, id, &mut self.context, now);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The bounds on a holder's memory and on a relay's traffic.
+
+use nilhaven_manifest::NodeId;
+use nilhaven_publishing::timing::{MILLISECOND, SECOND};
+use nilhaven_publishing::{HolderCounts, Uncovered};
+use nilhaven_standby::HolderKind;
+
+use crate::cluster::*;
+
+/// Returns the bytes that aggregators have sent to `nodes`.
+fn count_relayed_bytes(cluster: &Cluster, nodes: &[NodeId]) -> usize {
+    let links = cluster.link_bytes.iter().filter(|((sender, receiver), _)| {
+        matches!(sender, NodeId::Aggregator { .. }) && nodes.contains(receiver)
+    });
+    links.map(|(_, byte_count)| byte_count).sum()
+}
+
+#[test]
+fn holder_declines_a_table_beyond_its_memory_and_takes_it_when_there_is_room() {
+    let mut cluster = Cluster::start(1);
+    cluster.run_for(5 * SECOND);
+    let holders = cluster.list_holder_nodes(HolderKind::Table);
+    let short_nodes = &holders[..3];
+    let table_bytes = cluster.get_member(holders[0]).count_held_bytes();
+    for &node in short_nodes {
+        cluster.set_memory_limit(node, table_bytes / 2);
+    }
+    cluster.run_for(3 * SECOND);
+    cluster.link_bytes.clear();
+    for index in 0..60 {
+        cluster.write_level(index % 20, 1, false);
+        cluster.run_until(1_400 * MILLISECOND, Cluster::is_acknowledged);
+    }
+    cluster.run_for(10 * SECOND);
+    let counts = HolderCounts { table: 3, key: 4 };
+    assert_eq!((cluster.get_coverage(), cluster.gap_count), (Ok(counts), 0));
+    for &node in short_nodes {
+        let member = cluster.get_member(node);
+        assert_eq!(member.list_declined_owners(), [OWNER]);
+        assert_eq!(member.count_held_bytes(), 0);
+        assert!(
+            count_relayed_bytes(&cluster, &[node]) < 1_000,
+            "only statuses"
+        );
+        cluster.set_memory_limit(node, 4 * table_bytes);
+    }
+    cluster.run_until(6 * SECOND, |cluster| {
+        cluster.count_planned_nodes(get_relay(0)) == Some(16)
+    });
+}
+
+#[test]
+fn owner_that_every_table_holder_declines_acknowledges_writes_and_builds_nothing() {
+    let mut cluster = Cluster::start(2);
+    for node in cluster.list_holder_nodes(HolderKind::Table) {
+        cluster.set_memory_limit(node, 0);
+    }
+    cluster.write_level(0, 1, false);
+    cluster.run_until(2_300 * MILLISECOND, Cluster::is_acknowledged);
+    cluster.run_for(3 * SECOND);
+    cluster.shard_build_count = 0;
+    cluster.run_for(SIZING.rotation_period);
+    assert_eq!(cluster.get_coverage(), Err(Uncovered::HoldersUnreachable));
+    assert_eq!(cluster.shard_build_count, 0);
+}
+
+#[test]
+fn relay_sends_one_copy_to_a_holder_unless_its_nodes_have_wire_version_1() {
+    let measure_traffic = |version_1_nodes: Vec<NodeId>| {
+        let mut cluster = Cluster::start(3);
+        cluster.version_1_nodes.extend(version_1_nodes);
+        cluster.restart_nodes(&list_all_nodes());
+        cluster.elect_leader(0);
+        cluster.run_for(10 * SECOND);
+        cluster.link_bytes.clear();
+        cluster.run_for(SIZING.rotation_period);
+        assert_eq!(cluster.count_planned_nodes(OTHER_COMMITTEE), Some(16));
+        let holders = cluster.list_holder_nodes(HolderKind::Table);
+        let inventory_bytes = cluster.link_bytes[&(holders[0], OTHER_COMMITTEE)];
+        (count_relayed_bytes(&cluster, &holders), inventory_bytes)
+    };
+    let (payload_bytes, inventory_bytes) = measure_traffic(Vec::new());
+    let (old_payload_bytes, old_inventory_bytes) = measure_traffic(list_aggregators());
+    assert!(100 * payload_bytes < 52 * old_payload_bytes);
+    assert!(4 * inventory_bytes < old_inventory_bytes);
+    let first_nodes = list_all_nodes().into_iter().step_by(NODE_COUNT.into());
+    assert!(measure_traffic(first_nodes.collect()).0 > payload_bytes);
+}
+
+#[test]
+fn restarted_node_fetches_from_its_sibling() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(5 * SECOND);
+    let node = cluster.list_holder_nodes(HolderKind::Table)[0];
+    cluster.link_bytes.clear();
+    cluster.restart_nodes(&[node]);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+    assert!(
+        count_relayed_bytes(&cluster, &[node]) < 500,
+        "only statuses"
+    );
+}
+
+#[test]
+fn shards_that_wait_for_the_budget_are_uploaded_once() {
+    let mut cluster = Cluster::start(5);
+    (0..300).for_each(|index| cluster.write_level(index, 1, true));
+    // Queries leave each relay its minimum of 200 bytes a second, and a shard has 1,500.
+    cluster.set_bandwidth(500, 10_000);
+    cluster.run_for(SECOND);
+    (cluster.shard_build_count, cluster.traffic) = Default::default();
+    cluster.run_for(12 * SECOND);
+    let count_shards = |nodes: Vec<NodeId>| {
+        let frames = cluster.traffic.iter();
+        (frames.filter(|frame| nodes.contains(&frame.1) && frame.2 > 1_000)).count()
+    };
+    assert_eq!(cluster.shard_build_count, 8);
+    assert_eq!(count_shards(list_aggregators()), 8);
+    assert_eq!(count_shards(cluster.list_holder_nodes(HolderKind::Key)), 0);
+    let holder_nodes = cluster.list_holder_nodes(HolderKind::Table);
+    // Two from each relay, which a node passes to its sibling.
+    assert_eq!(count_shards(holder_nodes), 2 * 2 * usize::from(RELAY_COUNT));
+
+    cluster.set_bandwidth(1_000_000, 10_000);
+    cluster.run_until(3 * SECOND, Cluster::is_covered);
+}
