@@ -28,9 +28,9 @@ pub trait Node {
     /// Takes the result of a job. Every job's result must be returned, in any order.
     fn handle_job_output(&mut self, output: Self::JobOutput, now: Now);
 
-    /// Takes one sample of the load signal for each step: the longest that one of the step's inputs
-    /// or jobs has waited for a processor. A wait for the wake interval does not count.
-    fn observe_queue_time(&mut self, queue_time: Micros);
+    /// Takes, for each step, the longest that one of its inputs has waited for the node's thread. A
+    /// wait for the wake interval does not count.
+    fn observe_input_wait(&mut self, _wait: Micros) {}
 
     /// Does the work that inputs or time have made due. It may be called at any time.
     fn handle_timeout(&mut self, now: Now);

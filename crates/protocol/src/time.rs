@@ -40,38 +40,3 @@ pub(crate) fn select_median_clock(
     let count = readings.clone().count();
     select_smallest(readings, count.div_ceil(2)).filter(|_| count >= minimum_count)
 }
-
-/// Estimates a link's round-trip time as the median of its last samples, which ignores the single
-/// long sample that a pause of either end produces.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct RoundTripEstimator {
-    samples: std::collections::VecDeque<Micros>,
-    median: Option<Micros>,
-    minimum: Option<Micros>,
-}
-
-impl RoundTripEstimator {
-    const SAMPLE_COUNT: usize = 5;
-
-    pub fn add_sample(&mut self, round_trip: Micros) {
-        if self.samples.len() == Self::SAMPLE_COUNT {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(round_trip);
-        let drifted = self
-            .minimum
-            .map_or(round_trip, |minimum| minimum + minimum / 512 + 1);
-        self.minimum = Some(drifted.min(round_trip));
-        let rank = self.samples.len().div_ceil(2);
-        self.median = select_smallest(self.samples.iter().copied(), rank);
-    }
-
-    /// Returns the round trip without queues. It rises slowly, to follow a change of route.
-    pub fn get_minimum(&self) -> Option<Micros> {
-        self.minimum
-    }
-
-    pub fn get(&self) -> Option<Micros> {
-        self.median
-    }
-}

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The mean time that a query waits to share packets and batches while processors are plentiful.
-    pub batching_ms: u32,
-    /// The most that load may raise that time to.
-    pub max_batching_ms: u32,
-    /// The queueing in a query's first round trip above which gateways refuse part of their queries as `overloaded`.
-    pub queue_target_ms: u32,
+    /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
+    pub batch_interval_ms: u32,
+    /// The standing delay of a query's seven hops above which gateways refuse part of their queries as `overloaded`.
+    pub max_standing_delay_ms: u32,
+    /// The queries per second below which a member node passes its queries to its member's uplink node.
+    pub max_forwarding_rate: u32,
     /// The most queries that one coordinator works on at a time.
     pub coordinator_query_limit: u32,
     /// The most identifiers whose tokens one gateway caches.
@@ -23,9 +23,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batching_ms: 4,
-            max_batching_ms: 40,
-            queue_target_ms: 6,
+            batch_interval_ms: crate::knob!("X_BASE", 8) as u32,
+            max_standing_delay_ms: crate::knob!("X_TARGET", 40) as u32,
+            max_forwarding_rate: crate::knob!("X_FORWARD", 600) as u32,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
         }
@@ -47,9 +47,13 @@ impl Tuning {
         let query_limit = self.coordinator_query_limit;
         let cache_capacity = self.token_cache_capacity;
         let mut values = [
-            ("max_batching_ms", self.max_batching_ms, 0..=100),
-            ("batching_ms", self.batching_ms, 0..=self.max_batching_ms),
-            ("queue_target_ms", self.queue_target_ms, 1..=200),
+            ("batch_interval_ms", self.batch_interval_ms, 0..=50),
+            (
+                "max_standing_delay_ms",
+                self.max_standing_delay_ms,
+                1..=1_000,
+            ),
+            ("max_forwarding_rate", self.max_forwarding_rate, 0..=10_000),
             ("coordinator_query_limit", query_limit, 2..=1 << 20),
             ("token_cache_capacity", cache_capacity, 0..=1 << 26),
         ]
@@ -69,10 +73,13 @@ mod tests {
     fn a_value_out_of_range_is_named_with_its_range() {
         assert_eq!(Tuning::default().validate(), Ok(()));
         let tuning = Tuning {
-            queue_target_ms: 0,
+            max_standing_delay_ms: 0,
             ..Tuning::default()
         };
         let error = tuning.validate().unwrap_err().to_string();
-        assert_eq!(error, "tuning.queue_target_ms is 0, expected 1 to 200");
+        assert_eq!(
+            error,
+            "tuning.max_standing_delay_ms is 0, expected 1 to 1000"
+        );
     }
 }

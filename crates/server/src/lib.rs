@@ -14,6 +14,7 @@ mod manifests;
 pub mod member;
 mod network;
 pub mod process;
+mod query_metrics;
 mod scheduling;
 mod standby;
 mod thread_pools;

@@ -1,14 +1,10 @@
-//! Limits how often a busy runtime thread wakes, as a network card limits its interrupts.
-//!
-//! A wake-up runs with cold caches and costs several times more than the frame that caused it
-//! (journal/wake-ups.md). A thread that is woken again soon after going idle therefore sleeps until
-//! one interval after its last wake-up instead, and then handles all that has arrived. A thread with little
-//! traffic is not delayed.
+//! Applies the protocol's [`WakePacer`] to the threads of a runtime.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use nilhaven_protocol::driver::WakePacer;
 use nilhaven_protocol::time::Micros;
 use tokio::runtime::Builder;
 
@@ -25,12 +21,10 @@ pub static DEADLINE_REACHED: tokio::sync::Notify = tokio::sync::Notify::const_ne
 thread_local! {
     /// When the thread last started to wait for events, after any sleep.
     static WAIT_STARTED_AT: Cell<Micros> = const { Cell::new(0) };
-    /// When that wait ended, less the time by which the sleep overran.
-    static BUSY_SINCE: Cell<Micros> = const { Cell::new(0) };
+    /// Its wake times exclude the time by which a sleep overran.
+    static PACER: Cell<WakePacer> = Cell::default();
     /// How long the thread's last run of work took.
     static BUSY_TIME: Cell<Micros> = const { Cell::new(0) };
-    /// The smoothed length of those waits.
-    static MEAN_WAIT: Cell<Micros> = const { Cell::new(0) };
     /// How much longer than intended the last sleep took.
     static OVERSLEEP: Cell<Micros> = const { Cell::new(0) };
 }
@@ -48,32 +42,37 @@ pub fn set_wake_deadline(deadline: Micros) {
 /// Makes the threads of `builder` wake at most once per interval while they are busy.
 pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
-        let (interval, mut wake_at) = (WAKE_INTERVAL.load(Relaxed), read_monotonic());
-        BUSY_TIME.set(wake_at.saturating_sub(BUSY_SINCE.get()));
-        if MEAN_WAIT.get() < interval {
-            let duration = (BUSY_SINCE.get() + interval)
-                .min(WAKE_DEADLINE.load(Relaxed))
-                .saturating_sub(wake_at);
-            wake_at += duration;
-            std::thread::sleep(Duration::from_micros(duration));
-            if wake_at >= WAKE_DEADLINE.load(Relaxed) {
-                DEADLINE_REACHED.notify_one();
-            }
+        let (pacer, now) = (PACER.get(), read_monotonic());
+        BUSY_TIME.set(now.saturating_sub(pacer.get_wake_time()));
+        let sleep_end =
+            pacer.get_sleep_end(WAKE_INTERVAL.load(Relaxed), WAKE_DEADLINE.load(Relaxed));
+        let wake_at = sleep_end.max(now);
+        if sleep_end > now {
+            std::thread::sleep(Duration::from_micros(sleep_end - now));
+        }
+        if sleep_end > 0 && wake_at >= WAKE_DEADLINE.load(Relaxed) {
+            DEADLINE_REACHED.notify_one();
         }
         WAIT_STARTED_AT.set(read_monotonic());
         OVERSLEEP.set(WAIT_STARTED_AT.get().saturating_sub(wake_at));
     });
     builder.on_thread_unpark(|| {
-        let now = read_monotonic();
-        BUSY_SINCE.set(now.saturating_sub(OVERSLEEP.get()));
-        let wait = (now - WAIT_STARTED_AT.get()).min(4 * WAKE_INTERVAL.load(Relaxed));
-        MEAN_WAIT.set((7 * MEAN_WAIT.get() + wait) / 8);
+        let (mut pacer, now) = (PACER.get(), read_monotonic());
+        let woke_at = now.saturating_sub(OVERSLEEP.get());
+        pacer.observe_wake(
+            now - WAIT_STARTED_AT.get(),
+            WAKE_INTERVAL.load(Relaxed),
+            woke_at,
+        );
+        PACER.set(pacer);
     });
 }
 
 /// Returns how long an input may have waited since the previous call, at `last_call_at`, while the calling
 /// runtime thread worked or waited for a core.
 pub fn take_busy_time(last_call_at: Micros, now: Micros) -> Micros {
-    let busy_time = BUSY_TIME.take().max(now.saturating_sub(BUSY_SINCE.get()));
+    let busy_time = BUSY_TIME
+        .take()
+        .max(now.saturating_sub(PACER.get().get_wake_time()));
     busy_time.min(now - last_call_at)
 }

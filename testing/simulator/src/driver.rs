@@ -1,23 +1,16 @@
-//! Drives a node in steps, as the server's driver does, and adds up the CPU time of each.
-//!
-//! No other file calls the [`Node`] trait or paces steps.
+//! Runs a node's steps in virtual time, and adds up the CPU time of each.
 
 use std::collections::BTreeMap;
 
 use nilhaven_manifest::NodeId;
+use nilhaven_protocol::driver::{Executor, WakePacer, run_step};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{self, MessageError};
-use nilhaven_protocol::node::{Job, JobKind, Node};
+use nilhaven_protocol::node::{Job, Node};
 use nilhaven_protocol::time::{Micros, Now};
 
 use crate::costs::Costs;
 use crate::{Frame, Request};
-
-/// The most OPRF elements that a step processes itself.
-const INLINE_ELEMENT_LIMIT: usize = 28;
-
-/// How many elements a server's evaluation counts as.
-const EVALUATION_WEIGHT: usize = 8;
 
 /// Something that waits for a node's next step.
 pub(crate) enum Input {
@@ -46,11 +39,9 @@ pub(crate) struct Driver<N: Node> {
     pub costs: Costs,
     /// The events of past steps, for the caller to drain.
     pub events: Vec<N::Event>,
-    jobs: BTreeMap<u64, (Job<N::JobOutput>, Micros)>,
+    jobs: BTreeMap<u64, Job<N::JobOutput>>,
     job_count: u64,
     job_outputs: Vec<N::JobOutput>,
-    /// The longest wait for a core among `job_outputs`.
-    job_queue_time: Micros,
 }
 
 impl<N: Node> Driver<N> {
@@ -62,16 +53,12 @@ impl<N: Node> Driver<N> {
             jobs: BTreeMap::new(),
             job_count: 0,
             job_outputs: Vec::new(),
-            job_queue_time: 0,
         }
     }
 
     /// Runs the job `job_id`, which got a core at the monotonic time `started_at`.
     pub fn run_job(&mut self, job_id: u64, started_at: Micros) {
-        let (job, queued_at) = self.jobs.remove(&job_id).expect("a job runs once");
-        if !job.is_bulk {
-            self.job_queue_time = self.job_queue_time.max(started_at - queued_at);
-        }
+        let job = self.jobs.remove(&job_id).expect("a job runs once");
         self.job_outputs.push((job.run)(started_at));
     }
 
@@ -97,48 +84,55 @@ impl<N: Node> Driver<N> {
         for job_output in self.job_outputs.drain(..) {
             node.handle_job_output(job_output, now);
         }
-        self.start_jobs(now, output);
+        let mut executor = VirtualThreads {
+            costs: &self.costs,
+            jobs: &mut self.jobs,
+            job_count: &mut self.job_count,
+            now,
+            output,
+        };
+        run_step(node, &mut executor);
         output
             .frames
             .extend(std::iter::from_fn(|| self.node.poll_transmit()));
         self.events
             .extend(std::iter::from_fn(|| self.node.poll_event()));
         output.cpu_time += self.costs.get_wake_up_cost();
-        self.node
-            .observe_queue_time(busy_time.max(std::mem::take(&mut self.job_queue_time)));
+        self.node.observe_input_wait(busy_time);
         (output.timeout, output.wake_interval) =
             (self.node.get_timeout(), self.node.get_wake_interval());
         Ok(())
     }
+}
 
-    fn start_jobs(&mut self, now: Now, output: &mut StepOutput) {
-        let (mut has_input, mut inline_capacity) = (true, INLINE_ELEMENT_LIMIT);
-        while std::mem::take(&mut has_input) {
-            self.node.handle_timeout(now);
-            while let Some(job) = self.node.poll_job() {
-                let element_count = job.item_count
-                    * if job.kind == JobKind::Evaluate {
-                        EVALUATION_WEIGHT
-                    } else {
-                        1
-                    };
-                if job.is_bulk || job.kind == JobKind::Vote || element_count > inline_capacity {
-                    let cost = self.costs.get_pool_job_cost(job.kind, job.item_count);
-                    self.job_count += 1;
-                    self.jobs.insert(self.job_count, (job, now.monotonic));
-                    output.jobs.push((self.job_count, cost));
-                    continue;
-                }
-                inline_capacity -= element_count;
-                output.cpu_time += self.costs.get_inline_job_cost(job.kind, job.item_count);
-                self.node.handle_job_output((job.run)(now.monotonic), now);
-                has_input = true;
-            }
-        }
+/// Charges the jobs of one step, and keeps those for other threads.
+struct VirtualThreads<'a, T> {
+    costs: &'a Costs,
+    jobs: &'a mut BTreeMap<u64, Job<T>>,
+    job_count: &'a mut u64,
+    now: Now,
+    output: &'a mut StepOutput,
+}
+
+impl<T> Executor<T> for VirtualThreads<'_, T> {
+    fn read_clocks(&self) -> Now {
+        self.now
+    }
+
+    fn run_job(&mut self, job: Job<T>) -> T {
+        self.output.cpu_time += self.costs.get_inline_job_cost(job.kind, job.item_count);
+        (job.run)(self.now.monotonic)
+    }
+
+    fn spawn_job(&mut self, job: Job<T>) {
+        *self.job_count += 1;
+        let cost = self.costs.get_pool_job_cost(job.kind, job.item_count);
+        self.output.jobs.push((*self.job_count, cost));
+        self.jobs.insert(*self.job_count, job);
     }
 }
 
-/// The thread that runs a node's steps. It follows the server's `wake_pacing.rs`.
+/// The thread that runs a node's steps.
 #[derive(Default)]
 pub(crate) struct Thread {
     /// Whether a step runs or waits for a core.
@@ -147,25 +141,20 @@ pub(crate) struct Thread {
     pub ready_at: Micros,
     /// How long the last step took, with its wait for a core.
     pub busy_time: Micros,
-    woke_at: Micros,
-    mean_wait: Micros,
+    pacer: WakePacer,
     wake_interval: Micros,
 }
 
 impl Thread {
     pub fn start_step(&mut self, now: Micros) {
-        let wait = now
-            .saturating_sub(self.ready_at)
-            .min(4 * self.wake_interval);
-        self.mean_wait = (7 * self.mean_wait + wait) / 8;
-        (self.is_awake, self.woke_at) = (true, now);
+        self.is_awake = true;
+        self.pacer
+            .observe_wake(now.saturating_sub(self.ready_at), self.wake_interval, now);
     }
 
     pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros, timeout_at: Micros) {
         (self.is_awake, self.wake_interval) = (false, wake_interval);
-        (self.busy_time, self.ready_at) = (finished_at - self.woke_at, finished_at);
-        if self.mean_wait < wake_interval {
-            self.ready_at = finished_at.max(timeout_at.min(self.woke_at + wake_interval));
-        }
+        self.busy_time = finished_at - self.pacer.get_wake_time();
+        self.ready_at = finished_at.max(self.pacer.get_sleep_end(wake_interval, timeout_at));
     }
 }

@@ -41,7 +41,7 @@ impl MemberProcess {
     pub fn start_queries(&mut self, now: Now, output: &mut StepOutput) {
         let Driver { node, costs, .. } = &mut self.driver;
         for request in self.unread_requests.drain(..) {
-            if node.admit_query() {
+            if node.admit_query(now.monotonic) {
                 output.cpu_time += costs.get_query_cost();
                 let ticket = node.start_query(request.create_query(), now.monotonic, now);
                 self.requests.insert(ticket, (request, now.monotonic));

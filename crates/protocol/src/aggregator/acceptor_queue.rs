@@ -7,7 +7,7 @@ use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_manifest::AggregatorSecrets;
 
 use super::acceptor::{Acceptor, AcceptorState};
-use super::node::{AggregatorEvent, AggregatorJobOutput};
+use super::node::{AggregatorEvent, AggregatorJobOutput, AggregatorStage};
 use super::recovery_source::PendingPage;
 use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
@@ -15,6 +15,7 @@ use crate::member::AggregatorAddress;
 use crate::message::{AcceptorMessage, Outbox};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
+use crate::timing::estimators::StandingDelay;
 use crate::timing::{MAX_SLACK, REFRESH_INTERVAL};
 
 /// Several seconds of messages at peak. Further ones are dropped, like frames on a full link.
@@ -42,6 +43,14 @@ pub(super) struct AcceptorQueue<S> {
     state: AcceptorState,
     unread_page_count: usize,
     next_job_at: Micros,
+    /// When the oldest of `messages` arrived.
+    queued_at: Micros,
+    /// The same for the messages of the running job, if it has any.
+    job_queued_at: Option<Micros>,
+    /// The same for each finished job whose last write is not yet synced, with that write.
+    unsynced_jobs: VecDeque<(Sequence, Micros)>,
+    /// The time from an accept's arrival to its sync.
+    pub vote_delay: StandingDelay,
 }
 
 impl<S> Default for AcceptorQueue<S> {
@@ -57,6 +66,10 @@ impl<S> Default for AcceptorQueue<S> {
             state: AcceptorState::default(),
             unread_page_count: 0,
             next_job_at: 0,
+            queued_at: 0,
+            job_queued_at: None,
+            unsynced_jobs: VecDeque::new(),
+            vote_delay: StandingDelay::default(),
         }
     }
 }
@@ -82,7 +95,15 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         Ok(())
     }
 
-    pub fn push_message(&mut self, sender: AggregatorAddress, message: AcceptorMessage) {
+    pub fn push_message(
+        &mut self,
+        sender: AggregatorAddress,
+        message: AcceptorMessage,
+        now: Micros,
+    ) {
+        if self.messages.is_empty() {
+            self.queued_at = now;
+        }
         if self.is_attached && self.messages.len() < MAX_QUEUED_MESSAGES {
             self.messages.push((sender, message));
         }
@@ -103,7 +124,12 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>,
     ) {
         match output.acceptor {
-            Some(acceptor) => self.acceptor = Some(acceptor),
+            Some(acceptor) => {
+                let sequence = acceptor.get_last_sequence();
+                self.unsynced_jobs
+                    .extend(self.job_queued_at.take().map(|time| (sequence, time)));
+                self.acceptor = Some(acceptor);
+            }
             None => self.unread_page_count -= 1,
         }
         let pages = match output.pages {
@@ -138,6 +164,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         &mut self,
         outbox: &mut Outbox,
         events: &mut VecDeque<AggregatorEvent>,
+        now: Micros,
     ) -> AcceptorState {
         let Some(acceptor) = &mut self.acceptor else {
             return self.state;
@@ -152,6 +179,15 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         } else {
             acceptor.handle_synced(self.synced_sequence, outbox);
             self.state = acceptor.get_state();
+            while let Some((_, queued_at)) = self
+                .unsynced_jobs
+                .pop_front_if(|job| job.0 <= self.synced_sequence)
+            {
+                let time = now.saturating_sub(queued_at);
+                self.vote_delay.add_sample(time, now);
+                crate::debug_sample("vote", time / 1000, 25, 0); // DBG
+                events.push_back(AggregatorEvent::StageTimed(AggregatorStage::Vote, time));
+            }
         }
         let get_key = |state: AcceptorState| {
             (
@@ -194,9 +230,11 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
             AcceptorMessage::Accept(accept) => accept.proposal.entries.len(),
             _ => 0,
         };
+        let item_count = messages.iter().map(count_registers).sum();
+        self.job_queued_at = (item_count > 0 && self.state.is_voting).then_some(self.queued_at);
         Some(Job {
             kind: JobKind::Vote,
-            item_count: messages.iter().map(count_registers).sum(),
+            item_count,
             is_bulk: !self.state.is_voting,
             run: Box::new(move |now| {
                 let mut outbox = Outbox::default();

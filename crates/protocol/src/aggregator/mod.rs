@@ -26,8 +26,8 @@ mod shares;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use budgets::{BudgetUse, Budgets};
-pub use coordinator::{Coordinator, MemberHealth};
-pub use node::{AggregatorEvent, AggregatorJobOutput, AggregatorNode};
+pub use coordinator::{Coordinator, CoordinatorLoad, MemberHealth};
+pub use node::{AggregatorEvent, AggregatorJobOutput, AggregatorNode, AggregatorStage};
 pub use position::Position;
 pub use proposer::Proposer;
 pub use quotas::{Quotas, Resource, Usage};

@@ -60,7 +60,7 @@ pub(super) struct OprfServer {
     erase_at: Micros,
     /// The requests for queries, and the bulk ones.
     queues: [Queue; 2],
-    /// The node's load, which every reply reports.
+    /// The node's standing delay, which every reply reports.
     pub queue_time: u32,
 }
 

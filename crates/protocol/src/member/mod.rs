@@ -3,17 +3,18 @@
 mod committee_clock;
 mod gateway;
 mod links;
-mod margin;
 mod node;
 mod responder;
 mod routes;
 mod siblings;
 mod submission;
 mod tokenizer;
+mod trace;
 
 pub use gateway::{Query, Ticket};
 pub use links::{AggregatorAddress, KeyState, LinkHealth};
-pub use node::{MemberEvent, MemberNode};
+pub use node::{GatewayLoad, MemberEvent, MemberNode};
 pub use responder::{DeclineCause, LevelSource};
 pub use submission::Outcome;
 pub use tokenizer::{Identifier, TokenizerOutput};
+pub use trace::{QueryTrace, Stage};

@@ -107,7 +107,7 @@ pub enum Rejection {
 pub struct Ping {
     /// The sender's monotonic clock.
     pub sent_at: Micros,
-    /// The sender's estimate of this link's round-trip time.
+    /// This link's last round-trip time.
     pub round_trip: Option<u32>,
     /// The same without queues; 0 if it is unknown.
     pub min_round_trip: u32,
@@ -140,7 +140,7 @@ pub struct Status {
     pub member_round_trip: u32,
     /// How long the sender expects to wait until k members count.
     pub quorum_scoring_time: u32,
-    /// How long work currently waits for one of the sender's threads.
+    /// The standing delay of hops 3 to 7, as the sender sees it.
     pub queue_time: u32,
     /// The receiver's use of its OPRF budgets, if this answers a ping.
     pub budget_use: Option<BudgetPercents>,

@@ -20,6 +20,7 @@ use super::key_share::load_key_share;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
+use crate::query_metrics::{AggregatorMetrics, export_coordinator_load};
 use crate::standby::AggregatorStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -39,6 +40,7 @@ pub struct Node {
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
     /// for themselves, and do not use a server whose share is wrong.
     pub is_key_share_correct: AtomicBool,
+    metrics: AggregatorMetrics,
     next_mismatch_log_at: Mutex<Micros>,
 }
 
@@ -107,6 +109,7 @@ impl Node {
             )?,
             disk: Mutex::default(),
             is_key_share_correct: is_key_share_correct.into(),
+            metrics: AggregatorMetrics::register(),
             next_mismatch_log_at: Mutex::default(),
         });
         // Alerts on a rate need the series to exist before its first increment.
@@ -133,6 +136,13 @@ impl Node {
                 .update_node(|state| state.set_versions(versions));
         });
         node.open_store(Duration::ZERO);
+        let driver = Arc::clone(&node.driver);
+        tokio::spawn(export_coordinator_load(move || {
+            driver
+                .lock_node()
+                .get_coordinator()
+                .get_load(read_monotonic())
+        }));
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         let handler = Arc::clone(&node);
@@ -159,6 +169,7 @@ impl Node {
                     tracing::info!("handover from older committees");
                 }
             }
+            AggregatorEvent::StageTimed(stage, time) => self.metrics.record_stage(stage, time),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
             AggregatorEvent::HoldersDisagree { owner, suspects } => {
                 self.report_mismatch(owner, &suspects)

@@ -192,7 +192,7 @@ impl MemberBackend for Node {
     }
 
     fn check_admission(&self) -> Option<QueryOutcome> {
-        let is_admitted = self.driver.update_node(MemberNode::admit_query);
+        let is_admitted = self.driver.lock_node().admit_query(read_monotonic());
         (!is_admitted).then(|| self.create_refusal(RefusalCause::Overloaded))
     }
 

@@ -26,6 +26,7 @@ use crate::clock::{read_clocks, read_monotonic};
 use crate::data_owner::format_owner;
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
+use crate::query_metrics::{GatewayMetrics, export_gateway_load};
 use crate::standby::MemberStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -45,6 +46,7 @@ pub struct Node {
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub query_runtime: tokio::runtime::Handle,
     pub responder: Arc<ResponderControls>,
+    metrics: GatewayMetrics,
     pub declines: Mutex<Declines>,
     pub store: Store,
     pub token_backups: Arc<TokenBackups>,
@@ -138,6 +140,7 @@ impl Node {
             tokenizations: Arc::default(),
             query_runtime: tokio::runtime::Handle::current(),
             responder,
+            metrics: GatewayMetrics::register(),
             declines: Mutex::default(),
             manifests,
             store,
@@ -186,6 +189,8 @@ impl Node {
             |state, holdings| state.set_holdings(holdings),
             move |event| handler.handle_event(event),
         ));
+        let driver = Arc::clone(&node.driver);
+        tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
         let waiter = Arc::clone(&node);
@@ -198,6 +203,7 @@ impl Node {
             MemberEvent::QueryFinished(ticket, outcome) => {
                 self.queries.complete_ticket(ticket, outcome)
             }
+            MemberEvent::QueryTraced(trace, _) => self.metrics.record_trace(&trace),
             MemberEvent::TokenizationFinished(ticket, tokens) => {
                 self.tokenizations.complete_ticket(ticket, tokens)
             }

@@ -14,6 +14,9 @@ use crate::message::{NodeBits, Part, StandbyReply, StandbyRequest, Words};
 use crate::time::Micros;
 use crate::value::Cover;
 
+/// The kinds of [`CoverProgress::groups`].
+const HOLDER_KINDS: [HolderKind; 2] = [HolderKind::Table, HolderKind::Key];
+
 struct Holder {
     member: MemberId,
     member_index: usize,
@@ -142,11 +145,14 @@ impl CoverProgress {
     }
 
     /// Adds the requests that are due. Returns whether an answer that may still arrive would help.
+    ///
+    /// The cover `is_speculative` if the owner was asked too. So is every request that replaces a holder.
     pub fn update_requests(
         &mut self,
         responders: &Responders,
         manifest_version: u32,
-        requests: &mut Requests,
+        is_speculative: bool,
+        requests: &mut Requests<'_>,
         now: Micros,
     ) -> bool {
         let get_timeliness = |holder: &Holder| {
@@ -156,10 +162,17 @@ impl CoverProgress {
         };
         let may_answer = |holder: &Holder| get_timeliness(holder) != Timeliness::Stalled;
         let mut is_waiting = false;
-        for group in &mut self.groups {
+        for (group, kind) in self.groups.iter_mut().zip(HOLDER_KINDS) {
+            let mut is_denied = false;
             while let Some(part) =
                 group.get_needed_part(|holder| get_timeliness(holder) == Timeliness::OnTime)
             {
+                let is_replacement = group
+                    .0
+                    .iter()
+                    .filter(|holder| holder.asked.is_some())
+                    .count()
+                    >= 2;
                 let candidates = group
                     .0
                     .iter_mut()
@@ -177,26 +190,30 @@ impl CoverProgress {
                 let Some((_, node, holder)) = candidates.min_by_key(|candidate| candidate.0) else {
                     break;
                 };
-                (holder.asked, holder.pending) = (Some(part), Some((node, now)));
                 let request = StandbyRequest {
                     owner: self.owner,
                     version_id: self.version_id,
                     part,
                 };
-                requests
-                    .entry((holder.member, node))
-                    .or_default()
-                    .1
-                    .push(request);
+                is_denied = !requests.add_request(
+                    (holder.member, node),
+                    Some((request, kind)),
+                    is_speculative || is_replacement,
+                );
+                if is_denied {
+                    break;
+                }
+                (holder.asked, holder.pending) = (Some(part), Some((node, now)));
             }
-            if !group
-                .0
-                .iter()
-                .any(|holder| holder.words.is_some() || may_answer(holder))
+            if !is_denied
+                && !group
+                    .0
+                    .iter()
+                    .any(|holder| holder.words.is_some() || may_answer(holder))
             {
                 return false;
             }
-            is_waiting |= !group.is_confirmed() && group.0.iter().any(may_answer);
+            is_waiting |= is_denied || (!group.is_confirmed() && group.0.iter().any(may_answer));
         }
         is_waiting
     }
@@ -206,10 +223,7 @@ impl CoverProgress {
     /// So do words that were not requested. Their sender could be asked again, and could then attach
     /// another holder's vote to them by replying with the correct hash.
     pub fn add_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
-        let groups = self
-            .groups
-            .iter_mut()
-            .zip([HolderKind::Table, HolderKind::Key]);
+        let groups = self.groups.iter_mut().zip(HOLDER_KINDS);
         let mut holders =
             groups.flat_map(|(group, kind)| group.0.iter_mut().map(move |holder| (holder, kind)));
         let Some((holder, kind)) =

@@ -45,8 +45,12 @@ impl Coordinator {
 
     /// Returns whether gateways should prefer another coordinator, whose verdicts would hold more members.
     pub(super) fn reaches_fewer_members(&self, now: Micros) -> bool {
-        let get_counts = |reach: &Reach| (reach.countable_count, reach.linked_count);
-        self.is_behind_peers(|reach| get_counts(reach) > get_counts(&self.reach), now)
+        // One member's reconnection must not move every gateway.
+        let is_ahead = |reach: &Reach| {
+            reach.countable_count > self.reach.countable_count
+                || reach.linked_count - reach.linked_count / 8 > self.reach.linked_count
+        };
+        self.is_behind_peers(is_ahead, now)
     }
 
     /// Returns whether half of the working peers are ahead, so that no single peer's claim decides.

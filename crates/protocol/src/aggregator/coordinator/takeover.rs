@@ -38,11 +38,12 @@ impl Coordinator {
         }
     }
 
-    /// Starts a second attempt at the queries of failed peers that can still finish in time.
+    /// Starts a second attempt at the queries of suspected peers that can still finish in time. It only
+    /// scores them at first: the proposer overrides a peer once its silence has lasted.
     pub(super) fn take_over_queries(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
         self.received_handoffs.remove_expired(time);
-        let failed = self.proposer.failed_peers;
+        let failed = self.suspected;
         if failed == 0 || self.is_isolated() {
             return;
         }

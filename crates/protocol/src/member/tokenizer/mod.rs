@@ -210,7 +210,7 @@ impl Tokenizer {
         now: Micros,
     ) {
         if let Some(request) = self.requests.get_mut(&request_id) {
-            if request.handle_reply(server, result, &mut context.links, now) {
+            if request.handle_reply(server, result, &context.links) {
                 self.due_requests.push(request_id);
             }
         } else if let Some(state) =

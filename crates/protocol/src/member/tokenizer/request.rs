@@ -135,11 +135,10 @@ impl Request {
         &mut self,
         server: AggregatorAddress,
         result: Result<Vec<Element>, Rejection>,
-        links: &mut Links,
-        now: Micros,
+        links: &Links,
     ) -> bool {
         match &mut self.stage {
-            Stage::Evaluating(_, evaluation) => evaluation.handle_reply(server, result, links, now),
+            Stage::Evaluating(_, evaluation) => evaluation.handle_reply(server, result, links),
             _ => false,
         }
     }

@@ -12,7 +12,7 @@ use crate::consortium::{Consortium, Version, Versions};
 use crate::member::links::Links;
 use crate::message::{Evaluate, MemberMessage, Message, Status};
 use crate::time::{MILLISECOND, Now, SECOND};
-use crate::timing::Pacer;
+use crate::timing::Pacing;
 
 const LOCAL_NODE: NodeId = NodeId::Member {
     member: MemberId(0),
@@ -89,8 +89,9 @@ impl Fixture {
                     installed_at: None,
                 }),
                 links: Links::new(3),
-                siblings: Default::default(),
-                pacer: Pacer::new(&tuning),
+                siblings: crate::member::siblings::Siblings::new(LOCAL_NODE, 0),
+                pacing: Pacing::new(&tuning),
+                input_wait: 0,
                 rng,
                 outbox: Default::default(),
                 events: VecDeque::new(),

@@ -1,0 +1,264 @@
+//! The two limits on what a node sends: the rate of new queries, and the bytes of speculative requests.
+
+use super::QUERY_DEADLINE;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::tuning::Tuning;
+
+/// How often the rate limit changes.
+const UPDATE_INTERVAL: Micros = QUERY_DEADLINE / 8;
+/// The queries per second that a gateway admits in any case. They keep its measurements current.
+const MIN_RATE: f64 = 20.0;
+/// How long after its last refusal a gateway drops its rate limit.
+const LIMIT_LIFETIME: Micros = SECOND / 2;
+
+/// A balance that may go below zero once, so that a large expense is not starved by small ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TokenBucket {
+    /// What it takes to fill the bucket.
+    deficit: f64,
+}
+
+impl TokenBucket {
+    pub fn earn(&mut self, amount: f64) {
+        self.deficit = (self.deficit - amount).max(0.0);
+    }
+
+    /// Pays `amount`, unless `capacity` has been spent and not yet earned again.
+    pub fn try_spend(&mut self, amount: f64, capacity: f64) -> bool {
+        let is_allowed = self.deficit < capacity;
+        self.deficit += if is_allowed { amount } else { 0.0 };
+        is_allowed
+    }
+}
+
+/// Limits a coordinator's speculative requests to as many bytes as its necessary ones, plus a fixed rate
+/// that no link notices. Hedges therefore cannot multiply the traffic of a congested network.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HedgeBudget {
+    bucket: TokenBucket,
+    earned_at: Micros,
+    /// The bytes of necessary requests and their replies so far.
+    pub necessary_bytes: u64,
+    /// The same for speculative ones.
+    pub speculative_bytes: u64,
+}
+
+impl HedgeBudget {
+    /// 100 Mbit/s, which covers five members at the peak rate.
+    const BYTES_PER_MICROSECOND: f64 = 12.5;
+    /// The hedges of a few stalls that begin at once.
+    const BURST_BYTES: f64 = 1e6;
+
+    pub fn advance_time(&mut self, now: Micros) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.earned_at, now));
+        self.bucket
+            .earn(elapsed as f64 * Self::BYTES_PER_MICROSECOND);
+    }
+
+    /// Returns whether a request may be sent, which with its reply takes `byte_count` bytes.
+    pub fn add_request(&mut self, byte_count: usize, is_speculative: bool) -> bool {
+        if !is_speculative {
+            self.bucket.earn(byte_count as f64);
+            self.necessary_bytes += byte_count as u64;
+        } else if self.bucket.try_spend(byte_count as f64, Self::BURST_BYTES) {
+            self.speculative_bytes += byte_count as u64;
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
+struct RateLimit {
+    /// In queries per second.
+    rate: f64,
+    bucket: TokenBucket,
+    earned_at: Micros,
+    expires_at: Micros,
+}
+
+/// Limits a gateway's rate of new queries, so that their standing delay stays at a target.
+///
+/// There is no limit until the delay passes the target. The limit then follows a proportional-integral
+/// law, as in PIE (RFC 8033). It is a rate and not a fraction, so retries and surges do not raise it.
+pub(crate) struct CongestionController {
+    target: Micros,
+    limit: Option<RateLimit>,
+    /// The delay at the last update.
+    delay: Micros,
+    updated_at: Micros,
+    /// The queries admitted since then.
+    admitted_count: u32,
+    /// The smoothed rate of admitted queries.
+    admitted_rate: f64,
+}
+
+impl CongestionController {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
+            limit: None,
+            delay: 0,
+            updated_at: 0,
+            admitted_count: 0,
+            admitted_rate: 0.0,
+        }
+    }
+
+    /// Returns the rate limit in queries per second, if there is one.
+    pub fn get_rate_limit(&self) -> Option<f64> {
+        self.limit.as_ref().map(|limit| limit.rate)
+    }
+
+    /// Returns the standing delay at the last update.
+    pub fn get_delay(&self) -> Micros {
+        self.delay
+    }
+
+    /// Returns whether a new query is served.
+    pub fn admit_query(&mut self, now: Micros) -> bool {
+        if let Some(limit) = &mut self.limit {
+            let elapsed = now.saturating_sub(std::mem::replace(&mut limit.earned_at, now));
+            limit.bucket.earn(limit.rate * convert_to_seconds(elapsed));
+            let capacity = 4.0 + limit.rate * convert_to_seconds(UPDATE_INTERVAL) / 2.0;
+            if !limit.bucket.try_spend(1.0, capacity) {
+                limit.expires_at = now + LIMIT_LIFETIME;
+                return false;
+            }
+        }
+        self.admitted_count += 1;
+        true
+    }
+
+    /// Adjusts the limit if that is due. `measure_delay` returns the standing delay of a whole query.
+    pub fn update_limit(&mut self, measure_delay: impl FnOnce() -> Micros, now: Micros) {
+        let elapsed = now.saturating_sub(self.updated_at);
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        let rate =
+            f64::from(std::mem::take(&mut self.admitted_count)) / convert_to_seconds(elapsed);
+        self.admitted_rate += (rate - self.admitted_rate) / 3.0;
+        let delay = measure_delay().min(2 * QUERY_DEADLINE);
+        let previous = std::mem::replace(&mut self.delay, delay);
+        self.updated_at = now;
+        if delay <= self.target {
+            self.limit.take_if(|limit| now >= limit.expires_at);
+        } else if self.limit.is_none() {
+            self.limit = Some(RateLimit {
+                rate: self.admitted_rate,
+                bucket: TokenBucket::default(),
+                earned_at: now,
+                expires_at: now + LIMIT_LIFETIME,
+            });
+        }
+        let Some(limit) = &mut self.limit else {
+            return;
+        };
+        let [delay, previous, target] = [delay, previous, self.target].map(convert_to_seconds);
+        let integral_gain =
+            crate::knob!("X_ALPHA", 30) as f64 * convert_to_seconds(UPDATE_INTERVAL);
+        let change = integral_gain * (target - delay)
+            + crate::knob!("X_BETA", 5) as f64 * (previous - delay);
+        limit.rate = (limit.rate * change.exp()).max(MIN_RATE);
+    }
+}
+
+fn convert_to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const CAPACITY_PER_MS: f64 = 10.0;
+
+    /// A gateway in front of one queue, whose delay it learns 100 ms later.
+    struct Model {
+        controller: CongestionController,
+        queued_count: f64,
+        delays: VecDeque<Micros>,
+        now: Micros,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            Self {
+                controller: CongestionController::new(&Tuning::default()),
+                queued_count: 0.0,
+                delays: vec![0; 100].into(),
+                now: 0,
+            }
+        }
+
+        /// Returns the admitted fraction of the capacity, and the longest delay.
+        fn offer_queries(&mut self, count_per_ms: usize, duration_ms: u32) -> (f64, Micros) {
+            let (mut total_count, mut longest) = (0.0, 0);
+            for _ in 0..duration_ms {
+                self.now += MILLISECOND;
+                let offered = 0..count_per_ms;
+                let count = offered
+                    .filter(|_| self.controller.admit_query(self.now))
+                    .count() as f64;
+                total_count += count;
+                self.queued_count = (self.queued_count + count - CAPACITY_PER_MS).max(0.0);
+                let delay = (self.queued_count / CAPACITY_PER_MS) as Micros * MILLISECOND;
+                // Expired queries leave the queue.
+                self.queued_count = self.queued_count.min(200.0 * CAPACITY_PER_MS);
+                longest = delay.max(longest);
+                self.delays.push_back(delay);
+                let seen = self.delays.pop_front().unwrap();
+                self.controller.update_limit(|| seen, self.now);
+            }
+            (
+                total_count / CAPACITY_PER_MS / f64::from(duration_ms),
+                longest,
+            )
+        }
+    }
+
+    #[test]
+    fn any_overload_is_cut_to_the_capacity_and_ends_with_its_cause() {
+        for count_per_ms in [12, 20, 80] {
+            let mut model = Model::new();
+            model.offer_queries(count_per_ms, 2_000);
+            let (fraction, longest) = model.offer_queries(count_per_ms, 3_000);
+            assert!(
+                (0.95..1.05).contains(&fraction),
+                "{count_per_ms}: {fraction}"
+            );
+            assert!(
+                longest < 2 * model.controller.target,
+                "{count_per_ms}: {longest}"
+            );
+            model.offer_queries(9, 500);
+            assert_eq!(model.offer_queries(9, 1_000).0, 0.9);
+            assert_eq!(model.controller.get_rate_limit(), None);
+        }
+    }
+
+    #[test]
+    fn a_surge_within_the_capacity_is_not_limited() {
+        let mut model = Model::new();
+        model.offer_queries(0, 1_000);
+        assert_eq!(model.offer_queries(10, 1_000).0, 1.0);
+    }
+
+    #[test]
+    fn a_bucket_allows_its_capacity_and_then_what_it_earns() {
+        let mut bucket = TokenBucket::default();
+        bucket.earn(1_000.0);
+        assert_eq!(
+            (0..100).filter(|_| bucket.try_spend(20.0, 100.0)).count(),
+            5
+        );
+        let expenses = (0..200).filter(|_| {
+            bucket.earn(1.0);
+            bucket.try_spend(20.0, 100.0)
+        });
+        assert_eq!(expenses.count(), 10);
+    }
+}

@@ -1,0 +1,154 @@
+//! The estimators of the query path: a minimum, a standing delay and a quantile.
+
+use super::{MAX_MARGIN, MIN_MARGIN, QUERY_DEADLINE};
+use crate::time::{Micros, SECOND};
+
+/// How long the least of a series of times stands for its value without queues. After a change of
+/// route, the new round trip applies within twice this time.
+pub(crate) const BASELINE_WINDOW: Micros = 8 * SECOND;
+/// How long every sample must be delayed before the delay counts as a queue. It exceeds a round trip,
+/// so that the first request after a pause is answered within it.
+const STANDING_WINDOW: Micros = QUERY_DEADLINE / 4;
+
+/// The least sample of the last one to two windows. Only a sample starts a new window, so a burst of
+/// delayed samples after a pause does not displace those from before it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WindowedMinimum<const WINDOW: Micros, T = Micros> {
+    /// The minima of the previous and the current window.
+    minima: Option<(T, T)>,
+    window_end: Micros,
+}
+
+impl<const WINDOW: Micros, T: Copy + Ord> WindowedMinimum<WINDOW, T> {
+    pub fn add_sample(&mut self, sample: T, now: Micros) {
+        let (previous, current) = self.minima.unwrap_or((sample, sample));
+        self.minima = Some(if now < self.window_end {
+            (previous, current.min(sample))
+        } else {
+            self.window_end = now + WINDOW;
+            (current, sample)
+        });
+    }
+
+    pub fn get(&self) -> Option<T> {
+        self.minima.map(|(previous, current)| previous.min(current))
+    }
+}
+
+/// A round trip without queues.
+pub(crate) type RoundTrip = WindowedMinimum<BASELINE_WINDOW>;
+
+/// How much longer than its baseline an operation has taken every time of late, as in CoDel. A queue
+/// that never drains shows in it. A pause, a slow minority and a lasting change of the baseline do not.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct StandingDelay {
+    baseline: WindowedMinimum<BASELINE_WINDOW>,
+    recent: WindowedMinimum<STANDING_WINDOW>,
+}
+
+impl StandingDelay {
+    pub fn add_sample(&mut self, time: Micros, now: Micros) {
+        self.baseline.add_sample(time, now);
+        self.recent.add_sample(time, now);
+    }
+
+    /// Returns 0 if there has been no sample within a deadline.
+    pub fn get(&self, now: Micros) -> Micros {
+        let recent = self.recent.get();
+        let times = recent.zip(self.baseline.get());
+        times
+            .filter(|_| now < self.recent.window_end + QUERY_DEADLINE)
+            .map_or(0, |(recent, baseline)| recent.saturating_sub(baseline))
+    }
+}
+
+/// The time, between [`MIN_MARGIN`] and [`MAX_MARGIN`], that one sample in `period` exceeds.
+///
+/// It needs only to know whether a sample exceeds it. A request that timed out or was hedged therefore
+/// counts as well as one that finished, and a long pause counts no more than a short one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Margin {
+    value: f64,
+    /// How much a sample above the margin raises it.
+    step: f64,
+    period: f64,
+}
+
+impl Margin {
+    pub fn new(initial: Micros, step: Micros, period: u64) -> Self {
+        Self {
+            value: initial as f64,
+            step: step as f64,
+            period: period as f64,
+        }
+    }
+
+    pub fn add_sample(&mut self, time: Micros) {
+        let change = if time > self.get() {
+            self.step
+        } else {
+            -self.step / (self.period - 1.0)
+        };
+        self.value = (self.value + change).clamp(MIN_MARGIN as f64, MAX_MARGIN as f64);
+    }
+
+    pub fn get(&self) -> Micros {
+        self.value as Micros
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::MILLISECOND;
+
+    /// Adds one sample in each millisecond of `times_ms`, and returns the highest delay meanwhile.
+    fn add_samples(
+        delay: &mut StandingDelay,
+        times_ms: std::ops::Range<u64>,
+        sample_ms: u64,
+    ) -> u64 {
+        let delays = times_ms.map(|time_ms| {
+            delay.add_sample(sample_ms * MILLISECOND, time_ms * MILLISECOND);
+            delay.get(time_ms * MILLISECOND) / MILLISECOND
+        });
+        delays.max().unwrap()
+    }
+
+    #[test]
+    fn a_pause_is_no_standing_delay() {
+        let delay = &mut StandingDelay::default();
+        add_samples(delay, 0..1_000, 25);
+        assert_eq!(add_samples(delay, 3_000..3_001, 2_000), 0);
+        assert_eq!(add_samples(delay, 3_040..3_200, 25), 0);
+    }
+
+    #[test]
+    fn a_queue_is_a_standing_delay_until_it_becomes_the_baseline() {
+        let delay = &mut StandingDelay::default();
+        add_samples(delay, 0..1_000, 25);
+        assert_eq!(add_samples(delay, 1_000..1_101, 65), 40);
+        assert_eq!(delay.get(2 * SECOND), 0, "the samples are too old");
+        add_samples(delay, 1_101..17_000, 65);
+        assert_eq!(add_samples(delay, 17_000..17_100, 65), 0);
+    }
+
+    #[test]
+    fn a_margin_finds_its_quantile_and_counts_timeouts() {
+        let mut margin = Margin::new(MIN_MARGIN, MILLISECOND / 10, 10);
+        let mut add_samples = |timeout_count| {
+            for number in 0..40_000 {
+                let time_ms = number * 17 % 40;
+                let is_timeout = time_ms < timeout_count;
+                margin.add_sample(if is_timeout {
+                    Micros::MAX
+                } else {
+                    time_ms * MILLISECOND
+                });
+            }
+            margin.get() / MILLISECOND
+        };
+        assert!((34..=36).contains(&add_samples(0)));
+        assert_eq!(add_samples(8), MAX_MARGIN / MILLISECOND - 1);
+    }
+}

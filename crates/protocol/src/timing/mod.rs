@@ -1,0 +1,50 @@
+//! The timing model of the query path.
+//!
+//! - This file derives every fixed duration from the deadline.
+//! - [`estimators`] has the three ways in which a node measures time.
+//! - [`Pacing`] fixes the intervals of steps, frames and batches. Load does not change them.
+//! - [`congestion`] has the one controller that refuses queries, and the budget of speculative work.
+//!
+//! `journal/timing-model.md` has the measurements behind the model.
+
+pub(crate) mod congestion;
+pub(crate) mod estimators;
+mod pacing;
+
+pub use pacing::{Pacing, PathTimes};
+
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+/// The time within which a client gets its response.
+pub const QUERY_DEADLINE: Micros = 200 * MILLISECOND;
+/// The part of the deadline that is left for the client's own network and scheduling.
+const CLIENT_MARGIN: Micros = QUERY_DEADLINE / 50;
+/// The longest that a gateway works on a query.
+pub const GATEWAY_TIMEOUT: Micros = QUERY_DEADLINE - CLIENT_MARGIN;
+/// How long a coordinator remembers a query. It sends no request for one that has expired.
+pub const QUERY_LIFETIME: Micros = 3 * QUERY_DEADLINE;
+
+/// The least time that a request may take beyond its round trip before it is late. Margins are learned
+/// from recent requests, between this and [`MAX_MARGIN`].
+pub const MIN_MARGIN: Micros = QUERY_DEADLINE / 25;
+/// See [`MIN_MARGIN`].
+pub const MAX_MARGIN: Micros = QUERY_DEADLINE / 4;
+/// How late a node must be to count as stalled, so that nothing waits for it.
+pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
+/// The longest that a message waits for another on its link, while its query waits for a farther node
+/// or does not need it unless a node fails.
+pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
+
+/// How often an aggregator sends a heartbeat to each peer. A query survives its coordinator only if
+/// the failure is noticed within a small part of the deadline.
+pub const HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 40;
+/// The same once the committee has had no query for [`LINK_TIMEOUT`].
+pub const IDLE_HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 2;
+/// How often estimates that follow from many links, such as routes, are computed again.
+pub const REFRESH_INTERVAL: Micros = QUERY_DEADLINE / 2;
+/// How often a member node pings each aggregator node and each of its siblings.
+pub const PING_INTERVAL: Micros = SECOND / 2;
+/// The silence after which a link is down: two lost pings.
+pub const LINK_TIMEOUT: Micros = 2 * PING_INTERVAL + QUERY_DEADLINE + STALL_TIMEOUT;
+
+const _: () = assert!(MAX_MARGIN < STALL_TIMEOUT && QUERY_LIFETIME < LINK_TIMEOUT);

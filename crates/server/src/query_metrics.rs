@@ -1,0 +1,100 @@
+//! Exports the time of each hop, the cause of each lost query, and the state of the timing estimators.
+
+use std::time::Duration;
+
+use metrics::{Histogram, counter, gauge, histogram};
+use nilhaven_protocol::aggregator::{AggregatorStage, CoordinatorLoad};
+use nilhaven_protocol::member::{GatewayLoad, QueryTrace, Stage};
+use nilhaven_protocol::time::{Micros, SECOND};
+
+const STAGE_METRIC: &str = "nilhaven_query_stage_seconds";
+const STANDING_DELAY_METRIC: &str = "nilhaven_standing_delay_seconds";
+const MARGIN_METRIC: &str = "nilhaven_margin_seconds";
+const EXPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+fn convert_to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+/// The histograms of a gateway's stages, in the order of a query.
+pub struct GatewayMetrics([Histogram; 3]);
+
+impl GatewayMetrics {
+    pub fn register() -> Self {
+        Self(
+            ["evaluation", "collection", "opening"]
+                .map(|stage| histogram!(STAGE_METRIC, "stage" => stage)),
+        )
+    }
+
+    pub fn record_trace(&self, trace: &QueryTrace) {
+        let times = [
+            trace.evaluation_time,
+            trace.collection_time,
+            trace.opening_time,
+        ];
+        for (histogram, time) in self.0.iter().zip(times) {
+            if let Some(time) = time {
+                histogram.record(convert_to_seconds(time));
+            }
+        }
+        let stage = match trace.timed_out_in {
+            None => return,
+            Some(Stage::Blocked) => "blocked",
+            Some(Stage::Forwarded) => "forwarded",
+            Some(Stage::Evaluation) => "evaluation",
+            Some(Stage::Collection) => "collection",
+            Some(Stage::Opening) => "opening",
+        };
+        counter!("nilhaven_query_timeouts_total", "stage" => stage).increment(1);
+    }
+}
+
+/// The histograms of an aggregator node, indexed by [`AggregatorStage`].
+pub struct AggregatorMetrics([Histogram; 2]);
+
+impl AggregatorMetrics {
+    pub fn register() -> Self {
+        Self(["batch", "vote"].map(|stage| histogram!(STAGE_METRIC, "stage" => stage)))
+    }
+
+    pub fn record_stage(&self, stage: AggregatorStage, time: Micros) {
+        self.0[stage as usize].record(convert_to_seconds(time));
+    }
+}
+
+/// Exports a gateway's load for ever.
+pub async fn export_gateway_load(read_load: impl Fn() -> GatewayLoad) {
+    loop {
+        let load = read_load();
+        gauge!(STANDING_DELAY_METRIC).set(convert_to_seconds(load.standing_delay));
+        gauge!("nilhaven_query_rate_limit").set(load.rate_limit.unwrap_or_default());
+        gauge!(MARGIN_METRIC, "stage" => "evaluation")
+            .set(convert_to_seconds(load.evaluation_margin));
+        gauge!(MARGIN_METRIC, "stage" => "opening").set(convert_to_seconds(load.opening_margin));
+        tokio::time::sleep(EXPORT_INTERVAL).await;
+    }
+}
+
+/// Exports a coordinator's load for ever.
+pub async fn export_coordinator_load(read_load: impl Fn() -> CoordinatorLoad) {
+    loop {
+        let load = read_load();
+        gauge!(STANDING_DELAY_METRIC).set(convert_to_seconds(load.standing_delay));
+        gauge!("nilhaven_coordinator_delay_seconds").set(convert_to_seconds(load.mean_delay));
+        gauge!(MARGIN_METRIC, "stage" => "batch").set(convert_to_seconds(load.member_timeout));
+        for (origin, count) in [
+            ("gateway", load.query_count),
+            ("takeover", load.takeover_count),
+        ] {
+            counter!("nilhaven_coordinated_queries_total", "origin" => origin).absolute(count);
+        }
+        for (kind, count) in [
+            ("necessary", load.necessary_bytes),
+            ("speculative", load.speculative_bytes),
+        ] {
+            counter!("nilhaven_batch_bytes_total", "kind" => kind).absolute(count);
+        }
+        tokio::time::sleep(EXPORT_INTERVAL).await;
+    }
+}
