@@ -26,7 +26,7 @@ mod topology;
 mod witness;
 mod witness_reader;
 
-pub use aggregator::StandbyAggregator;
+pub use aggregator::{DiskEvidence, Readiness, StandbyAggregator};
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use member::StandbyMember;
 pub use message::{

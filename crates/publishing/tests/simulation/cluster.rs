@@ -96,6 +96,8 @@ pub struct Cluster {
     pub consortium: Consortium,
     pub store: MemoryStore,
     pub disks: BTreeMap<NodeId, Bytes>,
+    /// The relays that are attested from their next start on.
+    pub attested_relays: BTreeSet<NodeId>,
     pub writes: Vec<Write>,
     /// (sender, receiver) pairs whose frames are lost.
     pub blocked_links: BTreeSet<(NodeId, NodeId)>,
@@ -133,6 +135,7 @@ impl Cluster {
             consortium,
             store: MemoryStore::default(),
             disks: BTreeMap::new(),
+            attested_relays: BTreeSet::new(),
             writes: Vec::new(),
             blocked_links: BTreeSet::new(),
             link_delays: BTreeMap::new(),
@@ -223,6 +226,10 @@ impl Cluster {
                 if let Some(contents) = self.disks.get(&node) {
                     state.load_minimums(contents).unwrap();
                 }
+                state.set_disk_evidence(DiskEvidence {
+                    is_run_recorded: true,
+                    is_attested: self.attested_relays.contains(&node),
+                });
                 Process::Aggregator(state.into(), CoverPlan::default())
             };
             self.processes.insert(node, process);
@@ -305,6 +312,20 @@ impl Cluster {
         match &self.processes[&node] {
             Process::Member(state, _) => state,
             Process::Aggregator(..) => panic!("{node} is not a member node"),
+        }
+    }
+
+    pub fn get_aggregator(&mut self, node: NodeId) -> &mut StandbyAggregator {
+        match self.processes.get_mut(&node) {
+            Some(Process::Aggregator(state, _)) => state,
+            _ => panic!("{node} is not a running aggregator node"),
+        }
+    }
+
+    pub fn get_readiness(&self, node: NodeId) -> Option<Readiness> {
+        match self.processes.get(&node)? {
+            Process::Aggregator(state, _) => Some(state.get_readiness(self.now)),
+            Process::Member(..) => None,
         }
     }
 

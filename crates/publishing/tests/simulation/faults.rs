@@ -130,7 +130,7 @@ fn relays_that_lose_most_members_delay_no_write_and_cause_no_gap() {
 
 /// Acknowledges a write on relays 0 to 2 alone, and leaves only holders that lack it. Then restarts
 /// all aggregators, the first `old_disk_count` of them with disks from before the write.
-fn restart_with_stale_holders(old_disk_count: u8) -> Cluster {
+pub fn restart_with_stale_holders(old_disk_count: u8) -> Cluster {
     let mut cluster = Cluster::start(6);
     let (stale_holders, current_holders) = split_holders(&cluster);
     let old_disks = cluster.disks.clone();

@@ -4,5 +4,6 @@ mod budgets;
 mod cluster;
 mod faults;
 mod random_faults;
+mod relay_recovery;
 mod steady_state;
 mod witness;

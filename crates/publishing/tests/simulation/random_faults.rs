@@ -10,6 +10,13 @@ fn run_schedule(seed: u64) {
     let mut cluster = Cluster::start(seed);
     let mut backups = vec![Default::default(), cluster.disks.clone()];
     let mut nodes = list_all_nodes();
+    // Only relays 0 and 1 get old disks, and they stay attested only until then.
+    let attested_count = if seed.is_multiple_of(2) {
+        0
+    } else {
+        RELAY_COUNT
+    };
+    (cluster.attested_relays).extend((0..attested_count).map(get_relay));
     for _ in 0..300 {
         nodes.shuffle(&mut cluster.rng);
         let group = &nodes[..cluster.rng.random_range(1..8)];
@@ -19,6 +26,7 @@ fn run_schedule(seed: u64) {
             4 => {
                 let relay = get_relay(cluster.rng.random_range(0..2));
                 let backup = backups.choose(&mut cluster.rng).unwrap().get(&relay);
+                cluster.attested_relays.remove(&relay);
                 cluster.disks.remove(&relay);
                 (cluster.disks).extend(backup.map(|contents| (relay, contents.clone())));
                 cluster.restart_nodes(&[relay]);

@@ -6,7 +6,7 @@ use futures::Stream;
 use nilhaven_api::{
     AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
 };
-use nilhaven_attestation::AttestationError;
+use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_http::{
     AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable,
 };
@@ -15,6 +15,7 @@ use nilhaven_protocol::aggregator::Resource;
 use nilhaven_protocol::consortium::{Consortium, Versions};
 use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_protocol::value::Proposal;
+use nilhaven_publishing::Readiness;
 use uuid::Uuid;
 
 use crate::aggregator::node::Node;
@@ -34,21 +35,43 @@ pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
 
 impl Node {
     pub fn describe_recovery_wait(&self) -> Option<String> {
-        let wait = self
+        let acceptor = self
             .driver
             .lock_node()
             .get_coordinator()
-            .get_acceptor_state()
-            .wait?;
+            .get_acceptor_state();
+        let (subject, wait) = match acceptor.wait {
+            Some(wait) => ("the acceptor", wait),
+            None if !acceptor.is_voting => return None,
+            None => (
+                "the standby relay",
+                self.standby.attestation.lock().get_wait()?,
+            ),
+        };
         let versions = self.manifests.get_versions();
         let aggregators = &versions.get_newest().manifest.aggregators;
         let get_name = |aggregator| aggregators[usize::from(aggregator)].name.clone();
         Some(describe_wait(
-            "the acceptor",
+            subject,
             wait,
             self.position.get_threshold(),
             get_name,
         ))
+    }
+
+    fn describe_standby_fault(&self) -> Option<String> {
+        let readiness = self.standby.attestation.lock().get_readiness();
+        match readiness {
+            Readiness::Ready => None,
+            Readiness::Isolated => Some(
+                "no majority of recovered standby relays is reachable, so no member is covered"
+                    .to_owned(),
+            ),
+            Readiness::Recovering | Readiness::Waiting { .. } => Some(
+                (self.describe_recovery_wait())
+                    .unwrap_or_else(|| "the standby relay is recovering from its peers".to_owned()),
+            ),
+        }
     }
 
     fn list_not_ready_reasons(&self) -> Vec<String> {
@@ -84,6 +107,10 @@ impl Node {
                 .is_coordinating(read_monotonic())
         {
             reasons.push("no quorum of voting aggregators is reachable".to_owned());
+        }
+        // Each fault above also explains one of the relay.
+        if reasons.is_empty() {
+            reasons.extend(self.describe_standby_fault());
         }
         if !self
             .is_key_share_correct
@@ -180,7 +207,16 @@ impl NodeBackend for Node {
     }
 
     fn attest_disk(&self, incarnation: u64) -> Result<(), AttestationError> {
-        self.driver.lock_node().attest_disk(incarnation)
+        let result = self.driver.lock_node().attest_disk(incarnation);
+        let mut relay = self.standby.attestation.lock();
+        match result {
+            Err(AttestationError::NotWaiting) => {
+                RecoveryWait::check_attestation(relay.get_wait(), incarnation)?
+            }
+            result => result?,
+        }
+        relay.accept_attestation();
+        Ok(())
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {

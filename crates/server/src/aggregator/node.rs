@@ -91,8 +91,11 @@ impl Node {
         );
         state.set_budgets(load_budgets(&config.data_dir));
         let network = Network::new(config.node_id(), config.injection.as_ref())?;
+        let runtime_directory =
+            prepare_runtime_directory(config.runtime_dir.as_deref(), config.local_cluster)?;
         let standby = AggregatorStandby::start(
             config,
+            runtime_directory.as_deref(),
             identity.tls.clone(),
             network.faults.clone(),
             manifest,
@@ -103,10 +106,7 @@ impl Node {
             manifests,
             standby,
             decision_directory: config.data_dir.join("decisions"),
-            runtime_directory: prepare_runtime_directory(
-                config.runtime_dir.as_deref(),
-                config.local_cluster,
-            )?,
+            runtime_directory,
             disk: Mutex::default(),
             is_key_share_correct: is_key_share_correct.into(),
             metrics: AggregatorMetrics::register(),
@@ -157,6 +157,10 @@ impl Node {
     fn handle_event(self: &Arc<Self>, event: AggregatorEvent) {
         match event {
             AggregatorEvent::AcceptorChanged(state) => {
+                self.standby
+                    .attestation
+                    .lock()
+                    .handle_acceptor_state(&state);
                 self.driver.network.set_handover(state.is_in_handover);
                 metrics::gauge!("nilhaven_acceptor_watermark_ahead")
                     .set(u8::from(state.future_watermark_ms.is_some()));

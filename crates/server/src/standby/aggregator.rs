@@ -1,8 +1,10 @@
 //! Connects an aggregator node's [`StandbyAggregator`] to its sockets and its disk.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
+use nilhaven_attestation::DiskState;
 use nilhaven_config::{AggregatorConfig, TlsIdentity};
 use nilhaven_manifest::Manifest;
 use nilhaven_publishing::StandbyAggregator;
@@ -15,6 +17,7 @@ use tokio::task::JoinSet;
 use super::bandwidth::BandwidthMonitor;
 use super::links::Links;
 use super::minimum_files::MinimumFiles;
+use super::relay_attestation::RelayAttestation;
 use crate::clock::{convert_to_instant, read_monotonic};
 
 /// The handle of an aggregator node's standby thread.
@@ -24,6 +27,8 @@ pub struct AggregatorStandby {
     /// The owners that this node's coordinator can cover.
     pub cover_plan: watch::Receiver<CoverPlan>,
     query_endpoint: Arc<OnceLock<Endpoint>>,
+    /// The state of the relay's recovery.
+    pub attestation: Arc<Mutex<RelayAttestation>>,
     manifest: watch::Sender<Manifest>,
 }
 
@@ -31,6 +36,7 @@ impl AggregatorStandby {
     /// Loads the minimums and starts the thread.
     pub fn start(
         config: &AggregatorConfig,
+        runtime_directory: Option<&Path>,
         identity: TlsIdentity,
         faults: Option<Faults>,
         manifest: &Manifest,
@@ -38,6 +44,9 @@ impl AggregatorStandby {
         let (files, contents) = MinimumFiles::open(&config.data_dir).with_context(|| {
             format!("cannot open the minimums in {}", config.data_dir.display())
         })?;
+        let attestation = RelayAttestation::open(runtime_directory, &config.data_dir, &files)?;
+        let attestation = Arc::new(Mutex::new(attestation));
+        let shared_attestation = attestation.clone();
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (plan_sender, cover_plan) = watch::channel(CoverPlan::default());
         let local = config.node_id();
@@ -51,13 +60,25 @@ impl AggregatorStandby {
             let mut state = StandbyAggregator::new(local, authenticator, topology, seed, now);
             if let Some(Err(error)) = contents.map(|contents| state.load_minimums(&contents)) {
                 tracing::error!(%error, "discarded the stored minimums");
+                shared_attestation
+                    .lock()
+                    .set_marker_state(DiskState::Altered);
             }
-            run_aggregator(state, links, bandwidth, files, manifests, plan_sender)
+            run_aggregator(
+                state,
+                links,
+                bandwidth,
+                files,
+                shared_attestation,
+                manifests,
+                plan_sender,
+            )
         })?;
         Ok(Self {
             endpoint,
             cover_plan,
             query_endpoint,
+            attestation,
             manifest,
         })
     }
@@ -79,11 +100,17 @@ async fn run_aggregator(
     mut links: Links,
     mut bandwidth: BandwidthMonitor,
     files: MinimumFiles,
+    attestation: Arc<Mutex<RelayAttestation>>,
     mut manifests: watch::Receiver<Manifest>,
     cover_plan: watch::Sender<CoverPlan>,
 ) {
     let (files, mut syncs) = (Arc::new(Mutex::new(files)), JoinSet::new());
     loop {
+        {
+            let mut attestation = attestation.lock();
+            attestation.set_readiness(state.get_readiness(read_monotonic()));
+            state.set_disk_evidence(attestation.get_evidence());
+        }
         let next_timeout = convert_to_instant(state.get_next_timeout());
         tokio::select! {
             Some(event) = links.events.recv() => match event {
@@ -105,8 +132,8 @@ async fn run_aggregator(
             links.send_frame(transmit);
         }
         if let Some(contents) = state.poll_sync(read_monotonic()) {
-            let files = files.clone();
-            syncs.spawn_blocking(move || sync_minimums(&mut files.lock(), &contents));
+            let (files, attestation) = (files.clone(), attestation.clone());
+            syncs.spawn_blocking(move || sync_minimums(&mut files.lock(), &attestation, &contents));
         }
         if let Some(plan) = state.poll_cover_plan() {
             metrics::gauge!("nilhaven_standby_covered_members").set(plan.owners.len() as f64);
@@ -116,8 +143,13 @@ async fn run_aggregator(
 }
 
 /// Returns whether `contents` are durable.
-fn sync_minimums(files: &mut MinimumFiles, contents: &[u8]) -> bool {
+fn sync_minimums(
+    files: &mut MinimumFiles,
+    attestation: &Mutex<RelayAttestation>,
+    contents: &[u8],
+) -> bool {
     metrics::counter!("nilhaven_standby_syncs_total").increment(1);
-    let result = files.write_contents(contents);
+    let result =
+        (files.write_contents(contents)).and_then(|digest| attestation.lock().record_sync(digest));
     (result.inspect_err(|error| tracing::error!(%error, "cannot store the minimums"))).is_ok()
 }

@@ -12,6 +12,13 @@ use std::path::Path;
 const MAGIC: &[u8] = b"nilhaven-minimums-1\n";
 const FILE_NAMES: [&str; 2] = ["minimums-0", "minimums-1"];
 
+/// Identifies one generation and its contents.
+pub type FileDigest = [u8; 32];
+
+fn compute_digest(generation: u64, contents: &[u8]) -> FileDigest {
+    blake3::hash(&encode_file(generation, contents)).into()
+}
+
 fn encode_file(generation: u64, contents: &[u8]) -> Vec<u8> {
     let length = contents.len() as u64;
     let body = [&generation.to_be_bytes(), &length.to_be_bytes(), contents].concat();
@@ -31,13 +38,15 @@ fn decode_file(bytes: &[u8]) -> Option<(u64, Vec<u8>)> {
 pub struct MinimumFiles {
     files: Vec<File>,
     next_generation: u64,
+    /// The generation and the digest of each file that was valid when it was opened.
+    opened_digests: Vec<(u64, FileDigest)>,
 }
 
 impl MinimumFiles {
     /// Opens or creates the files in `directory`, and returns the newest valid contents. Invalid
     /// files count as an empty disk, from which a relay recovers.
     pub fn open(directory: &Path) -> io::Result<(Self, Option<Vec<u8>>)> {
-        let (mut files, mut newest) = (Vec::new(), None);
+        let (mut files, mut opened_digests, mut newest) = (Vec::new(), Vec::new(), None);
         for name in FILE_NAMES {
             let mut options = OpenOptions::new();
             options.read(true).write(true).create(true).truncate(false);
@@ -46,25 +55,40 @@ impl MinimumFiles {
             file.read_to_end(&mut bytes)?;
             // The previous process may have ended between a write and its sync.
             file.sync_data()?;
-            newest = newest.max(decode_file(&bytes));
+            if let Some((generation, contents)) = decode_file(&bytes) {
+                opened_digests.push((generation, compute_digest(generation, &contents)));
+                newest = newest.max(Some((generation, contents)));
+            }
             files.push(file);
         }
         File::open(directory)?.sync_all()?;
         let (generation, contents) = newest.unzip();
         let files = Self {
             files,
+            opened_digests,
             next_generation: generation.map_or(0, |generation| generation + 1),
         };
         Ok((files, contents))
     }
 
+    /// Returns the digest of the contents that [`Self::open`] returned.
+    pub fn get_newest_digest(&self) -> Option<FileDigest> {
+        Some(self.opened_digests.iter().max()?.1)
+    }
+
+    /// Returns whether either file had `digest` when it was opened.
+    pub fn has_digest(&self, digest: FileDigest) -> bool {
+        self.opened_digests.iter().any(|opened| opened.1 == digest)
+    }
+
     /// Replaces the contents. They are durable when this returns.
-    pub fn write_contents(&mut self, contents: &[u8]) -> io::Result<()> {
+    pub fn write_contents(&mut self, contents: &[u8]) -> io::Result<FileDigest> {
         let file = &self.files[self.next_generation as usize % FILE_NAMES.len()];
         file.write_all_at(&encode_file(self.next_generation, contents), 0)?;
         file.sync_data()?;
+        let digest = compute_digest(self.next_generation, contents);
         self.next_generation += 1;
-        Ok(())
+        Ok(digest)
     }
 }
 

@@ -1,0 +1,187 @@
+//! Whether a restarted relay holds the disk with which it last confirmed a minimum.
+//!
+//! The relay's own marker shows that its files are current on this machine. Whether the node has
+//! since run on another one is known to the acceptor, whose recovery asks its peers.
+
+use std::io;
+use std::path::Path;
+
+use nilhaven_attestation::{AttestationError, DiskState, Marker, RecoveryWait};
+use nilhaven_protocol::aggregator::AcceptorState;
+use nilhaven_publishing::{DiskEvidence, Readiness};
+
+use super::minimum_files::{FileDigest, MinimumFiles};
+
+pub struct RelayAttestation {
+    /// Its summary identifies the last file that was synced.
+    marker: Marker<Option<FileDigest>>,
+    incarnation: u64,
+    was_disk_empty: bool,
+    is_attested_by_operator: bool,
+    is_acceptor_attested: bool,
+    is_run_recorded: bool,
+    readiness: Readiness,
+}
+
+impl RelayAttestation {
+    /// Compares `files`, which are in `directory`, with their marker.
+    pub fn open(
+        runtime_directory: Option<&Path>,
+        directory: &Path,
+        files: &MinimumFiles,
+    ) -> io::Result<Self> {
+        let mut marker = Marker::open(runtime_directory, directory)?;
+        let newest = files.get_newest_digest();
+        marker.update(|state, synced: &mut Option<FileDigest>| {
+            // A process that ended between a sync and its record left the recorded file too.
+            if newest.is_none() || synced.is_some_and(|digest| !files.has_digest(digest)) {
+                *state = DiskState::Altered;
+            }
+            *synced = newest;
+        })?;
+        Ok(Self {
+            marker,
+            incarnation: rand::random(),
+            was_disk_empty: newest.is_none(),
+            is_attested_by_operator: false,
+            is_acceptor_attested: false,
+            is_run_recorded: false,
+            readiness: Readiness::default(),
+        })
+    }
+
+    /// Must succeed before any confirmation of the sync that wrote `digest` is sent.
+    pub fn record_sync(&mut self, digest: FileDigest) -> io::Result<()> {
+        self.marker.update(|_, synced| *synced = Some(digest))
+    }
+
+    fn is_recovered(&self) -> bool {
+        matches!(self.readiness, Readiness::Isolated | Readiness::Ready)
+    }
+
+    pub fn set_marker_state(&mut self, new_state: DiskState) {
+        if let Err(error) = self.marker.update(|state, _| *state = new_state) {
+            tracing::error!(%error, "cannot update the relay's marker");
+        }
+    }
+
+    pub fn get_readiness(&self) -> Readiness {
+        self.readiness
+    }
+
+    pub fn set_readiness(&mut self, readiness: Readiness) {
+        self.readiness = readiness;
+        if self.is_recovered() && self.marker.get_state() != DiskState::Intact {
+            self.set_marker_state(DiskState::Intact);
+        }
+    }
+
+    pub fn handle_acceptor_state(&mut self, acceptor: &AcceptorState) {
+        self.is_run_recorded |= acceptor.usable_epoch > 0;
+        self.is_acceptor_attested = acceptor.was_disk_attested == Some(true);
+        // The acceptor's recovery is about to erase the only sign that the marker is superseded.
+        if acceptor.was_disk_attested == Some(false)
+            && !self.is_recovered()
+            && self.marker.get_state() == DiskState::Intact
+        {
+            self.set_marker_state(DiskState::Unverified);
+        }
+    }
+
+    pub fn get_evidence(&self) -> DiskEvidence {
+        DiskEvidence {
+            is_run_recorded: self.is_run_recorded,
+            is_attested: self.is_attested_by_operator
+                || (self.is_acceptor_attested && self.marker.get_state() == DiskState::Intact),
+        }
+    }
+
+    fn find_refusal(&self) -> Option<AttestationError> {
+        let is_attested = self.get_evidence().is_attested;
+        AttestationError::find_refusal(is_attested, self.was_disk_empty, self.marker.get_state())
+    }
+
+    pub fn get_wait(&self) -> Option<RecoveryWait> {
+        match self.readiness {
+            Readiness::Waiting {
+                missing_relays,
+                unattested_relays,
+            } => Some(RecoveryWait {
+                incarnation: self.incarnation,
+                missing_nodes: missing_relays,
+                unattested_nodes: unattested_relays,
+                refusal: self.find_refusal(),
+            }),
+            _ => None,
+        }
+    }
+
+    /// Takes the operator's word for the data directory, unless the marker contradicts it.
+    pub fn accept_attestation(&mut self) {
+        self.is_attested_by_operator |= self.find_refusal().is_none();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Starts a relay on `root/data` whose acceptor's recovery has the result `was_disk_attested`.
+    fn start_relay(root: &Path, was_disk_attested: bool) -> (MinimumFiles, RelayAttestation) {
+        let directory = root.join("data");
+        fs::create_dir_all(&directory).unwrap();
+        let files = MinimumFiles::open(&directory).unwrap().0;
+        let mut attestation = RelayAttestation::open(Some(root), &directory, &files).unwrap();
+        assert_eq!(attestation.get_evidence(), DiskEvidence::default());
+        attestation.handle_acceptor_state(&AcceptorState {
+            was_disk_attested: Some(was_disk_attested),
+            ..AcceptorState::default()
+        });
+        (files, attestation)
+    }
+
+    fn is_attested(root: &Path, was_disk_attested: bool) -> bool {
+        let attestation = start_relay(root, was_disk_attested).1;
+        attestation.get_evidence().is_attested
+    }
+
+    fn run_relay(root: &Path, readiness: Readiness) {
+        let (mut files, mut attestation) = start_relay(root, true);
+        let digest = files.write_contents(b"minimums").unwrap();
+        attestation.record_sync(digest).unwrap();
+        attestation.set_readiness(readiness);
+    }
+
+    #[test]
+    fn marker_attests_a_recovered_disk_until_the_acceptor_finds_it_superseded() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path();
+        run_relay(root, Readiness::Recovering);
+        assert!(!is_attested(root, true));
+        run_relay(root, Readiness::Ready);
+        assert!(is_attested(root, true));
+        for _ in 0..2 {
+            let mut files = start_relay(root, true).0;
+            files.write_contents(b"not in the marker").unwrap();
+        }
+        assert!(is_attested(root, true));
+        assert!(!is_attested(root, false));
+        assert!(!is_attested(root, true));
+    }
+
+    #[test]
+    fn disk_that_lost_its_last_sync_is_not_attested_even_by_the_operator() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path();
+        run_relay(root, Readiness::Ready);
+        run_relay(root, Readiness::Ready);
+        fs::write(root.join("data/minimums-1"), b"").unwrap();
+        for _ in 0..2 {
+            let mut attestation = start_relay(root, true).1;
+            attestation.accept_attestation();
+            assert!(!attestation.get_evidence().is_attested);
+        }
+    }
+}
