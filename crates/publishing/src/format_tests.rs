@@ -7,6 +7,7 @@ use nilhaven_standby::{HolderKind, Part, VersionSeed};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::assessment::{Assessment, Maintenance};
 use crate::inventory::{InventoryChanges, VersionList};
 use crate::message::*;
 use crate::minimum::{Minimum, Session, Stamp};
@@ -187,6 +188,10 @@ fn standby_frames_match_the_version_2_fixture() {
         RelayMessage::RequestInventory,
         RelayMessage::UnlinkedSiblings(3),
         RelayMessage::Queued(vec![id]),
+        RelayMessage::Assessment(Assessment {
+            maintenance: Some(Maintenance::QueriesRefused),
+            is_catching_up: false,
+        }),
     ];
     let sibling_messages = [
         SiblingMessage::Payload(payload),

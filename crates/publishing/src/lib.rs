@@ -5,6 +5,7 @@
 //! `docs/standby.md` describes the protocol.
 
 mod aggregator;
+mod assessment;
 mod coverage;
 #[cfg(test)]
 mod format_tests;
@@ -27,6 +28,7 @@ mod witness;
 mod witness_reader;
 
 pub use aggregator::{DiskEvidence, Readiness, StandbyAggregator};
+pub use assessment::Maintenance;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use member::StandbyMember;
 pub use message::{

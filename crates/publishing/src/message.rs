@@ -7,6 +7,7 @@ use nilhaven_manifest::{MemberId, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::assessment::Assessment;
 use crate::coverage::{Coverage, HolderCounts};
 use crate::inventory::{Inventory, InventoryChanges};
 use crate::minimum::{Session, SignedMinimum, Stamp};
@@ -34,6 +35,14 @@ pub struct MemberNodeId {
     pub member: MemberId,
     /// The node's number.
     pub node: u8,
+}
+
+impl MemberNodeId {
+    /// Returns the range of all nodes of `member`.
+    pub(crate) fn list_all(member: MemberId) -> std::ops::RangeInclusive<Self> {
+        let [first, last] = [0, u8::MAX].map(|node| Self { member, node });
+        first..=last
+    }
 }
 
 impl From<MemberNodeId> for NodeId {
@@ -125,6 +134,8 @@ pub(crate) enum RelayMessage {
     UnlinkedSiblings(u16),
     /// Version 2. Shards that the receiver published or fetched, and that wait for the relay's budget.
     Queued(Vec<PayloadId>),
+    /// Version 2. Precedes each [`Self::Status`], and is also sent when it changes.
+    Assessment(Assessment),
 }
 
 /// Between the nodes of one member, in version 2.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::assessment::{Assessment, Maintenance};
 use crate::coverage::{Coverage, HolderCounts, Uncovered};
 use crate::message::Status;
 use crate::timing::{Micros, STATUS_TIMEOUT};
@@ -14,6 +15,9 @@ struct RelayState {
 
 pub(crate) struct Relays {
     states: BTreeMap<u8, RelayState>,
+    assessments: BTreeMap<u8, Assessment>,
+    /// Whether, at some time since the start, no relay has said that this node is catching up.
+    pub has_caught_up: bool,
     /// Wins ties, so that one connection's congestion window stays open.
     preferred: u8,
     /// The first choice for the next shard. Shards take turns, because each relay has its own budget.
@@ -24,6 +28,8 @@ impl Relays {
     pub fn new(preferred: u8) -> Self {
         Self {
             states: BTreeMap::new(),
+            assessments: BTreeMap::new(),
+            has_caught_up: false,
             preferred,
             next_for_shard: preferred,
         }
@@ -36,10 +42,25 @@ impl Relays {
             expires_at: now + STATUS_TIMEOUT,
         };
         self.states.insert(relay, state);
+        self.has_caught_up |= !(self.assessments.values()).any(|latest| latest.is_catching_up);
+    }
+
+    pub fn handle_assessment(&mut self, relay: u8, assessment: Assessment) {
+        self.assessments.insert(relay, assessment);
+    }
+
+    /// Returns the best effect of a stop that `majority` relays predict, if as many predict any.
+    pub fn get_maintenance(&self, majority: u32, now: Micros) -> Option<Maintenance> {
+        let assessments =
+            (self.list_current(now)).filter_map(|(relay, _)| self.assessments.get(&relay));
+        let mut effects = Vec::from_iter(assessments.filter_map(|latest| latest.maintenance));
+        effects.sort();
+        effects.get(majority as usize - 1).copied()
     }
 
     pub fn handle_disconnect(&mut self, relay: u8) {
         self.states.remove(&relay);
+        self.assessments.remove(&relay);
     }
 
     fn list_current(&self, now: Micros) -> impl Iterator<Item = (u8, &RelayState)> {

@@ -17,7 +17,10 @@ use crate::topology::Topology;
 #[derive(Clone, Copy)]
 pub(super) struct HolderNode<'a> {
     pub id: MemberNodeId,
+    /// The kind that the manifest assigns, of which the node gets new payloads.
     pub kind: HolderKind,
+    /// The kind of `versions`. It differs until the owner has published for a new assignment.
+    pub held_kind: HolderKind,
     /// Its complete versions of that owner.
     pub versions: &'a [(Stamp, PayloadId)],
     pub linked_siblings: u16,
@@ -85,6 +88,13 @@ impl Inventories {
         self.0.insert(node, listing);
     }
 
+    pub fn has_member(&self, member: MemberId) -> bool {
+        self.0
+            .range(MemberNodeId::list_all(member))
+            .next()
+            .is_some()
+    }
+
     pub fn remove_node(&mut self, node: MemberNodeId) {
         self.0.remove(&node);
     }
@@ -97,12 +107,13 @@ impl Inventories {
     pub fn list_holder_nodes(&self, owner: MemberId, topology: &Topology) -> Vec<HolderNode<'_>> {
         let mut nodes = Vec::new();
         for (member, kind) in topology.list_holders(owner) {
-            let [first, last] = [0, u8::MAX].map(|node| MemberNodeId { member, node });
-            nodes.extend(self.0.range(first..=last).filter_map(|(&id, listing)| {
-                let list = (listing.inventory.get(&owner)).filter(|list| list.kind == kind)?;
+            let listings = self.0.range(MemberNodeId::list_all(member));
+            nodes.extend(listings.filter_map(|(&id, listing)| {
+                let list = listing.inventory.get(&owner)?;
                 Some(HolderNode {
                     id,
                     kind,
+                    held_kind: list.kind,
                     versions: &list.versions,
                     linked_siblings: listing.linked_siblings,
                     listed_at: listing.received_at,

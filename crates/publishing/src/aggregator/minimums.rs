@@ -30,6 +30,10 @@ impl MinimumTable {
         self.entries.get(&owner)
     }
 
+    pub fn is_withdrawn(&self, owner: MemberId) -> bool {
+        (self.get_minimum(owner)).is_some_and(|signed| signed.minimum.version_sequence.is_none())
+    }
+
     /// Keeps `signed` if it is its owner's highest. Returns false if it is, but fails `is_authentic`.
     pub fn merge_minimum(
         &mut self,

@@ -1,6 +1,7 @@
 //! An aggregator node's side of the protocol: it forwards payloads, stores minimums, and chooses
 //! the version with which its coordinator covers each owner.
 
+mod assessments;
 mod choice;
 mod inventories;
 mod minimums;
@@ -8,12 +9,12 @@ mod reads;
 mod recovery;
 mod relay;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use nilhaven_manifest::{MAX_MEMBER_NODES, MAX_MEMBERS, MemberId, NodeId};
-use nilhaven_standby::CoverPlan;
+use nilhaven_standby::{CoverPlan, HolderKind};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -28,6 +29,7 @@ use crate::outbox::{Lane, Outbox};
 use crate::payload::PayloadId;
 use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, STATUS_INTERVAL};
 use crate::topology::{Topology, get_relay_id, get_relay_index};
+use assessments::Assessments;
 use choice::{Choice, choose_version};
 use inventories::{Inventories, Listing, count_holders};
 use minimums::MinimumTable;
@@ -46,6 +48,9 @@ pub struct StandbyAggregator {
     outbox: Outbox,
     inventories: Inventories,
     sent_statuses: BTreeMap<MemberNodeId, (Status, Micros)>,
+    assessments: Assessments,
+    /// The connected relays that run release 0.3.0.
+    version_1_relays: BTreeSet<u8>,
     minimums: MinimumTable,
     reads: Reads,
     next_read_at: Micros,
@@ -71,6 +76,8 @@ impl StandbyAggregator {
             outbox: Outbox::default(),
             inventories: Inventories::default(),
             sent_statuses: BTreeMap::new(),
+            assessments: Assessments::default(),
+            version_1_relays: BTreeSet::new(),
             minimums: MinimumTable::default(),
             reads: Reads::default(),
             next_read_at: now,
@@ -130,7 +137,9 @@ impl StandbyAggregator {
     /// Handles the end of the connection to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         self.outbox.handle_disconnect(peer);
+        (self.version_1_relays).retain(|&relay| get_relay_id(relay) != peer);
         if let NodeId::Member { member, node } = peer {
+            self.assessments.sent.remove(&MemberNodeId { member, node });
             self.sent_statuses.remove(&MemberNodeId { member, node });
             self.inventories.remove_node(MemberNodeId { member, node });
             self.choose_versions(now);
@@ -200,6 +209,7 @@ impl StandbyAggregator {
                 {
                     self.minimums.next_sync.requests.insert(sender, request_id);
                 }
+                self.announce_withdrawal(sender.member);
             }
             MemberMessage::Publish(_) | MemberMessage::StoreMinimum { .. } => {
                 return Err(FrameError::Invalid("sender is not the owner"));
@@ -250,6 +260,7 @@ impl StandbyAggregator {
         let is_known = (self.sent_statuses.get(&sender))
             .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
         if !is_known || !status.offers.is_empty() {
+            self.send_assessment(sender, &status);
             self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
@@ -270,12 +281,11 @@ impl StandbyAggregator {
     }
 
     fn get_coverage(&self, owner: MemberId, reachable: HolderCounts) -> Coverage {
-        let minimum = self.minimums.get_minimum(owner);
         if !self.reads.has_result() {
             Err(Uncovered::AggregatorsUnavailable)
         } else if !reachable.has_both_kinds() {
             Err(Uncovered::HoldersUnreachable)
-        } else if minimum.is_some_and(|signed| signed.minimum.version_sequence.is_none()) {
+        } else if self.minimums.is_withdrawn(owner) {
             Err(Uncovered::Withdrawn)
         } else {
             let counts = self.choices.get(&owner).map(|choice| choice.holder_counts);
@@ -325,12 +335,21 @@ impl StandbyAggregator {
     }
 
     fn choose_versions(&mut self, now: Micros) {
+        // An acceptor of 0.3.0 gives no vote to a cover by a former key holder. Only a relay has
+        // connections to all other nodes of its committee, and so knows their releases.
+        let uses_former_key_holders = self.is_relay() && self.version_1_relays.is_empty();
         let choices = self.topology.owners.keys().filter_map(|&owner| {
             let signed = self.minimums.get_minimum(owner);
             if signed.is_some_and(|signed| !signed.minimum.allows_topology(&self.topology)) {
                 return None;
             }
-            let nodes = self.inventories.list_holder_nodes(owner, &self.topology);
+            let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
+            nodes.retain_mut(|node| {
+                let assigned_kind = std::mem::replace(&mut node.kind, node.held_kind);
+                uses_former_key_holders
+                    || node.kind == assigned_kind
+                    || node.kind == HolderKind::Table
+            });
             Some((owner, choose_version(owner, &nodes, &self.reads, now)?))
         });
         self.choices = choices.collect();

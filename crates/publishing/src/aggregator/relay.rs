@@ -13,6 +13,7 @@ use crate::outbox::{Lane, Ticket};
 use crate::payload::{PayloadId, SealedPayload};
 use crate::siblings::create_bitmap;
 use crate::timing::{LATE_INVENTORY_AGE, Micros, READ_INTERVAL};
+use crate::topology::get_relay_index;
 
 /// Payloads keep this many fifths of the bandwidth under any load of queries. That carries the steady
 /// state of 2 billion tokens by default, even to nodes that each need their own copy.
@@ -38,6 +39,9 @@ impl StandbyAggregator {
     /// Handles a new connection to `peer`.
     pub fn handle_connect(&mut self, peer: NodeId, wire_version: WireVersion) {
         self.outbox.handle_connect(peer, wire_version);
+        if wire_version == WireVersion::V1 {
+            self.version_1_relays.extend(get_relay_index(peer));
+        }
     }
 
     /// Limits payloads to what the node's `query_bytes_per_s` leave of `total_bytes_per_s`. Before the
@@ -74,7 +78,7 @@ impl StandbyAggregator {
         }
     }
 
-    fn accepts_version_2(&self, node: MemberNodeId) -> bool {
+    pub(super) fn accepts_version_2(&self, node: MemberNodeId) -> bool {
         self.outbox.get_wire_version(node) == WireVersion::V2
     }
 
@@ -166,7 +170,9 @@ impl StandbyAggregator {
         }
         let kind = self.topology.get_kind(owner, requester.member);
         let mut sources = self.inventories.list_holder_nodes(owner, &self.topology);
-        sources.retain(|node| Some(node.kind) == kind && node.id != requester);
+        sources.retain(|node| {
+            Some(node.kind) == kind && node.held_kind == node.kind && node.id != requester
+        });
         let is_version = sources.iter().any(|node| node.has_version(id));
         let chosen = (self.choices.get(&owner)).map(|choice| PayloadId(choice.cover.version_id.0));
         let version = if is_version { Some(id) } else { chosen };

@@ -68,11 +68,14 @@ impl Holder {
         holder
     }
 
-    /// Discards the data that this member may no longer hold.
+    /// Discards the data of owners that this member no longer holds for. If only its kind changes,
+    /// it keeps what it has until the owner, which may be absent, publishes for the new one.
     pub fn apply_topology(&mut self, context: &Context) {
         self.opener.forget_key_blocks();
         let get_kind = |owner| context.topology.get_kind(owner, context.member);
-        (self.owners).retain(|&owner, state| get_kind(owner) == Some(state.kind));
+        self.owners.retain(|&owner, state| {
+            get_kind(owner).is_some_and(|kind| kind == state.kind || state.held_bytes > 0)
+        });
         for &owner in context.topology.owners.keys() {
             if let Some(kind) = get_kind(owner) {
                 (self.owners.entry(owner)).or_insert_with(|| OwnerState::new(kind));
@@ -137,12 +140,20 @@ impl Holder {
         now: Micros,
     ) -> Option<Receipt> {
         let (owner, id) = (payload.header.owner, payload.header.id);
-        let state = self.owners.get_mut(&owner);
-        let state =
-            state.filter(|state| state.kind == payload.header.kind && state.decline.is_none())?;
-        if state.replica.find_payload(id).is_none() {
+        let kind = payload.header.kind;
+        let is_assigned_kind = context.topology.get_kind(owner, context.member) == Some(kind);
+        let state = self.owners.get_mut(&owner).filter(|state| {
+            // A restarted node gets data of its former kind from a sibling.
+            let accepts_kind = state.kind == kind || is_assigned_kind || state.held_bytes == 0;
+            accepts_kind && state.decline.is_none()
+        })?;
+        if state.kind != kind || state.replica.find_payload(id).is_none() {
             let (metadata, opened) =
                 (self.opener).open_payload(payload, &*context.authenticator, &context.topology)?;
+            if state.kind != kind {
+                (state.kind, state.replica, state.held_bytes) = (kind, Replica::default(), 0);
+                self.has_changed = true;
+            }
             if !state.replica.insert_payload(metadata, opened) {
                 return None;
             }

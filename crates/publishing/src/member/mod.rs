@@ -11,6 +11,7 @@ use nilhaven_standby::Holdings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::assessment::Maintenance;
 use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
 use crate::inventory::InventorySender;
@@ -243,6 +244,9 @@ impl StandbyMember {
                 }
                 self.update_publisher(now, |_, _| {});
             }
+            RelayMessage::Assessment(assessment) => {
+                self.context.relays.handle_assessment(relay, assessment);
+            }
             RelayMessage::Superseded(signed) => {
                 self.update_publisher(now, |publisher, context| {
                     publisher.handle_superseded(&signed, context)
@@ -324,10 +328,10 @@ impl StandbyMember {
         }
     }
 
-    /// Publishes a version ahead of schedule, before a shutdown.
+    /// Publishes a version ahead of schedule, and starts no further withdrawal, before a shutdown.
     pub fn start_flush(&mut self, now: Micros) {
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
-        self.update_publisher(now, |publisher, _| publisher.start_flush());
+        self.update_publisher(now, |publisher, _| publisher.start_flush(now));
     }
 
     /// Returns whether the version of [`Self::start_flush`] is the stored minimum, or cannot be.
@@ -377,7 +381,27 @@ impl StandbyMember {
         if !self.context.has_holders() {
             return Err(Uncovered::NoHolders);
         }
-        (self.context.relays).get_coverage(self.context.topology.majority, now)
+        let counts = (self.context.relays).get_coverage(self.context.topology.majority, now)?;
+        match &self.publisher {
+            Some(publisher) if publisher.gate.is_withdrawing() => Err(Uncovered::Withdrawn),
+            _ => Ok(counts),
+        }
+    }
+
+    /// Returns what would happen if this node's member stopped, if a majority of relays says so.
+    pub fn get_maintenance(&self, now: Micros) -> Option<Maintenance> {
+        let predicted = (self.context.relays).get_maintenance(self.context.topology.majority, now);
+        predicted.max(
+            self.get_coverage(now)
+                .err()
+                .map(|_| Maintenance::NotCovered),
+        )
+    }
+
+    /// Returns whether this node has fetched what its siblings hold of absent owners since it
+    /// started. Until then, restarting them would lose data that no owner can send again.
+    pub fn has_caught_up(&self) -> bool {
+        self.context.relays.has_caught_up
     }
 
     /// Returns the number of owners of which this node has a complete version, and has no newer one to fetch.

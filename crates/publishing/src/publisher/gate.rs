@@ -64,8 +64,12 @@ pub(crate) struct WriteGate {
     released: LogPosition,
     /// The sequence number of the newest version that a stored minimum names.
     stored_sequence: Option<u64>,
+    /// Whether a withdrawal has been signed, and no later version stored.
+    pub may_be_withdrawn: bool,
     /// Set while a withdrawn owner holds writes back, so that a version can include all released ones.
     is_resuming: bool,
+    /// Set before a shutdown, after which nobody would end a withdrawal. Overdue writes then wait.
+    pub is_stopping: bool,
 }
 
 impl WriteGate {
@@ -88,6 +92,11 @@ impl WriteGate {
         if witness.index > self.witness.index && session.can_record(witness) {
             self.witness = witness;
         }
+    }
+
+    /// Returns whether the latest minimum, stored or not, is a withdrawal.
+    pub fn is_withdrawing(&self) -> bool {
+        (self.latest.as_ref()).is_some_and(|latest| latest.version.is_none())
     }
 
     pub(super) fn get_stored_sequence(&self) -> Option<u64> {
@@ -118,6 +127,7 @@ impl WriteGate {
         context: &Context,
     ) {
         self.minimum_count += 1;
+        self.may_be_withdrawn |= version.is_none();
         self.withdrawal_sent_at.take_if(|_| version.is_some());
         let minimum = Minimum {
             owner: context.member,
@@ -147,6 +157,7 @@ impl WriteGate {
         }
         if latest.signed.minimum.stamp == request.stamp {
             latest.retry_at = None;
+            self.may_be_withdrawn = latest.version.is_none();
             let sent_at = request.deadline - QUORUM_TIMEOUT;
             self.withdrawal_sent_at = latest.version.is_none().then_some(sent_at);
         }
@@ -166,7 +177,7 @@ impl WriteGate {
             position > published
                 || (version.is_some() && unsigned_indexes.contains(&position.index))
         });
-        let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at;
+        let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at && !self.is_stopping;
         if self.unpublished_writes.iter().any(is_overdue) || !context.has_holders() {
             self.is_resuming = false;
             if self.latest.is_none() || version.is_some() {

@@ -13,6 +13,7 @@ use nilhaven_manifest::MemberId;
 use nilhaven_standby::{HolderKind, Parts, VersionSeed, build_delta};
 use rand::RngExt;
 
+use crate::coverage::Uncovered;
 use crate::member::Context;
 use crate::message::{MemberMessage, Receipt, encode_value};
 use crate::minimum::{Session, SignedMinimum, Stamp};
@@ -50,6 +51,8 @@ pub(crate) struct Publisher {
     next_sequence: u64,
     confirmed_sequence: Option<u64>,
     flush_sequence: u64,
+    /// When a flush stops waiting, unless the owner is withdrawn.
+    flush_deadline: Micros,
     is_reading: bool,
     next_read_at: Micros,
     next_rotation_at: Option<Micros>,
@@ -87,6 +90,7 @@ impl Publisher {
             next_sequence: 0,
             confirmed_sequence: None,
             flush_sequence: 0,
+            flush_deadline: 0,
             is_reading: false,
             next_read_at: 0,
             next_rotation_at: None,
@@ -129,7 +133,7 @@ impl Publisher {
 
     pub fn handle_write(&mut self, position: LogPosition, is_import: bool, now: Micros) {
         self.set_witness(position.into());
-        if is_import {
+        if is_import && (!self.gate.is_stopping || self.gate.is_withdrawing()) {
             self.import_ends_at = Some(now + IMPORT_IDLE_TIMEOUT);
             self.sent_versions.clear();
         }
@@ -253,13 +257,22 @@ impl Publisher {
         context.has_holders() && context.relays.can_reach_holders(now) && !self.is_importing(now)
     }
 
-    pub fn start_flush(&mut self) {
+    pub fn start_flush(&mut self, now: Micros) {
+        self.gate.is_stopping = true;
+        self.import_ends_at = self.import_ends_at.map(|_| now);
+        self.flush_deadline = now + VERSION_INTERVAL;
         self.flush_sequence = self.next_sequence;
         self.next_read_at = 0;
     }
 
     pub fn is_flushed(&self, context: &Context, now: Micros) -> bool {
-        self.gate.get_stored_sequence() >= Some(self.flush_sequence)
+        let is_stored = self.gate.get_stored_sequence() >= Some(self.flush_sequence);
+        // The minimum of an earlier session may be a withdrawal too.
+        let is_withdrawn = self.gate.may_be_withdrawn
+            || (self.gate.get_stored_sequence().is_none()
+                && context.relays.get_coverage(context.topology.majority, now)
+                    == Err(Uncovered::Withdrawn));
+        (!is_withdrawn && (is_stored || now >= self.flush_deadline))
             || !self.can_publish(context, now)
     }
 
@@ -278,7 +291,7 @@ impl Publisher {
         self.next_timeout = (versions.filter_map(|version| version.delivery.get_deadline()))
             .chain(self.gate.list_deadlines())
             .chain(self.shards.list_deadlines())
-            .chain([self.next_read_at])
+            .chain([self.next_read_at, self.flush_deadline])
             .chain(self.next_rotation_at)
             .chain(self.import_ends_at)
             .filter(|&deadline| deadline > now)

@@ -74,6 +74,7 @@ enum Input {
     Store(LeaderTerm, StoreReply),
     Synced(Bytes),
     Topology,
+    Flush,
     LeaderTerm(Option<LeaderTerm>),
     Write(LogPosition, bool),
     WitnessRead,
@@ -255,6 +256,12 @@ impl Cluster {
         self.schedule_input(self.now, node, Input::LeaderTerm(term));
     }
 
+    /// Starts the shutdown of the owner's first node.
+    pub fn start_flush(&mut self) {
+        self.schedule_input(self.now, list_nodes(OWNER)[0], Input::Flush);
+        self.run_for(MILLISECOND);
+    }
+
     /// Installs `self.consortium.manifest` on every node.
     pub fn install_manifest(&mut self) {
         self.topology = Arc::new(Topology::new(&self.consortium.manifest));
@@ -426,6 +433,7 @@ impl Cluster {
         match input {
             Input::Timeout => state.handle_timeout(now),
             Input::Connect(peer) => state.handle_connect(peer, self.get_wire_version(node, peer)),
+            Input::Flush => state.start_flush(now),
             Input::MemoryLimit(limit_bytes) => state.set_memory_limit(limit_bytes, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),

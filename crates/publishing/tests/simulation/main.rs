@@ -3,6 +3,7 @@
 mod budgets;
 mod cluster;
 mod faults;
+mod maintenance;
 mod random_faults;
 mod relay_recovery;
 mod steady_state;

@@ -130,7 +130,7 @@ fn import_is_acknowledged_without_delay_and_covered_afterwards() {
     cluster.run_until(5 * SECOND, Cluster::is_covered);
 }
 
-fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
+pub fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
     let [table, key] = [table, key].map(|names| names.iter().map(|&name| name.into()).collect());
     cluster.consortium.manifest.members[0].declaration.holders = Some(NamedHolders { table, key });
     cluster.install_manifest();

@@ -1,0 +1,127 @@
+//! An owner that stops on purpose, and what happens while it is away.
+
+use nilhaven_manifest::MemberId;
+use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::{Maintenance, Uncovered};
+use nilhaven_standby::HolderKind;
+
+use crate::cluster::*;
+use crate::steady_state::name_holders;
+
+fn stop_after_flush(cluster: &mut Cluster) {
+    let leader = list_nodes(OWNER)[0];
+    cluster.run_until(8 * SECOND, |cluster| {
+        cluster.get_member(leader).is_flushed(cluster.now)
+    });
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(2 * MINIMUM_LEASE);
+}
+
+#[test]
+fn flush_right_after_an_import_leaves_the_owner_covered() {
+    // The larger import overflows the delta, so that all shards are rebuilt.
+    for write_count in [1, 400] {
+        let mut cluster = Cluster::start(1);
+        (0..write_count).for_each(|index| cluster.write_level(index, 2, true));
+        cluster.run_until(SECOND, Cluster::is_acknowledged);
+        cluster.start_flush();
+        stop_after_flush(&mut cluster);
+        assert!(cluster.is_covered(), "{write_count} writes");
+    }
+}
+
+#[test]
+fn import_that_arrives_during_the_flush_does_not_withdraw_the_owner() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_flush();
+    cluster.write_level(0, 2, true);
+    cluster.run_for(300 * MILLISECOND);
+    stop_after_flush(&mut cluster);
+    assert!(cluster.is_covered());
+}
+
+#[test]
+fn every_node_shows_a_withdrawal_before_its_write_is_acknowledged() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed);
+        cluster.run_for(SECOND + seed * 125 * MILLISECOND);
+        cluster.write_level(0, 2, true);
+        cluster.run_until(SECOND, Cluster::is_acknowledged);
+        for node in list_nodes(OWNER) {
+            let member = cluster.get_member(node);
+            assert_eq!(member.get_coverage(cluster.now), Err(Uncovered::Withdrawn));
+            assert_eq!(
+                member.get_maintenance(cluster.now),
+                Some(Maintenance::NotCovered)
+            );
+        }
+    }
+}
+
+#[test]
+fn maintenance_is_safe_only_if_a_majority_of_relays_says_so() {
+    use Maintenance::{QueriesRefused, Safe};
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(SECOND);
+    for (relay, effect, expected) in [
+        (0, Safe, None),
+        (1, Safe, None),
+        (2, QueriesRefused, Some(QueriesRefused)),
+        (3, Safe, Some(Safe)),
+    ] {
+        (cluster.get_aggregator(get_relay(relay))).set_maintenance([(OWNER, effect)].into());
+        cluster.run_for(SECOND);
+        let member = cluster.get_member(list_nodes(OWNER)[1]);
+        assert_eq!(member.get_maintenance(cluster.now), expected);
+    }
+}
+
+#[test]
+fn rolling_restart_of_all_holders_at_once_keeps_an_absent_owner_covered() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(2 * MINIMUM_LEASE);
+    let holders = [HolderKind::Table, HolderKind::Key].map(|kind| cluster.list_holder_nodes(kind));
+    for number in 0..usize::from(NODE_COUNT) {
+        let nodes = holders.concat().into_iter().skip(number);
+        let nodes = Vec::from_iter(nodes.step_by(NODE_COUNT.into()));
+        cluster.restart_nodes(&nodes);
+        cluster.run_until(10 * SECOND, |cluster| {
+            nodes
+                .iter()
+                .all(|&node| cluster.get_member(node).has_caught_up())
+        });
+    }
+    cluster.run_for(MINIMUM_LEASE);
+    assert!(cluster.is_covered());
+}
+
+#[test]
+fn absent_owner_stays_covered_when_its_holders_swap_kinds() {
+    let mut cluster = Cluster::start(5);
+    name_holders(&mut cluster, &["m01"], &["m02"]);
+    cluster.write_level(0, 3, false);
+    cluster.run_for(10 * SECOND);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    name_holders(&mut cluster, &["m02"], &["m01"]);
+    for node in [1, 2].map(MemberId).into_iter().flat_map(list_nodes) {
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(4));
+        cluster.restart_nodes(&[node]);
+    }
+
+    // The acceptor of a relay with wire version 1 would give such a cover no vote.
+    cluster.run_for(5 * SECOND);
+    (cluster.get_aggregator(get_relay(0)))
+        .handle_connect(get_relay(1), nilhaven_publishing::WireVersion::V1);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(0));
+
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    cluster.write_level(0, 4, false);
+    cluster.run_for(10 * SECOND);
+    for aggregator in list_aggregators() {
+        assert_eq!(cluster.count_planned_nodes(aggregator), Some(4));
+    }
+}
