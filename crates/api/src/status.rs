@@ -152,6 +152,9 @@ pub struct StoreState {
     /// Why the node's latest attempt to update levels from its scoring service failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_error: Option<String>,
+    /// Why the time is unknown, or how far the node's wall clock is from the aggregators'.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_error: Option<String>,
 }
 
 /// One member, as an aggregator sees it.

@@ -61,6 +61,10 @@ impl BuiltInScorer {
         Ok(Self { input, thresholds })
     }
 
+    pub(crate) fn depends_on_day(&self) -> bool {
+        self.input == Input::NegatedAge
+    }
+
     /// Returns a level from 1 to 4. A confirmation after `today_unix_day` has age 0.
     #[inline]
     pub fn score(&self, features: &Features, today_unix_day: u32) -> Level {

@@ -24,6 +24,11 @@ impl ScorerSettings {
         }
     }
 
+    /// Returns whether `unix_day` affects [`Self::compute_level`].
+    pub fn depends_on_day(&self) -> bool {
+        matches!(self, Self::BuiltIn(scorer) if scorer.depends_on_day())
+    }
+
     /// Returns 0 for `None`, and otherwise at least 1. The time does not depend on `features`.
     #[inline]
     pub fn compute_level(&self, features: Option<Features>, unix_day: u32) -> Level {

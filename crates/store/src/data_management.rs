@@ -28,6 +28,7 @@ impl Store {
     }
 
     /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`.
+    /// It fails while this node does not know the time.
     ///
     /// Returns their number and, if more may follow, the expiry time and the ID of the last one.
     /// Passing that as `after` saves the next call a scan over the deleted rows.
@@ -43,6 +44,9 @@ impl Store {
             expires_at_ms,
             report_id,
         });
+        // The state alone is no proof: the leader that expired a report may have had a wrong clock.
+        let now_ms = self.inner.node.get_unix_time_ms();
+        let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
         let entries = self
             .read_records(move |state| {
                 state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)

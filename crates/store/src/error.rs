@@ -19,6 +19,14 @@ pub enum StoreError {
     /// The operation was not confirmed in time. A write may still take effect.
     #[error("the report store is unavailable: {0}")]
     Unavailable(#[from] Unavailability),
+    /// The store's clock has no reading.
+    #[error(
+        "the time is unknown, so reports neither expire nor decay and cannot be purged: no majority of aggregators is reachable, or several clocks are wrong"
+    )]
+    UnknownTime,
+    /// This node's state gives no levels yet.
+    #[error("the member's levels are not known yet")]
+    UnknownLevels,
     /// `StoreConfig` is inconsistent.
     #[error("invalid store configuration: {0}")]
     InvalidConfig(String),

@@ -33,6 +33,7 @@ mod store;
 mod supervisor;
 #[cfg(test)]
 mod test_data;
+mod timekeeping;
 mod writer;
 
 pub use api_tokens::table::TokenTable;

@@ -1,6 +1,5 @@
 //! The periodic work of a running replica.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -10,6 +9,7 @@ use crate::compaction::request_due_compaction;
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
 use crate::replica::Replica;
+use crate::timekeeping::{discard_misdated_shards, log_clock};
 
 const LEADER_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
@@ -39,6 +39,7 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
                 log_clock(node, replica).await;
+                discard_misdated_shards(node, replica).await;
             }
         };
         let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;
@@ -49,25 +50,6 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
             LEADER_INTERVAL
         })
         .await;
-    }
-}
-
-/// Commits empty commands while expiry is due or the logged day is outdated.
-async fn log_clock(node: &Node, replica: &Replica) {
-    loop {
-        let command = replica.create_command(node, Arc::default());
-        let is_needed = replica.storage.machine.inspect_progress(|progress| {
-            command.unix_time_ms.is_some_and(|time_ms| {
-                progress.is_expiry_due(time_ms) || progress.is_day_outdated(time_ms)
-            })
-        });
-        // Without the lease check, an isolated leader would add an entry on every pass.
-        if !is_needed
-            || node.lease.read_state(|_| ()).is_err()
-            || replica.raft.client_write(command).await.is_err()
-        {
-            return;
-        }
     }
 }
 
@@ -143,6 +125,7 @@ fn publish_metrics(node: &Node) {
     metrics::gauge!("nilhaven_store_connected_peers").set(status.connected_peers.len() as f64);
     metrics::gauge!("nilhaven_store_live_reports").set(status.live_report_count as f64);
     metrics::gauge!("nilhaven_scoring_unscored_identifiers").set(status.unscored_count as f64);
+    metrics::gauge!("nilhaven_store_time_known").set(u8::from(node.get_unix_time_ms().is_some()));
     metrics::gauge!("nilhaven_store_tokens").set(status.token_count as f64);
     metrics::gauge!("nilhaven_store_index_bytes").set(status.index_memory_bytes as f64);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use itertools::Itertools;
 use nilhaven_scoring::ScorerSettings;
@@ -53,10 +53,6 @@ pub(crate) struct Node {
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,
     pub controls: mpsc::Sender<Control>,
-}
-
-pub(crate) fn read_system_clock() -> Option<u64> {
-    Some(SystemTime::UNIX_EPOCH.elapsed().ok()?.as_millis() as u64)
 }
 
 impl Node {

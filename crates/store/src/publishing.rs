@@ -128,9 +128,13 @@ impl Store {
             .map(drop)
     }
 
-    /// Reads this node's applied state, without contacting another node.
+    /// Reads this node's applied state, without contacting another node. Fails while its
+    /// levels are unknown, so that none is published.
     pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
         let current = self.inner.node.get_replica()?.storage.machine.get_current();
+        if current.progress.get_usable_scorer().is_none() {
+            return Err(StoreError::UnknownLevels);
+        }
         let read = move || current.state.read_changes(limit);
         let changes = self.inner.runtime.spawn_blocking(read).await;
         Ok(changes

@@ -25,7 +25,7 @@ use crate::lease::{Lease, read_current_state};
 use crate::maintenance::hand_over_leadership;
 use crate::network::links::Links;
 use crate::network::service::serve_requests;
-use crate::node::{Node, UnixClock, read_system_clock};
+use crate::node::{Node, UnixClock};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::coordinator::run_coordinator;
 use crate::replica::Replica;
@@ -142,7 +142,7 @@ impl Store {
             scoring_service,
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
-            unix_clock: RwLock::new(Arc::new(read_system_clock)),
+            unix_clock: RwLock::new(Arc::new(|| None)),
             replica: RwLock::default(),
             controls,
         });
@@ -387,7 +387,7 @@ impl Store {
         self.inner.node.links.endpoint.share_listener(secondary);
     }
 
-    /// Replaces the clock that decides expiry, which by default is the system's.
+    /// Sets the clock that decides expiry and decay. Until then the time is unknown, and both stop.
     pub fn set_unix_clock(&self, clock: UnixClock) {
         *self.inner.node.unix_clock.write() = clock;
     }

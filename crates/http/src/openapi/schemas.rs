@@ -307,6 +307,7 @@ fn build_status_schemas() -> Value {
         "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
         "unscored_count": describe_count("Changed identifiers that await the scoring service."),
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
+        "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
         "identifier_count": describe_count("Distinct identifiers in the index."),
     });
@@ -341,7 +342,7 @@ fn build_status_schemas() -> Value {
     json!({
         "Status": describe_object(status, &["store", "coverage", "import_per_s", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
-        "StoreState": describe_object(store, &["scoring_error", ]),
+        "StoreState": describe_object(store, &["scoring_error", "clock_error"]),
         "Coverage": describe_object(coverage, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),

@@ -187,6 +187,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             .scoring_error
             .clone()
             .into_iter()
+            .chain(store.clock_error.clone())
             .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
     });
     let absent_members = status

@@ -1,7 +1,11 @@
-//! The wall clock of a majority of aggregator organizations.
+//! The wall clock of a majority of aggregator organizations, and the time by which reports expire.
 
-use super::links::{Link, list_organization_maxima};
+use super::links::{Link, Links, list_organization_maxima};
 use crate::time::{MILLISECOND, Micros, Now, select_median_clock};
+
+/// Clocks that differ by at most this much agree. It is below the store's tolerance of 60 s, so a
+/// choice among agreeing clocks revives no report.
+pub const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
 /// The median of the aggregators' wall clocks, as of `computed_at`.
 #[derive(Clone, Copy, Default)]
@@ -28,10 +32,73 @@ impl CommitteeClock {
         self.unix_ms.is_some()
     }
 
-    /// Returns the committee's time, or the local clock's while no majority is heard.
+    /// Returns the committee's time, or the local clock's while no majority is heard. Only
+    /// availability may depend on it.
     pub fn get_unix_ms(&self, now: Now) -> u64 {
         let age_ms = now.monotonic.saturating_sub(self.computed_at) / MILLISECOND;
         self.unix_ms
             .map_or(now.unix_ms, |unix_ms| unix_ms.saturating_add(age_ms))
+    }
+}
+
+impl Links {
+    /// See [`super::MemberNode::get_agreed_unix_ms`].
+    pub fn get_agreed_unix_ms(&self, now: Now) -> Option<u64> {
+        let mut readings = list_organization_maxima(self.iter().filter_map(|link| {
+            let (status, _) = link.get_status(now.monotonic)?;
+            // Measured on the sender's clock, the age includes a wait in a paused node's socket.
+            let age = (link.convert_time(now.monotonic)).saturating_sub(status.now.monotonic);
+            Some((link, status.now.unix_ms.saturating_add(age / MILLISECOND)))
+        }));
+        readings.sort_unstable();
+        select_agreed_time(now.unix_ms, &readings, self.threshold)
+    }
+}
+
+/// Returns the median of `local_ms` and at least `minimum_count` `sorted_readings`.
+///
+/// The local clock is overruled only by all of the readings. If some of them support it against the
+/// median, several clocks are wrong, and the result is `None`.
+fn select_agreed_time(local_ms: u64, sorted_readings: &[u64], minimum_count: usize) -> Option<u64> {
+    let clocks = sorted_readings.iter().copied().chain([local_ms]);
+    let median_ms = select_median_clock(clocks, minimum_count + 1)?;
+    let bounded_ms = local_ms.clamp(*sorted_readings.first()?, *sorted_readings.last()?);
+    (median_ms.abs_diff(bounded_ms) <= MAX_CLOCK_DIFFERENCE_MS).then(|| median_ms.min(bounded_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUE_MS: u64 = 1_800_000_000_000;
+
+    #[test]
+    fn agreed_time_tolerates_one_wrong_clock_and_never_overrules_two_right_ones() {
+        for (aggregator_count, threshold) in [(3, 2), (5, 3), (7, 4)] {
+            for heard_count in 0..=aggregator_count {
+                // Each base-3 digit makes one clock a day behind, right or a day ahead.
+                for errors in 0..3_u64.pow(heard_count + 1) {
+                    let read_clock =
+                        |index| TRUE_MS + errors / 3_u64.pow(index) % 3 * 86_400_000 - 86_400_000;
+                    let mut readings = Vec::from_iter((1..=heard_count).map(read_clock));
+                    readings.sort_unstable();
+                    let local_ms = read_clock(0);
+                    let agreed_ms = select_agreed_time(local_ms, &readings, threshold);
+                    let wrong_count = (0..=heard_count)
+                        .filter(|&index| read_clock(index) != TRUE_MS)
+                        .count();
+                    let is_expected = if readings.len() < threshold {
+                        agreed_ms.is_none()
+                    } else if wrong_count <= 1 {
+                        agreed_ms == Some(TRUE_MS)
+                    } else if local_ms == TRUE_MS && readings.contains(&TRUE_MS) {
+                        agreed_ms.is_none_or(|agreed_ms| agreed_ms == TRUE_MS)
+                    } else {
+                        true
+                    };
+                    assert!(is_expected, "{local_ms} {readings:?} gave {agreed_ms:?}");
+                }
+            }
+        }
     }
 }

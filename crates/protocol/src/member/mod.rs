@@ -11,6 +11,7 @@ mod submission;
 mod tokenizer;
 mod trace;
 
+pub use committee_clock::MAX_CLOCK_DIFFERENCE_MS;
 pub use gateway::{Query, Ticket};
 pub use links::{AggregatorAddress, KeyState, LinkHealth};
 pub use node::{GatewayLoad, MemberEvent, MemberNode};

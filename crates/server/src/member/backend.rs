@@ -75,6 +75,7 @@ impl Node {
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
             scoring_error: status.scoring_error,
+            clock_error: self.describe_clock_error(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The member node: connects its state machine to sockets and the store.
 
 mod backend;
+mod clock_error;
 mod declines;
 mod levels;
 mod node;

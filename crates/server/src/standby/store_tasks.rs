@@ -61,7 +61,11 @@ impl StoreTasks {
         let store = self.store.clone();
         match request {
             StoreRequest::ReadChanges { limit } => self.spawn_task(async move {
-                let changes = log_failure("read_changes", store.read_changes(limit).await);
+                let changes = match store.read_changes(limit).await {
+                    // This can last for hours, and the node's status names it.
+                    Err(StoreError::UnknownLevels) => None,
+                    result => log_failure("read_changes", result),
+                };
                 StoreReply::ReadChanges(changes.map(convert_changes))
             }),
             StoreRequest::BuildShard(build) => drop(self.tasks.spawn(async move {

@@ -1,7 +1,7 @@
 //! Expiry as a cursor over the reports in order of `expires_at_ms`.
 //!
-//! The cursor follows the leader's wall clock in both directions. A clock that jumps ahead hides
-//! reports only until it is corrected, and deletes nothing.
+//! The cursor follows the time in the commands in both directions, and deletes nothing. Even if most
+//! clocks jump ahead, reports are therefore hidden only until they are corrected.
 
 use std::io;
 use std::ops::Bound;

@@ -18,8 +18,16 @@ pub(crate) struct LevelRules {
     bucket_days: Option<Box<[u32]>>,
 }
 
+impl Progress {
+    /// Returns the scorer, once it has every input that its levels need.
+    pub(crate) fn get_usable_scorer(&self) -> Option<&ScorerSettings> {
+        // The day is 0 until a leader has known the time.
+        (self.scorer.as_ref()).filter(|scorer| self.unix_day > 0 || !scorer.depends_on_day())
+    }
+}
+
 impl LevelRules {
-    /// Returns `None` until the group has replicated a scorer.
+    /// Returns `None` without [`Progress::get_usable_scorer`].
     pub(super) fn new(progress: &Progress, shards: &Shards) -> Option<Self> {
         let current_day = progress.unix_day;
         let mut bucket_days = None;
@@ -31,7 +39,7 @@ impl LevelRules {
             }
         }
         Some(Self {
-            scorer: progress.scorer.clone()?,
+            scorer: progress.get_usable_scorer()?.clone(),
             current_day,
             bucket_days,
         })

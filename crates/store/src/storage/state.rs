@@ -82,7 +82,7 @@ impl Drop for DeferredRemoval {
 
 pub(crate) struct State {
     pub index: Index,
-    /// `None` until the group has replicated a scorer.
+    /// `None` until the levels are known.
     pub rules: ArcSwapOption<LevelRules>,
     /// The shards at the last applied entry. A transaction holds the lock, and leaves `None` if it fails.
     pub(super) shards: Mutex<Option<(Shards, Progress)>>,

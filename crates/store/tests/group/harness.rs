@@ -3,7 +3,8 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nilhaven_api::{Category, ValidReport};
 use nilhaven_crypto::Token;
@@ -200,7 +201,11 @@ impl Group {
     pub fn start_node(&mut self, node: usize) {
         let config = self.create_config(node);
         let faults = config.faults.clone().unwrap();
-        self.nodes[node] = Some((Store::start(config).unwrap(), faults));
+        let store = Store::start(config).unwrap();
+        store.set_unix_clock(Arc::new(|| {
+            Some(UNIX_EPOCH.elapsed().ok()?.as_millis() as u64)
+        }));
+        self.nodes[node] = Some((store, faults));
     }
 
     /// Stops a node without a handover. No clone of its store may remain.

@@ -2,6 +2,7 @@
 
 mod api_tokens;
 mod attestation;
+mod clock_errors;
 mod erasure;
 mod harness;
 mod publishing;

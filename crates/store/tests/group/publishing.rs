@@ -185,8 +185,10 @@ async fn level_decays_by_the_day_of_its_shard_or_else_by_the_current_day() {
             [(create_token(1).to_hash(), expected)]
         );
         assert_eq!(look_up_level(store, 1), Some(4));
-        time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
         assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
+        time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
+        // Any command logs the new day.
+        store.request_rescoring().await.unwrap();
         assert_eq!(look_up_level(store, 1), Some(expected));
     }
     store.discard_shards().await.unwrap();
