@@ -48,8 +48,8 @@ A follower calls its own instance after 3 s without progress. Moving leadership 
 disturb writes and publishing.
 
 Not solved: a sweep stops at an identifier on which every instance always fails, because that cannot be told from a failed
-service. Changed identifiers pass it, since the batch is halved after each refusal. After a switch to a service, and after the
-upgrade from 0.2.0, levels are 1 until the first sweep reaches them.
+service. Changed identifiers pass it, since the batch is halved after each refusal. [scoring-gaps.md](scoring-gaps.md) covers the levels
+before a reply.
 
 `tonic` gives a malformed reply the same type as the service's own error, and no source. 0.2.0 dropped both messages, because
 the service's may quote an identifier. The client now removes `grpc-message` from the response, so any remaining text is local.

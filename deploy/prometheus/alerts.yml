@@ -131,7 +131,14 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The scoring service fails, so levels are outdated and new identifiers have level 1
+          summary: The scoring service fails, so levels are outdated or provisional
+
+      - alert: NilhavenTimeUnknown
+        expr: nilhaven_store_time_known == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has no agreed time, without which reports neither expire nor decay
 
       - alert: NilhavenTooFewReplicas
         expr: max(nilhaven_replica_connected_nodes) < 3

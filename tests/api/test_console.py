@@ -440,3 +440,17 @@ def test_unreachable_node_is_marked_as_stale(cluster, page):
         expect(page.locator("#banner")).to_contain_text("stale")
         expect(page.locator("#coverage")).to_be_hidden()
     expect(page.locator("#readiness")).to_have_text("ready, no recent queries")
+
+
+def test_unscored_count_and_store_faults_are_shown(cluster, page):
+    def add_faults(route):
+        status = route.fetch().json()
+        status["store"] |= {"unscored_count": 12, "scoring_error": MARKUP, "clock_error": "no time"}
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", add_faults)
+    sign_in(page, cluster.members[0][0])
+    expect(page.locator("#facts")).to_contain_text("Waiting for the scoring service12")
+    expected = f"{MARKUP}; identifiers with a provisional level: 12; no time"
+    expect(page.locator("#banner")).to_contain_text(expected)
+    page.unroute_all(behavior="ignoreErrors")

@@ -143,7 +143,7 @@ pub struct StoreState {
     /// Whether the member's replicated scorer differs from this node's `[scorer]` table.
     #[serde(default)]
     pub scorer_overridden: bool,
-    /// Identifiers whose reports have changed since the scoring service last scored them.
+    /// Identifiers that the scoring service has not scored since their reports last changed.
     #[serde(default)]
     pub unscored_count: u64,
     /// Every identifier has been scored at or after this log index.

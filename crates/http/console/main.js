@@ -21,12 +21,21 @@ function createLinkBadge(link) {
   return link.voting ? createBadge("success", "voting") : createBadge("warning", "recovering");
 }
 
+function listStoreFaults(store) {
+  const pending = `identifiers with a provisional level: ${formatNumber(store.unscored_count)}`;
+  return [
+    ...(store.scoring_error ? [store.scoring_error, pending] : []),
+    ...(store.clock_error ? [store.clock_error] : []),
+  ];
+}
+
 function listFaults(status) {
   const failedLinks = status.aggregators.filter((link) => link.dial_error);
   return [
     ...status.not_ready_reasons,
     ...(status.required_approval ? [status.required_approval] : []),
     ...(status.decline_cause ? [`the latest batch was not scored: ${status.decline_cause}`] : []),
+    ...(status.store ? listStoreFaults(status.store) : []),
     ...failedLinks.map((link) => `cannot connect to ${link.name}: ${link.dial_error}`),
   ];
 }
@@ -37,6 +46,7 @@ function listFacts(status) {
     ["Report store", `${store.role}, ${store.ready ? "up to date" : "not up to date"}`],
     ["Replicas connected", `${store.connected_nodes} of ${store.node_count}`],
     ["Flagged identifiers", formatNumber(store.identifier_count)],
+    ...(store.unscored_count ? [["Waiting for the scoring service", formatNumber(store.unscored_count)]] : []),
   ];
   return [
     ...(storeFacts ?? []),

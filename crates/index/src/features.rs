@@ -79,7 +79,7 @@ impl Features {
         (self.0.get() >> DAY_SHIFT) as u16
     }
 
-    /// The level that the member's scoring service last returned, or 0 if it has returned none.
+    /// Three bits that hold the scoring service's last answer. They are 0 until there is one.
     pub fn service_level(self) -> u8 {
         (self.0.get() >> SERVICE_LEVEL_SHIFT) as u8
     }

@@ -3,6 +3,7 @@
 use nilhaven_index::{CATEGORY_COUNT, Features, MAX_AMOUNT_DIGITS};
 use serde::{Deserialize, Serialize};
 
+use crate::config::DEFAULT_THRESHOLDS;
 use crate::{Level, ScorerConfig, ScorerConfigError, Thresholds};
 
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
@@ -32,6 +33,12 @@ pub struct BuiltInScorer {
 }
 
 impl BuiltInScorer {
+    /// The scorer of [`ScorerConfig::default`].
+    pub(crate) const DEFAULT: Self = Self {
+        input: Input::ReportCount,
+        thresholds: DEFAULT_THRESHOLDS,
+    };
+
     /// Fails if `config` is invalid or names a gRPC service.
     pub fn new(config: &ScorerConfig) -> Result<Self, ScorerConfigError> {
         config.validate()?;

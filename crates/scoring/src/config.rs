@@ -114,10 +114,13 @@ pub(crate) fn check_value(
     })
 }
 
+/// Replicas compute a service's provisional levels from these, so a change needs a new store format.
+pub(crate) const DEFAULT_THRESHOLDS: Thresholds = [2.0, 3.0, 5.0];
+
 impl Default for ScorerConfig {
     fn default() -> Self {
         Self::ReportCount {
-            thresholds: [2.0, 3.0, 5.0],
+            thresholds: DEFAULT_THRESHOLDS,
         }
     }
 }

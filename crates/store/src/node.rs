@@ -77,6 +77,12 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
+            && self.is_up_to_date()
+    }
+
+    /// Like [`Self::is_ready`], but the scorer may still lack an input.
+    pub(crate) fn is_up_to_date(&self) -> bool {
+        self.has_lease()
             && !self.are_levels_withheld.load(Ordering::Acquire)
             && self.get_replica().is_ok_and(|replica| {
                 replica.is_admitted.load(Ordering::Relaxed) && replica.is_voter()
@@ -169,12 +175,11 @@ impl Node {
                 .progress
                 .scorer
                 .as_ref()
-                .is_some_and(|scorer| *scorer != self.scorer),
-            unscored_count: if current.progress.uses_service() {
-                current.progress.service.unscored_count
-            } else {
-                0
-            },
+                .is_some_and(|scorer| !scorer.matches_configured(&self.scorer)),
+            unscored_count: current
+                .progress
+                .count_unscored(current.state.index.len() as u64),
+            awaits_first_sweep: current.progress.awaits_first_sweep(),
             rescored_index: current.progress.service.rescored_index,
             scoring_error: self
                 .scoring_service

@@ -29,6 +29,9 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The default time between sweeps is 1 ms per identifier, within these limits.
 const MIN_SWEEP_INTERVAL_MS: u64 = 60_000;
 const MAX_SWEEP_INTERVAL_MS: u64 = 86_400_000;
+/// After a retokenization, the time between sweeps starts at this value and doubles, because the
+/// service may learn the new tokens at any later time.
+const FIRST_REPEAT_INTERVAL_MS: u64 = 5_000;
 
 /// This node's instance of the member's scoring service.
 pub(crate) struct ScoringService {
@@ -102,8 +105,8 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         if !replica.raft.is_leader() && !wrote_last_reply && !detect_stall(replica).await {
             continue;
         }
-        if !node.is_ready() {
-            sleep(POLL_INTERVAL).await;
+        if !node.is_up_to_date() {
+            sleep(BATCH_INTERVAL).await;
             continue;
         }
         // Changes and the sweep alternate, so that neither delays the other by more than a batch.
@@ -149,19 +152,26 @@ impl ScoringService {
 
     async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) {
         let AppliedState { state, progress } = replica.storage.machine.get_current();
-        let interval_ms = match self.sweep_interval_s {
+        if !progress.uses_service()
+            || progress.service.sweep.is_some()
+            || !replica.raft.is_leader()
+            || !node.is_up_to_date()
+        {
+            return;
+        }
+        let mut interval_ms = match self.sweep_interval_s {
             Some(interval_s) => u64::from(interval_s) * 1000,
             None => (state.index.len() as u64).clamp(MIN_SWEEP_INTERVAL_MS, MAX_SWEEP_INTERVAL_MS),
         };
+        let requested_at_ms = progress.service.requested_at_ms;
+        let read = move || state.read_retokenization_time();
+        if let Ok(Some(retokenized_at_ms)) = replica.storage.disk.run(read).await {
+            let age_ms = requested_at_ms.saturating_sub(retokenized_at_ms).max(0) as u64;
+            interval_ms = interval_ms.min(age_ms.max(FIRST_REPEAT_INTERVAL_MS));
+        }
         // The absolute difference keeps a clock that was set back from suspending sweeps.
-        let is_due = node.get_unix_time_ms().is_some_and(|time_ms| {
-            time_ms.abs_diff(progress.service.requested_at_ms) >= interval_ms
-        });
-        if is_due
-            && progress.uses_service()
-            && progress.service.sweep.is_none()
-            && replica.raft.is_leader()
-            && node.is_ready()
+        if (node.get_unix_time_ms())
+            .is_some_and(|time_ms| time_ms.abs_diff(requested_at_ms) >= interval_ms)
         {
             // A failure is retried on the next pass.
             let _ = replica
@@ -200,7 +210,10 @@ impl ScoringService {
                 items: batch.items,
                 unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
             };
-            let result = self.client.score_batch(request).await;
+            let result = self
+                .client
+                .score_with_former_tokens(request, &batch.former_tokens)
+                .await;
             cursor.batch_size = match result {
                 Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
                 Err(ScoringError::Unreachable { .. }) => batch_size,

@@ -40,8 +40,10 @@ pub struct StoreStatus {
     pub lease_age_ms: Option<u64>,
     /// Whether the replicated scorer differs from this node's `[scorer]` table.
     pub is_scorer_overridden: bool,
-    /// Identifiers whose reports have changed since the scoring service last scored them.
+    /// Identifiers that the scoring service has not scored since their reports last changed.
     pub unscored_count: u64,
+    /// Whether the member has no levels until its scoring service has scored every identifier.
+    pub awaits_first_sweep: bool,
     /// Every identifier has been scored at or after this log index.
     pub rescored_index: u64,
     /// Why this node's latest attempt to update levels from its scoring service failed.

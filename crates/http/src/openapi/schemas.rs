@@ -305,7 +305,7 @@ fn build_status_schemas() -> Value {
         "applied_index": describe_count("Index of the last applied log entry."),
         "compacted_index": describe_count("The files hold nothing erased before this log index."),
         "scorer_overridden": describe_type("boolean", "The member uses another scorer than this node's."),
-        "unscored_count": describe_count("Changed identifiers that await the scoring service."),
+        "unscored_count": describe_count("Identifiers that await the scoring service."),
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),

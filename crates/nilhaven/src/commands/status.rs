@@ -182,11 +182,16 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .map(|reason| format!("the member is not covered: {reason}"));
     let scorer_faults = status.node.store.iter().flat_map(|store| {
         let mismatch =
-            "its [scorer] table is not in effect, because no majority of the member's nodes has it";
+            "its [scorer] table is not in effect, because no majority of the member's nodes has it, or a switch to a service waits for an absent or older node";
+        let pending = format!(
+            "identifiers that wait for the scoring service, and have a provisional level: {}",
+            store.unscored_count
+        );
         store
             .scoring_error
             .clone()
             .into_iter()
+            .chain((store.unscored_count > 0).then_some(pending))
             .chain(store.clock_error.clone())
             .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
     });

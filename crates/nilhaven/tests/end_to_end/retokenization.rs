@@ -1,8 +1,14 @@
 //! A member whose store has identifiers of normalization version 1.
 
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::sync::{Arc, Mutex};
+
 use nilhaven_client::api::{ReportRequest, Rules};
 use nilhaven_cluster::ClusterSpec;
 use nilhaven_crypto::Token;
+use nilhaven_scoring::testing::{Status, TestService};
+use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use nilhaven_store::{StoredReport, build_initial_state};
 use serde_json::json;
 
@@ -19,6 +25,30 @@ const REPORTS: [(&str, &[&str]); 3] = [
     ("invalid", &["<NA>"]),
 ];
 
+fn create_version_1_report(
+    report_id: &str,
+    devices: &[&str],
+    tokenize: impl Fn(&[&[u8]]) -> Vec<Token>,
+) -> StoredReport {
+    let request: ReportRequest = serde_json::from_value(build_report(report_id, devices)).unwrap();
+    let content = request.validate_under(Rules::Version1).unwrap();
+    let inputs: Vec<&[u8]> = content.identifiers.iter().map(AsRef::as_ref).collect();
+    StoredReport {
+        tokens: tokenize(&inputs),
+        content,
+    }
+}
+
+fn create_spec(directory: &TestDirectory) -> ClusterSpec {
+    ClusterSpec {
+        members: 4,
+        nodes_per_member: 3,
+        aggregators: 3,
+        min_responders: 2,
+        ..ClusterSpec::new(&**directory, EXECUTABLE)
+    }
+}
+
 #[test]
 fn reports_are_retokenized_before_their_member_counts() {
     let (_slot, directory, files) = (
@@ -26,24 +56,10 @@ fn reports_are_retokenized_before_their_member_counts() {
         TestDirectory::create(),
         TestDirectory::create(),
     );
-    let spec = ClusterSpec {
-        members: 4,
-        nodes_per_member: 3,
-        aggregators: 3,
-        min_responders: 2,
-        ..ClusterSpec::new(&*directory, EXECUTABLE)
-    };
-    let prepared = nilhaven_cluster::prepare(&spec).unwrap();
+    let prepared = nilhaven_cluster::prepare(&create_spec(&directory)).unwrap();
     let key = prepared.get_combined_key().unwrap();
     let mut reports = REPORTS.map(|(report_id, devices)| {
-        let request: ReportRequest =
-            serde_json::from_value(build_report(report_id, devices)).unwrap();
-        let content = request.validate_under(Rules::Version1).unwrap();
-        let inputs: Vec<&[u8]> = content.identifiers.iter().map(AsRef::as_ref).collect();
-        StoredReport {
-            tokens: key.tokenize(&inputs),
-            content,
-        }
+        create_version_1_report(report_id, devices, |inputs| key.tokenize(inputs))
     });
     // An evaluation would replace this token, so it shows that unaffected identifiers get none.
     reports[2].tokens = vec![Token([0x11; 16])];
@@ -127,4 +143,82 @@ fn reports_are_retokenized_before_their_member_counts() {
         assert_eq!(send(node, "DELETE", "/v1/reports/changed", "").status, 200);
     }
     api.wait_for_flags("m02-0", IMEI, 4, 0);
+}
+
+#[test]
+fn upgraded_member_counts_only_with_the_levels_of_a_service_that_finds_cases_by_token() {
+    const FALLBACK_LEVEL: u32 = 2;
+    // As in release 0.2.0, the service has a map from token to level. `None` makes it fail.
+    let case_levels = Arc::new(Mutex::new(None::<BTreeMap<Vec<u8>, u32>>));
+    let service_levels = case_levels.clone();
+    let service = TestService::start(move |request| {
+        let levels = service_levels.lock().unwrap().as_ref().map(|levels| {
+            let known = request.items.iter().map(|item| levels.get(&item.token));
+            known
+                .map(|level| level.copied().unwrap_or(FALLBACK_LEVEL))
+                .collect()
+        });
+        ready(levels.ok_or(Status::unavailable("")))
+    });
+    let (_slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
+    let mut spec = create_spec(&directory);
+    (spec.members, spec.min_responders) = (6, 4);
+    spec.scorers = vec![ScorerConfig::default(); 6];
+    spec.scorers[0] = ScorerConfig::Grpc(ServiceConfig {
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    });
+    let prepared = nilhaven_cluster::prepare(&spec).unwrap();
+    let key = prepared.get_combined_key().unwrap();
+    let devices = [SHORT_IMEI, "'d-18", "'d-19", "d-20"];
+    let reports = devices
+        .map(|device| create_version_1_report(device, &[device], |inputs| key.tokenize(inputs)));
+    build_initial_state(&prepared.get_data_directories(0), reports.to_vec(), None).unwrap();
+    let cluster = prepared.start().unwrap();
+    let api = Api::new(cluster.get_file());
+    cluster.wait_until_node_ready("m02-0", TIMEOUT).unwrap();
+
+    let member = &api.file.members[0];
+    let urls = Vec::from_iter(member.nodes.iter().map(|node| node.url.as_str())).join(",");
+    wait_until("m00 to wait for its service", || {
+        let mut command = build_command(&["status", "--url", &urls]);
+        let output = command.env("NILHAVEN_TOKEN", &member.api_token).output();
+        let text = String::from_utf8(output.unwrap().stdout).unwrap();
+        let expected = [
+            "has not finished its first sweep",
+            "have a provisional level",
+        ];
+        (expected.iter().all(|line| text.matches(line).count() == 3))
+            .then_some(())
+            .ok_or(text)
+    });
+    api.save_report("m00-0", "saved-meanwhile", &["d-21"]);
+    let verdict = api.wait_for_responders("m02-0", &devices, 4);
+    assert_eq!(verdict["complete"], false, "{verdict}");
+
+    // The service knows the former tokens, except that of d-19.
+    let known =
+        [(0, 4), (1, 1), (3, 3)].map(|(index, level)| (reports[index].tokens[0].0.to_vec(), level));
+    *case_levels.lock().unwrap() = Some(known.into());
+    let query_levels = || {
+        let verdict = wait_until("a complete verdict", || {
+            let verdict = api.query_once("m02-0", &build_query(&devices)).json;
+            (verdict["complete"] == true)
+                .then(|| verdict.clone())
+                .ok_or(verdict)
+        });
+        [0, 1, 2, 3].map(|index| verdict["identifiers"][index]["score_sum"].as_u64().unwrap())
+    };
+    assert_eq!(query_levels(), [4, 1, FALLBACK_LEVEL.into(), 3]);
+
+    // It reads the reports again, and forgets the former tokens.
+    let known = [(IMEI, 4), ("d-18", 1), ("d-19", 4), ("d-20", 3)].map(|(device, level)| {
+        let report = create_version_1_report(device, &[device], |inputs| key.tokenize(inputs));
+        (report.tokens[0].0.to_vec(), level)
+    });
+    *case_levels.lock().unwrap() = Some(known.into());
+    wait_until("the level of d-19", || match query_levels() {
+        [4, 1, 4, 3] => Ok(()),
+        levels => Err(levels),
+    });
 }

@@ -8,7 +8,7 @@ use nilhaven_scoring::testing::TestService;
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, build_command, wait_until};
+use crate::harness::{TestCluster, VISIBILITY_DELAY, build_command, wait_until};
 
 /// Gives `case_level` to the identifiers of report `case-1`, and 2 to all others.
 fn start_service(port: u16, case_level: &Arc<AtomicU32>) -> TestService {
@@ -82,6 +82,23 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     cluster.save_report("m02-0", "case-2", &["second-mule"]);
     wait_for_sums([3, 1]);
     wait_for_fault(true);
+    for report_id in ["case-3", "case-4", "case-5", "case-6"] {
+        cluster.save_report("m02-0", report_id, &["second-mule"]);
+    }
+    wait_for_sums([3, 4]);
+    assert!(run_on_member(&cluster, "status").contains("have a provisional level: 1"));
+    wait_until("the metric", || {
+        let metrics = cluster.send("m02-1", "GET", "/metrics", "").text;
+        (metrics.contains("nilhaven_scoring_unscored_identifiers 1\n"))
+            .then_some(())
+            .ok_or(metrics)
+    });
+    cluster.wait_for_coverage("m02-0");
+    cluster.kill_member("m02");
+    std::thread::sleep(VISIBILITY_DELAY);
+    let covered = cluster.wait_for_flags("m04-0", "second-mule", 5, 1).json;
+    assert_eq!(list_score_sums(&covered), [4]);
+    cluster.restart_member("m02");
     let _service = start_service(port, &case_level);
     wait_for_sums([3, 2]);
     wait_for_fault(false);

@@ -1,6 +1,7 @@
 //! The client of a member's own scoring service.
 
 mod config;
+mod former_tokens;
 pub mod messages;
 
 use std::error::Error;

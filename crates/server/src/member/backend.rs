@@ -50,6 +50,8 @@ impl Node {
         } else if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some()
         {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
+        } else if self.store.get_status().awaits_first_sweep {
+            reasons.push("the scoring service has not finished its first sweep".to_owned());
         } else if !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Frame, PROTOCOL, Reply, Request};
+use super::messages::{Frame, PROTOCOL, PROTOCOL_3, Reply, Request};
 use crate::codec::{decode, encode};
 use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
@@ -148,7 +148,8 @@ impl Links {
             trust: router.restrict_trust(config.trust),
             faults: config.faults,
         };
-        let endpoint = Endpoint::start(endpoint_config, router.clone())?;
+        let endpoint =
+            Endpoint::start_with_newer_protocols(endpoint_config, &[PROTOCOL_3], router.clone())?;
         endpoint.set_idle_timeout(IDLE_TIMEOUT);
         let lower_peers = config.peers.into_iter().filter(|&(node, _)| node < local);
         endpoint.set_dial_targets(
@@ -175,6 +176,16 @@ impl Links {
 
     pub(crate) fn list_connected_peers(&self) -> BTreeSet<u8> {
         self.router.connected.lock().clone()
+    }
+
+    /// Returns whether every configured peer is connected with [`PROTOCOL_3`].
+    pub(crate) fn are_all_peers_upgraded(&self) -> bool {
+        let member = self.router.member;
+        (self.router.peers.iter()).all(|&node| {
+            self.endpoint
+                .get_peer_protocol(NodeId::Member { member, node })
+                == Some(PROTOCOL_3)
+        })
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.

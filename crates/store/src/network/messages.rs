@@ -14,6 +14,8 @@ use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Typ
 
 /// The ALPN name of the store's links.
 pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
+/// Offered before [`PROTOCOL`]. It adds the scorers for which `ScorerSettings::has_floor` is true.
+pub(crate) const PROTOCOL_3: &str = "nilhaven-store/3";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;

@@ -21,6 +21,8 @@ use tempfile::TempDir;
 use crate::recovery::attestation::Attestor;
 
 const FORMAT: &str = "nilhaven-store 2\n";
+/// Like [`FORMAT`], and the replicated scorer may have a floor.
+const FORMAT_3: &str = "nilhaven-store 3\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
@@ -59,7 +61,10 @@ impl DataDirectory {
             _lock: lock,
         };
         match fs::read(directory.path.join("FORMAT")) {
-            Ok(format) if format == FORMAT.as_bytes() || format == PREVIOUS_FORMAT.as_bytes() => {}
+            Ok(format)
+                if [PREVIOUS_FORMAT, FORMAT, FORMAT_3]
+                    .map(str::as_bytes)
+                    .contains(&&*format) => {}
             Ok(format) => {
                 let format = String::from_utf8_lossy(&format);
                 return Err(io::Error::other(format!(
@@ -81,6 +86,10 @@ impl DataDirectory {
             fs::remove_dir_all(incoming)?;
         }
         Ok(directory)
+    }
+
+    pub(crate) fn raise_format(&self) -> io::Result<()> {
+        self.write_file("FORMAT", FORMAT_3)
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::Storage;
 use super::engine::convert_error;
 use super::schema::{
-    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record, create_report_key,
+    ERASURE_KEY, EXPIRY_PREFIX, ExpiryEntry, PROGRESS_KEY, Progress, Record,
+    create_former_tokens_key, create_report_key,
 };
 use super::search::list_search_keys;
 use super::state::{CHANGES, COMPACTED_KEY, RECORDS, State, convert_index_error};
@@ -29,7 +30,9 @@ pub(crate) struct Erasure {
 
 /// Returns the keys of the rows that exist only for `report`, besides its record.
 pub(super) fn list_derived_keys(report: &StoredReport) -> impl Iterator<Item = Vec<u8>> {
-    list_search_keys(report).chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
+    list_search_keys(report)
+        .chain(ExpiryEntry::from_report(report).map(|entry| entry.to_key()))
+        .chain([create_former_tokens_key(&report.content.report_id)])
 }
 
 impl Transaction<'_> {

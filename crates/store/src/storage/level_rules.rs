@@ -22,7 +22,8 @@ impl Progress {
     /// Returns the scorer, once it has every input that its levels need.
     pub(crate) fn get_usable_scorer(&self) -> Option<&ScorerSettings> {
         // The day is 0 until a leader has known the time.
-        (self.scorer.as_ref()).filter(|scorer| self.unix_day > 0 || !scorer.depends_on_day())
+        let has_day = |scorer: &&ScorerSettings| self.unix_day > 0 || !scorer.depends_on_day();
+        (self.scorer.as_ref().filter(has_day)).filter(|_| !self.awaits_first_sweep())
     }
 }
 

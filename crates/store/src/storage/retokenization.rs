@@ -3,9 +3,15 @@
 use std::borrow::Cow;
 use std::io;
 
-use super::schema::Record;
+use nilhaven_crypto::Token;
+use nilhaven_identifier::NormalizedIdentifier;
+use nilhaven_scoring::ScorerSettings;
+
+use super::schema::{RETOKENIZATION_KEY, Record, create_former_tokens_key};
 use super::search::list_search_keys;
+use super::state::State;
 use super::transaction::Transaction;
+use crate::codec::encode;
 use crate::report::{ReportState, StoredReport};
 
 impl Transaction<'_> {
@@ -21,6 +27,7 @@ impl Transaction<'_> {
             self.record_erasure();
             return Ok(false);
         };
+        self.record_former_tokens(saved, migrated);
         let mut report = saved.clone();
         report
             .content
@@ -40,5 +47,54 @@ impl Transaction<'_> {
         self.write_record(report_id, record, ReportState::Expired)?;
         self.write_record(report_id, replacement, state)?;
         Ok(true)
+    }
+
+    /// A scoring service may know a report's case only by the tokens that `migrated` replaces.
+    fn record_former_tokens(&mut self, saved: &StoredReport, migrated: &StoredReport) {
+        let find_replacement = |(identifier, former_token): (&NormalizedIdentifier, &Token)| {
+            let current = identifier.resolve_alias()?;
+            let identifiers = &migrated.content.identifiers;
+            let index = identifiers.iter().position(|other| *other == current)?;
+            Some((*migrated.tokens.get(index)?, *former_token))
+        };
+        let pairs = saved.content.identifiers.iter().zip(&saved.tokens);
+        let replacements = Vec::from_iter(pairs.filter_map(find_replacement));
+        if !replacements.is_empty()
+            && (self.progress.scorer.as_ref()).is_none_or(ScorerSettings::uses_service)
+        {
+            let key = create_former_tokens_key(&saved.content.report_id);
+            self.pending_rows.insert(key, Some(encode(&replacements)));
+            let time_ms = self
+                .unix_time_ms
+                .unwrap_or(self.progress.service.requested_at_ms);
+            self.pending_rows
+                .insert(RETOKENIZATION_KEY.to_vec(), Some(encode(&time_ms)));
+        }
+    }
+}
+
+impl State {
+    /// Returns the Unix time at which a former token was last recorded, in milliseconds.
+    pub(crate) fn read_retokenization_time(&self) -> io::Result<Option<i64>> {
+        self.read_value(RETOKENIZATION_KEY)
+    }
+
+    /// Returns the distinct tokens that `token` has replaced in the reports `report_ids`.
+    pub(super) fn read_former_tokens(
+        &self,
+        token: Token,
+        report_ids: &[String],
+    ) -> io::Result<Vec<Token>> {
+        let mut former_tokens = Vec::new();
+        for report_id in report_ids {
+            let replacements: Option<Vec<(Token, Token)>> =
+                self.read_value(&create_former_tokens_key(report_id))?;
+            let matching =
+                (replacements.into_iter().flatten()).filter(|(current, _)| *current == token);
+            former_tokens.extend(matching.map(|(_, former_token)| former_token));
+        }
+        former_tokens.sort_unstable();
+        former_tokens.dedup();
+        Ok(former_tokens)
     }
 }

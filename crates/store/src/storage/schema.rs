@@ -8,6 +8,8 @@
 //! | `e`, expiry time, report ID | empty |
 //! | `l`, log index | the [`LogId`] of a leader's first applied entry |
 //! | `n` | the normalization version of all tokens; 1 if absent |
+//! | `o` | the Unix time of the latest retokenization that a scoring service must learn of |
+//! | `o`, report ID | each token that such a retokenization gave the report, and the one that it replaced |
 //! | `p` | [`Progress`] |
 //! | `q`, hash of an identifier | the log index of a change that the scoring service has not scored |
 //! | `r`, report ID | [`Record`] |
@@ -33,6 +35,7 @@ pub(super) const LEVEL_CHANGE_PREFIX: u8 = b'c';
 pub(super) const API_TOKENS_KEY: &[u8] = b"a";
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
+pub(super) const RETOKENIZATION_KEY: &[u8] = b"o";
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const UNSCORED_PREFIX: u8 = b'q';
 pub(super) const REPORT_PREFIX: u8 = b'r';
@@ -144,6 +147,10 @@ impl ExpiryEntry {
 
 pub(super) fn create_report_key(report_id: &str) -> Vec<u8> {
     [&[REPORT_PREFIX], report_id.as_bytes()].concat()
+}
+
+pub(super) fn create_former_tokens_key(report_id: &str) -> Vec<u8> {
+    [RETOKENIZATION_KEY, report_id.as_bytes()].concat()
 }
 
 pub(super) fn parse_report_id(bytes: &[u8]) -> io::Result<String> {

@@ -56,13 +56,39 @@ pub(crate) struct ScoringBatch {
     pub levels: Vec<(u64, Vec<(Token, u8)>)>,
     /// One item for each of those tokens, in order.
     pub items: Vec<Item>,
+    /// For each item, the tokens that a retokenization has replaced with its token.
+    pub former_tokens: Vec<Vec<Token>>,
     /// The end of the range, inclusive.
     pub last_hash: u64,
 }
 
 impl Progress {
     pub(crate) fn uses_service(&self) -> bool {
-        self.scorer == Some(ScorerSettings::Service)
+        (self.scorer.as_ref()).is_some_and(ScorerSettings::uses_service)
+    }
+
+    /// Returns whether a service is the store's first scorer, as after an upgrade from release
+    /// 0.2.0, and has not scored every identifier. There are then no earlier levels to use.
+    pub(crate) fn awaits_first_sweep(&self) -> bool {
+        self.uses_service() && self.service.rescored_index == 0
+    }
+
+    fn is_switching_to_service(&self) -> bool {
+        matches!(self.scorer, Some(ScorerSettings::SwitchingToService(_)))
+    }
+
+    /// Returns how many identifiers wait for a level. For a first sweep it is an estimate.
+    pub(crate) fn count_unscored(&self, token_count: u64) -> u64 {
+        let is_first_sweep = self.awaits_first_sweep() || self.is_switching_to_service();
+        let unswept_count =
+            (self.service.sweep.filter(|_| is_first_sweep)).map_or(0, |(_, next_hash)| {
+                token_count
+                    - ((u128::from(token_count) * u128::from(next_hash)) >> u64::BITS) as u64
+            });
+        match self.uses_service() {
+            true => self.service.unscored_count.max(unswept_count),
+            false => 0,
+        }
     }
 }
 
@@ -130,17 +156,26 @@ impl Transaction<'_> {
             }
         }
         self.progress.service.reply_index = self.progress.get_position().index;
-        let service = &mut self.progress.service;
-        if let Some(((request_index, _), swept_hash)) = service.sweep.zip(reply.swept_hash) {
-            service.sweep = match swept_hash.checked_add(1) {
-                Some(next_hash) => Some((request_index, next_hash)),
-                None => {
-                    service.rescored_index = request_index;
-                    (service.request_index > request_index).then_some((service.request_index, 0))
-                }
-            };
+        let sweep = self.progress.service.sweep;
+        if let Some(((request_index, _), swept_hash)) = sweep.zip(reply.swept_hash) {
+            match swept_hash.checked_add(1) {
+                Some(next_hash) => self.progress.service.sweep = Some((request_index, next_hash)),
+                None => self.finish_sweep(request_index),
+            }
         }
         Ok(true)
+    }
+
+    fn finish_sweep(&mut self, request_index: u64) {
+        self.are_rules_changed |= self.progress.awaits_first_sweep();
+        let service = &mut self.progress.service;
+        service.rescored_index = request_index;
+        service.sweep =
+            (service.request_index > request_index).then_some((service.request_index, 0));
+        if self.progress.is_switching_to_service() {
+            self.progress.scorer = Some(ScorerSettings::ServiceWithFloor);
+            self.discard_shards();
+        }
     }
 }
 
@@ -159,6 +194,7 @@ impl State {
         };
         let (mut batch, mut byte_count) = (ScoringBatch::default(), 0);
         let version = self.database.get_version();
+        let is_retokenized = self.read_retokenization_time()?.is_some();
         for row in
             version.keyspaces[RECORDS].range(create_hash_key(prefix, start_hash)..vec![prefix + 1])
         {
@@ -177,6 +213,10 @@ impl State {
                 byte_count += item.identifier_value.len();
                 byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
                 levels.push((token, level));
+                batch.former_tokens.push(match is_retokenized {
+                    true => self.read_former_tokens(token, &item.report_ids)?,
+                    false => Vec::new(),
+                });
                 batch.items.push(item);
             }
             batch.levels.push((hash, levels));

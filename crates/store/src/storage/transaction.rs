@@ -163,14 +163,23 @@ impl<'a> Transaction<'a> {
         Ok(outcomes)
     }
 
-    /// Another scorer may change every level, so no shard remains valid.
+    /// Another scorer may change every level, so no shard remains valid. After a switch from a
+    /// built-in scorer to a service with a floor, that happens when the first sweep ends.
     fn set_scorer(&mut self, scorer: &ScorerSettings, unix_time_ms: Option<i64>) {
-        if self.progress.scorer.as_ref() != Some(scorer) {
-            self.progress.scorer = Some(scorer.clone());
-            // Changes under a built-in scorer leave no unscored row, so earlier reads are void.
-            self.progress.service.reply_index = self.request_sweep(unix_time_ms);
-            self.discard_shards();
+        match &self.progress.scorer {
+            Some(current) if current == scorer || (current.has_floor() && scorer.has_floor()) => {
+                return;
+            }
+            Some(ScorerSettings::BuiltIn(previous)) if scorer.has_floor() => {
+                self.progress.scorer = Some(ScorerSettings::SwitchingToService(previous.clone()));
+            }
+            _ => {
+                self.progress.scorer = Some(scorer.clone());
+                self.discard_shards();
+            }
         }
+        // Changes under a built-in scorer leave no unscored row, so earlier reads are void.
+        self.progress.service.reply_index = self.request_sweep(unix_time_ms);
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
@@ -251,10 +260,14 @@ impl<'a> Transaction<'a> {
         features: &Features,
         is_added: bool,
     ) -> io::Result<()> {
+        let scorer = self.progress.scorer.clone();
         let pending = self.load_tally(token)?;
         let previous_entry = pending.to_index_entry();
         if is_added {
             pending.tally.add_report(features);
+            if let Some(scorer) = scorer {
+                pending.service_level = scorer.mark_level_outdated(pending.service_level);
+            }
         } else if pending.tally.remove_report(features).is_none() {
             return Err(create_corruption_error(
                 "a live report is missing from the index",

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use nilhaven_scoring::messages::Item;
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
+use nilhaven_store::BUCKET_COUNT;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
@@ -71,7 +72,8 @@ async fn reply_applies_only_to_unchanged_reports() {
     reply.send(4).unwrap();
     let (item, reply) = calls.recv().await.unwrap();
     assert_eq!(item.report_ids, ["a", "b"]);
-    assert_eq!(look_up_level(store, 1), Some(1));
+    // The default scorer's level for two reports.
+    assert_eq!(look_up_level(store, 1), Some(2));
     reply.send(3).unwrap();
     group.wait_for_level(1, 3).await;
 
@@ -94,11 +96,7 @@ async fn reply_applies_only_to_unchanged_reports() {
 #[tokio::test]
 async fn follower_sweeps_when_the_service_of_the_leader_fails_and_levels_survive_a_restart() {
     let levels = [(); 3].map(|()| Arc::new(AtomicU32::new(2)));
-    let services = levels.clone().map(|level| {
-        TestService::start(move |request| {
-            ready(Ok(vec![level.load(Ordering::Relaxed); request.items.len()]))
-        })
-    });
+    let services = levels.each_ref().map(start_constant_service);
     let mut group = Group::start(3).await;
     save_with_retries(group.get_store(0), create_reports(0..2_500)).await;
     group.kill_all();
@@ -141,4 +139,81 @@ async fn identifier_that_the_service_refuses_does_not_block_other_changes() {
         group.wait_for_level(number, 3).await;
     }
     assert_eq!(look_up_level(group.get_store(0), 0), Some(1));
+}
+
+/// Starts a service that answers with `level`, which is invalid above 4.
+fn start_constant_service(level: &Arc<AtomicU32>) -> TestService {
+    let level = level.clone();
+    TestService::start(move |request| {
+        ready(Ok(vec![level.load(Ordering::Relaxed); request.items.len()]))
+    })
+}
+
+#[tokio::test]
+async fn unscored_report_has_the_default_level_or_the_last_answer_whichever_is_higher() {
+    let service_level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&service_level);
+    let mut group = Group::new(1);
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let store = group.get_store(0);
+    let save_report = async |number: u8| {
+        save_with_retries(store, vec![create_report(number, &[1])]).await;
+    };
+    save_report(1).await;
+    group.wait_for_level(1, 2).await;
+
+    service_level.store(9, Ordering::Relaxed);
+    for (number, expected) in [(2, 2), (3, 3), (4, 3), (5, 4), (6, 4)] {
+        save_report(number).await;
+        assert_eq!(look_up_level(store, 1), Some(expected));
+    }
+    for report_id in ["6", "5"] {
+        store.retract_report(report_id).await.unwrap();
+    }
+    assert_eq!(look_up_level(store, 1), Some(3));
+    assert_eq!(store.get_status().unscored_count, 1);
+
+    // An answer may be below the floor, and a retraction does not raise it.
+    service_level.store(1, Ordering::Relaxed);
+    group.wait_for_level(1, 1).await;
+    service_level.store(9, Ordering::Relaxed);
+    store.retract_report("4").await.unwrap();
+    assert_eq!(look_up_level(store, 1), Some(1));
+}
+
+#[tokio::test]
+async fn previous_scorer_and_its_shards_stay_in_effect_until_the_first_sweep_ends() {
+    let service_level = Arc::new(AtomicU32::new(9));
+    let service = start_constant_service(&service_level);
+    let mut group = Group::new(1);
+    group.scorers[0] = ScorerConfig::ReportCount {
+        thresholds: [1.0; 3],
+    };
+    group.start_all().await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(0..10)).await;
+    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
+    group.kill_all();
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let store = group.get_store(0);
+    wait_until("a call fails", || {
+        store.get_status().scoring_error.is_some()
+    })
+    .await;
+    let read_label = async || store.read_changes(0).await.unwrap().shards.remove(0).1;
+    assert_eq!(look_up_level(store, 0), Some(4));
+    assert_eq!(read_label().await, Some(vec![7]));
+    assert_eq!(store.get_status().unscored_count, 10);
+
+    service_level.store(3, Ordering::Relaxed);
+    group.wait_for_level(0, 3).await;
+    assert!((0..10).all(|number| look_up_level(store, number) == Some(3)));
+    assert_eq!(read_label().await, None);
+    wait_until("the directory has format 3", || {
+        std::fs::read(group.get_data_directory(0).join("FORMAT")).unwrap() == b"nilhaven-store 3\n"
+    })
+    .await;
 }

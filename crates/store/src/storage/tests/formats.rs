@@ -127,7 +127,7 @@ fn unpack_directory(path: &Path) {
     unpack_fixture(DIRECTORY_FIXTURE, path);
 }
 
-fn unpack_fixture(fixture: &[u8], path: &Path) {
+pub(super) fn unpack_fixture(fixture: &[u8], path: &Path) {
     for (name, contents) in decode::<BTreeMap<&str, Option<&[u8]>>>(fixture).unwrap() {
         match contents {
             Some(contents) => fs::write(path.join(name), contents).unwrap(),

@@ -2,6 +2,7 @@
 
 mod formats;
 mod reference;
+mod service_floor;
 
 use std::io;
 use std::os::unix::fs::MetadataExt;

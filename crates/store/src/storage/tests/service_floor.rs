@@ -1,0 +1,104 @@
+//! Pins data directory version 3: the scorers with a floor, outdated levels and former tokens.
+
+use nilhaven_crypto::Token;
+use nilhaven_identifier::{IdentifierType, Rules};
+use nilhaven_scoring::{ScorerConfig, ScorerSettings};
+use openraft::RaftLogReader;
+use tempfile::TempDir;
+
+use super::formats::unpack_fixture;
+use super::{apply_entries, open_storage};
+use crate::codec::encode;
+use crate::config::StoreOptions;
+use crate::raft_types::{Entry, Operation};
+use crate::storage::schema::create_former_tokens_key;
+use crate::storage::search::hash_identifier;
+use crate::storage::service_levels::ServiceReply;
+use crate::storage::state::State;
+use crate::test_data::{create_entry, create_report};
+
+/// A data directory that has logged and applied [`create_fixture_entries`].
+const FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/data-directory-v3.postcard");
+const FORMER_TOKEN: Token = Token([9; 16]);
+
+fn create_reply(read_index: u64, levels: &[(u8, u8)], swept_hash: u64) -> Operation {
+    let convert_level = |&(number, level): &(u8, u8)| {
+        let report = create_report("probe", &[number]);
+        (
+            hash_identifier(&report.content.identifiers[0]),
+            vec![(report.tokens[0], level)],
+        )
+    };
+    Operation::ApplyServiceReply(ServiceReply {
+        read_index,
+        levels: levels.iter().map(convert_level).collect(),
+        swept_hash: Some(swept_hash),
+    })
+}
+
+/// Stops in the first sweep after a switch from a scorer that gives level 4 to everything.
+fn create_fixture_entries() -> Vec<Entry> {
+    let mut outdated = create_report("case-1", &[1]);
+    let identifier = Rules::Version1.normalize(IdentifierType::Device, "'device-1", None);
+    outdated.content.identifiers = vec![identifier.unwrap()];
+    outdated.tokens = vec![FORMER_TOKEN];
+    let previous = ScorerConfig::ReportCount {
+        thresholds: [1.0; 3],
+    };
+    let save = |report_id, number| Operation::Save(create_report(report_id, &[number]));
+    let commands = [
+        Vec::new(),
+        vec![
+            Operation::SetScorer(ScorerSettings::new(&previous).unwrap()),
+            Operation::Save(outdated),
+            save("case-2", 2),
+        ],
+        vec![
+            Operation::SetScorer(ScorerSettings::ServiceWithFloor),
+            Operation::Retokenize(create_report("case-1", &[1])),
+        ],
+        vec![create_reply(2, &[(1, 3), (2, 2)], 5)],
+        vec![save("case-3", 2), save("case-4", 2)],
+    ];
+    (0..)
+        .zip(commands)
+        .map(|(index, operations)| create_entry(index, Some(7), operations))
+        .collect()
+}
+
+fn look_up_levels(state: &State) -> [u8; 2] {
+    let (mut levels, tokens) = ([0; 2], [1, 2].map(|number| Token([number; 16])));
+    let rules = state.rules.load_full().unwrap();
+    rules.look_up_levels(&state.index, &tokens, &mut levels);
+    levels
+}
+
+#[tokio::test]
+async fn version_3_data_directory_opens() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(FIXTURE, directory.path());
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let entries = storage.log.try_get_log_entries(..).await.unwrap();
+    assert_eq!(encode(&entries), encode(&create_fixture_entries()));
+    let state = storage.machine.get_current().state;
+    assert_eq!(look_up_levels(&state), [4, 4]);
+    let batch = state.read_scoring_batch(true, 0, 10).unwrap();
+    assert_eq!(batch.former_tokens.concat(), [FORMER_TOKEN]);
+    assert_eq!(state.read_retokenization_time().unwrap(), Some(7));
+
+    let finish_sweep = create_entry(5, Some(8), vec![create_reply(4, &[], u64::MAX)]);
+    apply_entries(&mut storage.machine, vec![finish_sweep])
+        .await
+        .unwrap();
+    assert_eq!(look_up_levels(&state), [3, 3]);
+
+    let report_id = "case-1".to_owned();
+    let key = create_former_tokens_key(&report_id);
+    let retract = create_entry(6, Some(9), vec![Operation::Retract { report_id }]);
+    apply_entries(&mut storage.machine, vec![retract])
+        .await
+        .unwrap();
+    assert_eq!(state.read_value::<Vec<(Token, Token)>>(&key).unwrap(), None);
+}
