@@ -12,6 +12,7 @@ mod data_management;
 mod data_owner;
 mod disk_faults;
 mod harness;
+mod http_settings;
 mod key_share;
 mod launcher;
 mod privacy;
