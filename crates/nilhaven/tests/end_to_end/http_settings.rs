@@ -34,17 +34,27 @@ fn generate_certificate(year: i32) -> (String, String) {
     let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
     parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
     let key = rcgen::KeyPair::generate().unwrap();
-    (parameters.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    (
+        parameters.self_signed(&key).unwrap().pem(),
+        key.serialize_pem(),
+    )
 }
 
 /// Returns the metrics of node `name`, over a new connection that trusts only `certificate`.
 fn fetch_metrics(cluster: &TestCluster, name: &str, certificate: &str) -> Result<String, String> {
-    let url = cluster.file.find_node(name).unwrap().url.replace("http:", "https:");
+    let url = cluster
+        .file
+        .find_node(name)
+        .unwrap()
+        .url
+        .replace("http:", "https:");
     let mut config = ClientConfig::new([url], cluster.file.get_api_token(name).unwrap());
     config.ca_certificates_pem = Some(certificate.into());
     let node = Client::new(config).unwrap().nodes()[0].clone();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(node.get_metrics()).map_err(|error| format!("{error:?}"))
+    runtime
+        .block_on(node.get_metrics())
+        .map_err(|error| format!("{error:?}"))
 }
 
 #[test]
@@ -59,13 +69,22 @@ fn an_expired_certificate_is_reported_and_sighup_loads_its_renewal() {
         let setting = r#"tls = { certificate = "http.pem", private_key = "http.pem" }"#;
         let config = add_http_setting(&cluster, name, setting);
         let write_files = |certificate: &str, key: &str| {
-            let (path, text) = (config.with_file_name("http.pem"), [certificate, key].concat());
+            let (path, text) = (
+                config.with_file_name("http.pem"),
+                [certificate, key].concat(),
+            );
             replace_file(&path, text.as_bytes(), Access::Private).unwrap();
         };
         write_files(&expired.0, &expired.1);
-        let check = build_command(&["config", "check", "--config"]).arg(&config).output().unwrap();
+        let check = build_command(&["config", "check", "--config"])
+            .arg(&config)
+            .output()
+            .unwrap();
         let stderr = String::from_utf8_lossy(&check.stderr);
-        assert!(check.status.success() && stderr.contains(EXPIRY), "{check:?}");
+        assert!(
+            check.status.success() && stderr.contains(EXPIRY),
+            "{check:?}"
+        );
         cluster.processes.kill_node(name).unwrap();
         cluster.processes.start_node(name).unwrap();
         cluster.wait_for_log(name, EXPIRY);
@@ -96,16 +115,23 @@ fn the_idle_timeout_is_a_setting() {
     let cluster = start_cluster();
     let config = add_http_setting(&cluster, "m01-0", "idle_timeout_s = 0");
     let stderr = run_failing(build_command(&["config", "check", "--config"]).arg(config));
-    assert!(stderr.contains("http.idle_timeout_s") && stderr.contains("between 1 and"), "{stderr}");
+    assert!(
+        stderr.contains("http.idle_timeout_s") && stderr.contains("between 1 and"),
+        "{stderr}"
+    );
 
     add_http_setting(&cluster, "m00-0", "idle_timeout_s = 1");
     cluster.processes.kill_node("m00-0").unwrap();
     cluster.restart_nodes(&["m00-0"]);
     let url = &cluster.file.find_node("m00-0").unwrap().url;
     let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-    stream.write_all(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n").unwrap();
+    stream
+        .write_all(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
+        .unwrap();
     // The default would keep the connection open for longer than this.
-    stream.set_read_timeout(Some(Duration::from_secs(100))).unwrap();
+    stream
+        .set_read_timeout(Some(Duration::from_secs(100)))
+        .unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");

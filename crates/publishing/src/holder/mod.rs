@@ -53,6 +53,8 @@ pub(crate) struct Holder {
     opener: Opener,
     owners: BTreeMap<MemberId, OwnerState>,
     memory_limit_bytes: usize,
+    /// Set when a table is declined, whose memory the previous holdings may still keep.
+    pub has_discarded: bool,
     has_changed: bool,
 }
 
@@ -62,6 +64,7 @@ impl Holder {
             opener: Opener::new(context.member, secret_key),
             owners: BTreeMap::new(),
             memory_limit_bytes: usize::MAX,
+            has_discarded: false,
             has_changed: false,
         };
         holder.apply_topology(context);
@@ -120,7 +123,7 @@ impl Holder {
                 }),
                 ..OwnerState::new(state.kind)
             };
-            self.has_changed = true;
+            (self.has_changed, self.has_discarded) = (true, true);
         }
     }
 

@@ -29,6 +29,12 @@ impl StandbyMember {
         self.context.siblings.get_linkable_bitmap(now)
     }
 
+    /// Returns true once after each inventory and each discarded table. Coordinators ask only for listed
+    /// versions, so a driver need not wake the query path for [`Self::poll_holdings`] at other times.
+    pub fn take_holdings_due(&mut self) -> bool {
+        std::mem::take(&mut self.are_holdings_due) | std::mem::take(&mut self.holder.has_discarded)
+    }
+
     pub(super) fn send_whole_inventory(&mut self, aggregator: NodeId) {
         self.inventories.reset_peer(aggregator);
         self.send_inventory(Some(aggregator));
@@ -36,6 +42,7 @@ impl StandbyMember {
 
     /// Sends the inventory to `destination`, or with `None` to every aggregator node.
     pub(super) fn send_inventory(&mut self, destination: Option<NodeId>) {
+        self.are_holdings_due = true;
         self.inventories.send_inventory(
             destination,
             &self.holder.create_inventory(),

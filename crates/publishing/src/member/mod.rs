@@ -79,6 +79,8 @@ pub struct StandbyMember {
     witness: Witness,
     witness_reader: WitnessReader,
     inventories: InventorySender,
+    /// See [`Self::take_holdings_due`].
+    are_holdings_due: bool,
     /// Whether a sibling has sent a payload since the end of its last batch.
     has_sibling_payload: bool,
     next_inventory_at: Micros,
@@ -114,6 +116,7 @@ impl StandbyMember {
             context,
             publisher: None,
             inventories: InventorySender::default(),
+            are_holdings_due: false,
             has_sibling_payload: false,
             next_inventory_at: 0,
         }

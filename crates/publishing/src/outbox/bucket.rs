@@ -2,7 +2,7 @@
 
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
-/// The bucket holds the budget of this time, which is two wake intervals of a relay's thread.
+/// The bucket holds the budget of this time, which is two wake intervals of a busy relay.
 const BURST_DURATION: Micros = 16 * MILLISECOND;
 
 /// A frame may be sent while the balance is positive, and may overdraw it.

@@ -446,7 +446,9 @@ impl Cluster {
             }
             Input::Store(..) | Input::Synced(_) | Input::Bandwidth(..) => {}
         }
-        if let Some(changed) = state.poll_holdings() {
+        if state.take_holdings_due()
+            && let Some(changed) = state.poll_holdings()
+        {
             *holdings = changed;
         }
         while let Some(transmit) = state.poll_transmit() {

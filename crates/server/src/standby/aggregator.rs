@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::bandwidth::BandwidthMonitor;
-use super::links::Links;
+use super::links::{Links, set_relay_wake_interval};
 use super::minimum_files::MinimumFiles;
 use super::relay_attestation::RelayAttestation;
 use crate::clock::{convert_to_instant, read_monotonic};
@@ -131,6 +131,7 @@ async fn run_aggregator(
         while let Some(transmit) = state.poll_transmit() {
             links.send_frame(transmit);
         }
+        set_relay_wake_interval(state.get_queued_bytes() > 0);
         if let Some(contents) = state.poll_sync(read_monotonic()) {
             let (files, attestation) = (files.clone(), attestation.clone());
             syncs.spawn_blocking(move || sync_minimums(&mut files.lock(), &attestation, &contents));

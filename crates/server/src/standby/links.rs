@@ -1,5 +1,6 @@
 //! The standby thread and its connections.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,22 @@ use super::authenticator::CertificateAuthenticator;
 use crate::network::{list_aggregator_addresses, may_connect};
 
 /// A relay handles hundreds of frames a second, and a wake-up costs more than a frame.
-const RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(8);
+const RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(16);
+/// The same while payloads wait. Each wake-up then sends a burst of the budget for this time.
+const BUSY_RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(8);
+
+thread_local! {
+    static WAKE_INTERVAL: Cell<Duration> = const { Cell::new(RELAY_WAKE_INTERVAL) };
+}
+
+/// Sets how long the calling relay thread sleeps before it next waits for events.
+pub fn set_relay_wake_interval(has_queued_payloads: bool) {
+    WAKE_INTERVAL.set(if has_queued_payloads {
+        BUSY_RELAY_WAKE_INTERVAL
+    } else {
+        RELAY_WAKE_INTERVAL
+    });
+}
 
 /// A member node dials every aggregator node, and an aggregator node every relay. Of two relays,
 /// the later one dials.
@@ -51,7 +67,7 @@ impl Links {
         let authenticator = Arc::new(CertificateAuthenticator::new(NodeSigner::new(&identity)?));
         let mut builder = tokio::runtime::Builder::new_current_thread();
         if matches!(local, NodeId::Aggregator { .. }) {
-            builder.on_thread_park(|| std::thread::sleep(RELAY_WAKE_INTERVAL));
+            builder.on_thread_park(|| std::thread::sleep(WAKE_INTERVAL.get()));
         }
         let runtime = builder.enable_all().thread_name("standby-disk").build();
         // It lives as long as the process. Dropping it in the caller's runtime would panic.

@@ -231,26 +231,33 @@ impl Driver {
         }
     }
 
-    fn deliver_outputs(&mut self) {
-        let (state, now) = (&mut self.state, read_monotonic());
-        // First, so that no inventory lists a version that the query path cannot have yet.
+    fn deliver_holdings(&mut self) {
+        let state = &mut self.state;
         if let Some(holdings) = state.poll_holdings() {
-            metrics::gauge!("nilhaven_standby_held_bytes").set(state.count_held_bytes() as f64);
             self.holdings.send_replace(holdings);
-            let owners = state.list_declined_owners();
-            metrics::gauge!("nilhaven_standby_declined_owners").set(owners.len() as f64);
-            if owners
-                .iter()
-                .any(|owner| !self.declined_owners.contains(owner))
-            {
-                tracing::warn!(
-                    ?owners,
-                    "declining these members' standby tables: free memory or standby_memory_mib is too low"
-                );
-            }
-            self.declined_owners = owners;
         }
-        metrics::gauge!("nilhaven_standby_held_owners").set(state.count_held_owners(now) as f64);
+        let (held_count, owners) = (
+            state.count_held_owners(read_monotonic()),
+            state.list_declined_owners(),
+        );
+        metrics::gauge!("nilhaven_standby_held_bytes").set(state.count_held_bytes() as f64);
+        metrics::gauge!("nilhaven_standby_held_owners").set(held_count as f64);
+        metrics::gauge!("nilhaven_standby_declined_owners").set(owners.len() as f64);
+        if (owners.iter()).any(|owner| !self.declined_owners.contains(owner)) {
+            tracing::warn!(
+                ?owners,
+                "declining these members' standby tables: free memory or standby_memory_mib is too low"
+            );
+        }
+        self.declined_owners = owners;
+    }
+
+    fn deliver_outputs(&mut self) {
+        // First, so that no inventory lists a version that the query path cannot have yet.
+        if self.state.take_holdings_due() {
+            self.deliver_holdings();
+        }
+        let (state, now) = (&mut self.state, read_monotonic());
         while let Some(transmit) = state.poll_transmit() {
             self.links.send_frame(transmit);
         }
