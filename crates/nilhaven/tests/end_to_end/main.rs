@@ -22,4 +22,5 @@ mod retokenization;
 mod scoring_service;
 mod status;
 mod store_growth;
+mod upgrade;
 mod verdicts;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::harness::{Api, build_query};
+use crate::harness::{Api, StopOnDrop, build_query};
 
 /// Every member reports this device once, so each adds 1 to its `score_sum` and `flagged_by`.
 pub const DEVICE: &str = "reported-by-all";
@@ -19,14 +19,6 @@ pub fn report_at_every_member(api: &Api) {
     api.wait_for_flags("m00-0", DEVICE, member_count, member_count.into());
     // A report may take this long to reach each replica that answers.
     std::thread::sleep(Duration::from_secs(5));
-}
-
-struct StopOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for StopOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
 }
 
 /// Runs `change` while `m00-0` and `m03-0` are queried, checks every sum, and then retries every

@@ -80,23 +80,45 @@ impl Api {
         path: &str,
         body: &str,
     ) -> Response {
+        let result = self.try_send_with_token(node, token, method, path, body);
+        result.unwrap_or_else(|error| panic!("{method} {path} at {node}: {error}"))
+    }
+
+    /// Sends one request with the node's own token, to a node that may be down.
+    pub fn try_send(
+        &self,
+        node: &str,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Result<Response, ureq::Error> {
+        let token = self.file.get_api_token(node).unwrap();
+        self.try_send_with_token(node, token, method, path, body)
+    }
+
+    fn try_send_with_token(
+        &self,
+        node: &str,
+        token: &str,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Result<Response, ureq::Error> {
         let request = ureq::http::Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.file.find_node(node).unwrap().url))
             .header("authorization", format!("Bearer {token}"))
             .header("content-type", "application/json");
-        let result = match body {
+        let mut response = match body {
             "" => self.agent.run(request.body(()).unwrap()),
             _ => self.agent.run(request.body(body).unwrap()),
-        };
-        let mut response =
-            result.unwrap_or_else(|error| panic!("{method} {path} at {node}: {error}"));
-        let text = response.body_mut().read_to_string().unwrap();
-        Response {
+        }?;
+        let text = response.body_mut().read_to_string()?;
+        Ok(Response {
             status: response.status().as_u16(),
             json: serde_json::from_str(&text).unwrap_or_default(),
             text,
-        }
+        })
     }
 
     /// Sends one request with the node's own token.

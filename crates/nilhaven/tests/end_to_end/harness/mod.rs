@@ -7,6 +7,7 @@ mod slots;
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use nilhaven_cluster::{ClusterFile, ClusterSpec, LocalCluster};
@@ -14,7 +15,7 @@ use nilhaven_scoring::ScorerConfig;
 use tempfile::TempDir;
 
 pub use endpoint::DialingEndpoint;
-pub use http::{Api, build_query, build_report};
+pub use http::{Api, Response, build_query, build_report};
 pub use process::{BackgroundProcess, EXECUTABLE, build_command, is_process_running, run_failing};
 pub use slots::ClusterSlot;
 
@@ -53,6 +54,15 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     }
     files.sort();
     files
+}
+
+/// Sets its flag when dropped, so that a panic also stops the threads that poll it.
+pub struct StopOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 /// A temporary directory that is kept, and named, if its test fails.
