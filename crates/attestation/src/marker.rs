@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::DiskState;
 
 const FILE_PREFIX: &str = "marker-1-";
+/// A file in the marked directory, which names the marker that has followed it since it was last opened.
+const BINDING_FILE_NAME: &str = "attestation-1";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// Every write has this length. It is within one page, so a killed process leaves no partial write.
 const FILE_BYTES: usize = 512;
@@ -24,6 +26,17 @@ struct Identity {
     device: u64,
     inode: u64,
     created_at: Option<SystemTime>,
+}
+
+impl Identity {
+    fn new(boot_id: &str, metadata: &fs::Metadata) -> Self {
+        Self {
+            boot_id: boot_id.to_owned(),
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            created_at: metadata.created().ok(),
+        }
+    }
 }
 
 /// Records the [`DiskState`] of a directory, and a summary `T` of what is synced in it.
@@ -41,15 +54,9 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
     /// Opens the marker of `directory`, which the caller has locked. The caller must then compare
     /// the disk with the summary. Without `runtime_directory`, the marker ends with the process.
     pub fn open(runtime_directory: Option<&Path>, directory: &Path) -> io::Result<Self> {
-        let metadata = fs::metadata(directory)?;
         let mut marker = Self {
             file: None,
-            identity: Identity {
-                boot_id: String::new(),
-                device: metadata.dev(),
-                inode: metadata.ino(),
-                created_at: metadata.created().ok(),
-            },
+            identity: Identity::new("", &fs::metadata(directory)?),
             state: DiskState::Unverified,
             summary: T::default(),
         };
@@ -63,16 +70,41 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
                 .map_err(|error| add_path(&error, &path))?;
             marker.file = Some((file, path));
         }
+        let binding_path = directory.join(BINDING_FILE_NAME);
+        (marker.bind_directory(directory, &binding_path))
+            .map_err(|error| add_path(&error, &binding_path))?;
         Ok(marker)
     }
 
+    /// A volume may have been used on another machine, or without this marker, and then restored to
+    /// any state of that time. It is ahead of the summary, yet not current.
+    fn bind_directory(&mut self, directory: &Path, binding_path: &Path) -> io::Result<()> {
+        let mut binding = blake3::Hasher::new();
+        if let Some((file, _)) = &self.file {
+            let identity = Identity::new(&self.identity.boot_id, &file.metadata()?);
+            let mut buffer = [0; FILE_BYTES];
+            binding.update(postcard::to_slice(&identity, &mut buffer).map_err(io::Error::other)?);
+        }
+        let binding = binding.finalize().to_hex();
+        match fs::read(binding_path) {
+            Ok(previous) if previous == binding.as_bytes() => return Ok(()),
+            Ok(_) if self.state == DiskState::Intact => {
+                self.update(|state, _| *state = DiskState::Unverified)?;
+            }
+            // Release 0.3.0 wrote no binding.
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        // Overwriting needs no free space, and a torn write matches no marker.
+        let file = open_private_file(binding_path)?;
+        file.write_all_at(binding.as_bytes(), 0)?;
+        file.set_len(binding.len() as u64)?;
+        file.sync_all()?;
+        File::open(directory)?.sync_all()
+    }
+
     fn load_file(&mut self, path: &Path) -> io::Result<File> {
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .open(path)?;
+        let file = open_private_file(path)?;
         if let Ok((identity, state, summary)) =
             postcard::from_bytes::<(Identity, _, _)>(&fs::read(path)?)
             && identity.boot_id == self.identity.boot_id
@@ -109,6 +141,12 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
     }
 }
 
+fn open_private_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(false).mode(0o600);
+    options.open(path)
+}
+
 /// The kind is dropped, so that no caller takes the error for corruption of its own data.
 fn add_path(error: &io::Error, path: &Path) -> io::Error {
     io::Error::other(format!("attestation marker: {}: {error}", path.display()))
@@ -121,6 +159,39 @@ mod tests {
     fn read_marker(runtime_directory: &Path, directory: &Path) -> (DiskState, u64) {
         let marker = Marker::open(Some(runtime_directory), directory).unwrap();
         (marker.get_state(), *marker.get_summary())
+    }
+
+    fn record_intact(runtime_directory: Option<&Path>, directory: &Path, value: u64) {
+        let mut marker = Marker::<u64>::open(runtime_directory, directory).unwrap();
+        marker
+            .update(|state, summary| (*state, *summary) = (DiskState::Intact, value))
+            .unwrap();
+    }
+
+    #[test]
+    fn marker_does_not_attest_a_directory_that_was_used_without_it() {
+        let [first, second, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let (first, data) = (first.path(), data.path());
+        for other in [Some(second.path()), None] {
+            record_intact(Some(first), data, 7);
+            assert_eq!(read_marker(first, data), (DiskState::Intact, 7));
+            record_intact(other, data, 9);
+            // The first read binds the directory again, which must not attest the second.
+            for _ in 0..2 {
+                assert_eq!(read_marker(first, data), (DiskState::Unverified, 7));
+            }
+        }
+    }
+
+    #[test]
+    fn marker_of_a_release_without_bindings_stays_intact() {
+        let [runtime, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        record_intact(Some(runtime.path()), data.path(), 7);
+        fs::remove_file(data.path().join("attestation-1")).unwrap();
+        assert_eq!(
+            read_marker(runtime.path(), data.path()),
+            (DiskState::Intact, 7)
+        );
     }
 
     #[test]
@@ -138,6 +209,7 @@ mod tests {
         fs::create_dir(&data).unwrap();
         assert_eq!(read_marker(root, &data), (DiskState::Unverified, 7));
 
+        fs::remove_dir_all(&data).unwrap();
         fs::rename(root.join("original"), &data).unwrap();
         marker.identity.boot_id = "previous boot".into();
         marker.update(|_, _| {}).unwrap();

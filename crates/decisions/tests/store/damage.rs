@@ -94,7 +94,7 @@ fn failed_write_is_reported_and_fails_later_writes() {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("decisions");
     let mut disk = TestStore::open(&directory, SEGMENT_BYTES);
-    fs::remove_dir(&directory).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
     let sequence = disk
         .store
         .append(&create_proposal(1, [create_key(0, 0)]))

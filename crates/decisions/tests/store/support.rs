@@ -142,6 +142,7 @@ pub fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path())
+        .filter(|path| !path.ends_with("attestation-1"))
         .collect();
     paths.sort();
     paths

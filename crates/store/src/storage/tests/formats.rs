@@ -331,7 +331,7 @@ fn incomplete_or_malformed_snapshot_is_refused_and_leaves_no_files() {
     }
     assert_eq!(
         fs::read_dir(path.path()).unwrap().count(),
-        ["FORMAT", "LOCK"].len()
+        ["FORMAT", "LOCK", "attestation-1"].len()
     );
 }
 
