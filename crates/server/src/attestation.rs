@@ -13,8 +13,8 @@ use rustix::process::geteuid;
 const WAIT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const WAIT_REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Creates the directory for markers: `configured`, or systemd's, or one in `/dev/shm`. A node
-/// runs without markers if only the last is unusable.
+/// Creates the directory for markers: `configured`, or the container image's, or systemd's, or one in
+/// `/dev/shm`. A node runs without markers if only the last is unusable.
 pub fn prepare_runtime_directory(
     configured: Option<&Path>,
     is_local_cluster: bool,
@@ -22,6 +22,12 @@ pub fn prepare_runtime_directory(
     if let Some(directory) = configured {
         prepare_directory(directory, !is_local_cluster).context("cannot use runtime_dir")?;
         return Ok(Some(directory.to_owned()));
+    }
+    if let Some(directory) = std::env::var_os("NILHAVEN_RUNTIME_DIR").map(PathBuf::from) {
+        prepare_directory(&directory, true).context(
+            "cannot use NILHAVEN_RUNTIME_DIR; in a container, mount a directory of the host's /run there",
+        )?;
+        return Ok(Some(directory));
     }
     // systemd separates several directories by colons, and creates them in /run.
     let variable = std::env::var_os("RUNTIME_DIRECTORY");
