@@ -6,6 +6,7 @@
 mod admin;
 mod coverage;
 mod erasure;
+mod history;
 mod identifier;
 pub mod limits;
 mod problem;
@@ -21,6 +22,7 @@ pub use admin::{
 };
 pub use coverage::{Coverage, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
+pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,
 };

@@ -152,6 +152,12 @@ pub struct StoreState {
     /// Why the node's latest attempt to update levels from its scoring service failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_error: Option<String>,
+    /// Whether the store has the member's acknowledged writes. Release 0.3.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<crate::HistoryState>,
+    /// Quarantined stores that may hold the only copy of a report, and that only an operator deletes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_quarantines: Vec<String>,
     /// Why the time is unknown, or how far the node's wall clock is from the aggregators'.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_error: Option<String>,

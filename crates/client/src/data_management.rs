@@ -1,7 +1,8 @@
 //! The calls for searching, erasure, rescoring and API tokens.
 
 use nilhaven_api::{
-    CompactionReceipt, CompactionRequest, CreatedToken, PurgeRequest, PurgeResponse, ReportPage,
+    CompactionReceipt, CompactionRequest, CreatedToken, LossAcceptanceReceipt,
+    LossAcceptanceRequest, PurgeRequest, PurgeResponse, ReportPage, ReportReceipt,
     ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TokenBackup, TokenInfo,
     TokenList, TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
@@ -35,6 +36,19 @@ impl Client {
     /// Has the member's scoring service score every reported identifier again.
     pub async fn request_rescoring(&self) -> Result<RescoringReceipt, ClientError> {
         self.execute(Request::new(Method::POST, "v1/rescorings").with_json(&RescoringRequest {}))
+            .await
+    }
+
+    /// Like [`Self::retract_report`], for a retraction from a backup. A store that is behind takes it too.
+    pub async fn restore_retraction(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {
+        let request = Request::for_report_id(Method::DELETE, report_id)?;
+        self.execute(request.with_parameter("restore", true)).await
+    }
+
+    /// Has a member whose store is behind start a new history from the store's present contents.
+    pub async fn accept_loss(&self) -> Result<LossAcceptanceReceipt, ClientError> {
+        let request = Request::new(Method::POST, "v1/loss-acceptances");
+        self.execute(request.with_json(&LossAcceptanceRequest {}))
             .await
     }
 

@@ -147,6 +147,28 @@ pub trait MemberBackend: NodeBackend {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
+    /// Like [`Self::save_reports`], for reports from a backup. A store that is behind takes them too.
+    fn restore_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: Allowance,
+    ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
+        self.save_reports(reports, allowance)
+    }
+
+    /// Like [`Self::restore_reports`], for a retraction.
+    fn restore_retraction(
+        &self,
+        report_id: &str,
+    ) -> impl Future<Output = Result<RetractOutcome, ReportError>> + Send {
+        self.retract_report(report_id)
+    }
+
+    /// Durably starts a new history if the store is behind. Returns whether it was.
+    fn accept_loss(&self) -> impl Future<Output = Result<bool, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Durably retracts one page of the expired reports with an expiry time below `before_ms`.
     /// Returns their number, and the `after` of the next page.
     fn purge_reports(

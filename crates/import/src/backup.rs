@@ -12,8 +12,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules, TokenRestoreReceipt,
-    ValidReport, validate_report_id,
+    HistoryState, ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules,
+    TokenRestoreReceipt, ValidReport, validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,9 @@ pub struct RestoreSummary {
     pub retractions: u64,
     /// The first few IDs with the outcome `conflict`.
     pub first_conflicts: Vec<String>,
+    /// Whether the store was behind, and has started a new history from the restored reports.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub new_history: bool,
     /// The outcome of the backup's API tokens, if it has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<TokenRestoreReceipt>,
@@ -181,6 +184,20 @@ pub async fn restore_backup(
         }
         on_progress(completed_count, entry_count);
     }
+    let store = uploader
+        .client
+        .get_status()
+        .await?
+        .node
+        .store
+        .unwrap_or_default();
+    if store
+        .history
+        .is_some_and(|state| state != HistoryState::Current)
+    {
+        let receipt = uploader.client.accept_loss().await;
+        summary.new_history = receipt.map_err(ImportError::LossNotAccepted)?.new_history;
+    }
     // This is the last request, because it can revoke the token of `client`.
     if let Some(token_line) = token_line {
         let receipt = token_line.restore_all_tokens(client).await?;
@@ -221,7 +238,7 @@ async fn restore_batch(
     let (reports, retracted_ids) = parsing.await.expect("the parser panicked")?;
     futures::stream::iter(retracted_ids.iter().map(Ok))
         .try_for_each_concurrent(RETRACTION_CONCURRENCY, |report_id| async move {
-            match uploader.client.retract_report(report_id).await {
+            match uploader.client.restore_retraction(report_id).await {
                 // The store has recorded the retraction although it has no such report.
                 Err(error) if error.get_problem_code() == Some(ProblemCode::ReportNotFound) => {
                     Ok(())

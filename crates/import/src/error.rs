@@ -53,6 +53,10 @@ pub enum ImportError {
         "the reports are restored, but the node's release cannot restore API tokens; upgrade the member's nodes, and repeat the restore"
     )]
     TokensNotRestored,
+    #[error(
+        "the reports are restored, but count only after `nilhaven accept-loss` with an admin token: {0}"
+    )]
+    LossNotAccepted(ClientError),
     #[error("the backup is damaged at line {line}: {cause}")]
     DamagedBackup { line: u64, cause: String },
     #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]

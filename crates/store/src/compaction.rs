@@ -99,7 +99,7 @@ async fn compact_files(node: &Node, replica: &Replica) -> io::Result<u64> {
     storage.rewrite_log().await?;
     let directory = node.directory.clone();
     let finish = move || {
-        directory.delete_quarantine()?;
+        directory.delete_redundant_quarantines()?;
         state.record_compaction(log_index)
     };
     tokio::task::spawn_blocking(finish).await??;

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::history::HistoryError;
+
 /// Why a store operation failed. Every write is idempotent, so it may be retried after any error.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -27,6 +29,9 @@ pub enum StoreError {
     /// This node's state gives no levels yet.
     #[error("the member's levels are not known yet")]
     UnknownLevels,
+    /// The store may lack acknowledged writes.
+    #[error(transparent)]
+    History(#[from] HistoryError),
     /// `StoreConfig` is inconsistent.
     #[error("invalid store configuration: {0}")]
     InvalidConfig(String),

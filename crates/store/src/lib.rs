@@ -14,6 +14,7 @@ mod data_management;
 mod error;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod history;
 mod lease;
 mod maintenance;
 mod network;
@@ -43,6 +44,7 @@ pub use lease::LEASE_DURATION;
 pub use node::UnixClock;
 pub use publishing::{Changes, ShardScan, WriteGate};
 pub use raft_types::LogPosition;
+pub use recovery::history::{HistoryError, Witness, WitnessSource};
 pub use report::{
     MAX_IDENTIFIERS_PER_REPORT, MAX_REPORT_ID_BYTES, ReportRecord, ReportState, RetractOutcome,
     SaveOutcome, StoredReport,

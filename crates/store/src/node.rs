@@ -18,6 +18,7 @@ use crate::lease::Lease;
 use crate::network::links::Links;
 use crate::publishing::WriteGate;
 use crate::raft_types::{LogPosition, RaftId};
+use crate::recovery::history::History;
 use crate::recovery::rules;
 use crate::replica::Replica;
 use crate::rescoring::ScoringService;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub directory: Arc<DataDirectory>,
     pub links: Arc<Links>,
     pub lease: Lease,
+    pub history: History,
     pub api_tokens: TokenCache,
     /// Notified when the lease could not be renewed.
     pub renewal_failures: Notify,
@@ -75,6 +77,10 @@ impl Node {
         self.lease.read_state(|_| ()).is_ok()
     }
 
+    pub(crate) fn can_give_levels(&self) -> bool {
+        self.history.is_current() && !self.are_levels_withheld.load(Ordering::Acquire)
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
             && self.is_up_to_date()
@@ -83,7 +89,7 @@ impl Node {
     /// Like [`Self::is_ready`], but the scorer may still lack an input.
     pub(crate) fn is_up_to_date(&self) -> bool {
         self.has_lease()
-            && !self.are_levels_withheld.load(Ordering::Acquire)
+            && self.can_give_levels()
             && self.get_replica().is_ok_and(|replica| {
                 replica.is_admitted.load(Ordering::Relaxed) && replica.is_voter()
             })

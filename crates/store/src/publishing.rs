@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use nilhaven_crypto::TokenHash;
 
 use crate::error::{StoreError, Unavailability};
+use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation};
+use crate::recovery::history::confirm_history;
 use crate::storage::shards::{
     BUCKET_COUNT, BuildId, ShardLabel, convert_to_prefixes, is_valid_range,
 };
@@ -73,7 +75,7 @@ impl Store {
             let is_own = progress.applied?.leader_id.node_id == replica.raft_id;
             (is_own && progress.scorer.is_some()).then(|| progress.get_position())
         });
-        position.filter(|_| replica.raft.is_leader() && !self.are_levels_withheld())
+        position.filter(|_| replica.raft.is_leader() && self.inner.node.can_give_levels())
     }
 
     /// Like [`Store::get_leader_position`], after a quorum has confirmed this node's leadership.
@@ -85,9 +87,12 @@ impl Store {
         Ok(self.get_leader_position().ok_or(Unavailability::NoLeader)?)
     }
 
-    /// Makes every later position greater than `position`, which may be from a history that a
-    /// restore has replaced.
+    /// Makes every later position greater than `position`, which is from a term that the group has
+    /// lost. Fails if the group also lacks the newest witness.
     pub async fn advance_past(&self, position: LogPosition) -> Result<(), StoreError> {
+        let confirm =
+            |node: Arc<Node>| async move { confirm_history(&node, &*node.get_replica()?).await };
+        self.run_on_store_thread(confirm).await?;
         let operation = Operation::RaiseEpoch(position.epoch.saturating_add(1));
         self.commit_as_leader(operation).await.map(drop)
     }

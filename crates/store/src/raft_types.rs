@@ -60,6 +60,12 @@ impl From<u64> for RaftId {
     }
 }
 
+impl From<RaftId> for u64 {
+    fn from(raft_id: RaftId) -> Self {
+        raft_id.0
+    }
+}
+
 impl fmt::Display for RaftId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}/{:x}", self.get_node(), self.0 >> 8)
@@ -81,7 +87,7 @@ pub(crate) fn create_log_id(term: u64, leader: RaftId, index: u64) -> LogId {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct LogPosition {
-    /// Starts at 0, and is raised by [`crate::Store::advance_past`].
+    /// Starts at 0, and is raised by [`crate::Store::advance_past`] and [`crate::Store::accept_loss`].
     pub epoch: u64,
     /// The Raft term, whose upper half is the generation.
     pub term: u64,

@@ -28,6 +28,7 @@ use crate::network::service::serve_requests;
 use crate::node::{Node, UnixClock};
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::coordinator::run_coordinator;
+use crate::recovery::history::History;
 use crate::replica::Replica;
 use crate::report::{
     MAX_REPORT_ID_BYTES, ReportRecord, RetractOutcome, SaveOutcome, StoredReport,
@@ -136,6 +137,7 @@ impl Store {
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
+            history: History::new(),
             api_tokens: TokenCache::default(),
             renewal_failures: Notify::new(),
             scorer,
@@ -329,7 +331,7 @@ impl Store {
     /// # Panics
     /// If `tokens` and `levels` differ in length.
     pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
-        if self.are_levels_withheld() {
+        if !self.inner.node.can_give_levels() {
             return Err(Stale);
         }
         self.inner.node.lease.read_state(|state| {

@@ -17,6 +17,7 @@ use crate::node::Node;
 use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
 use crate::recovery::coordinator::{STEP_TIMEOUT, create_log_report};
+use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::replica::Replica;
 use crate::rescoring::run_rescoring;
@@ -83,6 +84,7 @@ async fn run_on_storage(
     storage.prepare_for_run().await?;
     let mut raft_id = RaftId::generate(node.number);
     loop {
+        node.history.start_run();
         node.directory.attestor.record_run(raft_id)?;
         let replica = Arc::new(Replica::start(node, raft_id, storage.clone()).await?);
         *node.replica.write() = Some(replica.clone());
@@ -112,6 +114,7 @@ async fn run_until_freeze(
     let run_tasks = async {
         tokio::join!(
             join_group(node, replica),
+            run_history_checks(node, replica),
             run_lease_renewal(node, replica),
             run_maintenance(node, replica),
             run_rescoring(node, replica),

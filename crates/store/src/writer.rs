@@ -83,13 +83,7 @@ impl WriteQueue {
         node: &Node,
         remaining: &mut impl Iterator<Item = Operation>,
     ) -> Result<oneshot::Receiver<WriteResult>, Unavailability> {
-        let (mut operations, mut byte_count) = (Vec::new(), 0);
-        while byte_count < BATCH_BYTES
-            && let Some(operation) = remaining.next()
-        {
-            byte_count += operation.estimate_bytes();
-            operations.push(operation);
-        }
+        let (operations, byte_count) = take_batch(remaining);
         let reservation = self
             .free_bytes
             .clone()
@@ -107,6 +101,20 @@ impl WriteQueue {
             .map_err(|_| Unavailability::Stopped)?;
         Ok(result)
     }
+}
+
+/// Takes the operations of about one batch, and returns them with their estimated size.
+pub(crate) fn take_batch(
+    remaining: &mut impl Iterator<Item = Operation>,
+) -> (Vec<Operation>, usize) {
+    let (mut operations, mut byte_count) = (Vec::new(), 0);
+    while byte_count < BATCH_BYTES
+        && let Some(operation) = remaining.next()
+    {
+        byte_count += operation.estimate_bytes();
+        operations.push(operation);
+    }
+    (operations, byte_count)
 }
 
 async fn run_batcher(

@@ -62,6 +62,14 @@ pub(super) fn build_paths() -> Value {
         "RescoringReceipt",
     )
     .with_problems(&[NotSaved]);
+    let accept_loss = Operation::new(
+        "acceptLoss",
+        "Start a new history from the contents of a store that is behind",
+    )
+    .with_scope(Scope::Admin)
+    .with_body("LossAcceptanceRequest")
+    .with_json(200, "The store is not behind now.", "LossAcceptanceReceipt")
+    .with_problems(&[NotSaved]);
     let approve = Operation::new(
         "approveManifest",
         "Approve, on this node, a manifest that weakens the member's privacy",
@@ -113,6 +121,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/report-purges": {"post": purge.build()},
         "/v1/compactions": {"post": compact.build()},
         "/v1/rescorings": {"post": rescore.build()},
+        "/v1/loss-acceptances": {"post": accept_loss.build()},
         "/v1/manifest-approvals": {"post": approve.build()},
         "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
         "/v1/token-backup": {"get": back_up_tokens.build(), "post": restore_tokens.build()},
@@ -184,6 +193,9 @@ pub(super) fn build_schemas() -> Value {
         "PurgeResponse": describe_object(purged, &[]),
         "CompactionRequest": describe_request(json!({}), &[]),
         "CompactionReceipt": describe_object(compaction, &[]),
+        "LossAcceptanceRequest": describe_request(json!({}), &[]),
+        "LossAcceptanceReceipt":
+            describe_object(json!({"new_history": describe_type("boolean", "Whether the store was behind.")}), &[]),
         "RescoringRequest": describe_request(json!({}), &[]),
         "RescoringReceipt": describe_object(rescoring, &[]),
         "ManifestApproval": describe_request(json!({"hash": hash}), &[]),

@@ -194,7 +194,13 @@ fn build_report_paths() -> Value {
         .with_scope(Scope::Read)
         .with_json(200, "A live or expired report.", "ReportRecord")
         .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);
+    let restore = describe_parameter(
+        "restore",
+        "The retraction is from a backup, so a store that is behind takes it.",
+        json!({"type": "boolean"}),
+    );
     let retract = Operation::new("retractReport", "Retract a report permanently")
+        .with_field("parameters", json!([restore]))
         .with_scope(Scope::Report)
         .with_json(200, "Retracted, now or before.", "ReportReceipt")
         .with_problems(&[ReportNotFound, InvalidRequest, NotSaved]);

@@ -309,6 +309,11 @@ fn build_status_schemas() -> Value {
         "rescored_index": describe_count("Every identifier has been scored since this log index."),
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
+        "history": describe_enum(&nilhaven_api::HistoryState::ALL),
+        "kept_quarantines": {
+            "type": "array", "items": {"type": "string"},
+            "description": "Directories that may hold the only copy of a report.",
+        },
         "identifier_count": describe_count("Distinct identifiers in the index."),
     });
     let reasons = [&UncoveredReason::ALL.map(Some)[..], &[None]].concat();
@@ -342,7 +347,7 @@ fn build_status_schemas() -> Value {
     json!({
         "Status": describe_object(status, &["store", "coverage", "import_per_s", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
-        "StoreState": describe_object(store, &["scoring_error", "clock_error"]),
+        "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),
         "MemberHealth": describe_object(member, &[]),
         "TrafficSample": describe_object(sample, &[]),

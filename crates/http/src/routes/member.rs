@@ -11,7 +11,9 @@ use super::node::NodeRoutes;
 use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
-use super::{Request, Router, erasure, manifest_approval, reject_method, rescoring, tokens};
+use super::{
+    Request, Router, erasure, history, manifest_approval, reject_method, rescoring, tokens,
+};
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, ServerOptions};
@@ -66,7 +68,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             (&Method::DELETE, _, Some(segment)) => {
                 let caller = authorize(Access::Write(Scope::Report)).await?;
                 self.reports
-                    .retract_report(caller, decode_report_id(segment)?)
+                    .retract_report(caller, decode_report_id(segment)?, request.uri())
                     .await
             }
             (&Method::POST, "/v1/normalizations", _) => {
@@ -92,12 +94,16 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 rescoring::request_rescoring(&*self.backend, caller, request.into_body()).await
             }
+            (&Method::POST, "/v1/loss-acceptances", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                history::accept_loss(&*self.backend, caller, request.into_body()).await
+            }
             (&Method::POST, "/v1/manifest-approvals", _) => {
                 let caller = authorize(Access::WithoutStore(Scope::Admin)).await?;
                 manifest_approval::approve_manifest(&*self.backend, caller, request.into_body())
                     .await
             }
-            (_, "/v1/manifest-approvals", _) => Ok(reject_method("POST")),
+            (_, "/v1/manifest-approvals" | "/v1/loss-acceptances", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/tokens", _) => {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 tokens::create_token(&*self.backend, caller, request.into_body()).await

@@ -49,7 +49,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
             self.reject_if_new(&report, error).await?;
         }
         let receipt = self
-            .save_valid_reports(vec![report], Allowance::Live)
+            .save_valid_reports(vec![report], Allowance::Live, false)
             .await?
             .remove(0);
         let status = match receipt.outcome {
@@ -90,7 +90,9 @@ impl<B: MemberBackend> ReportRoutes<B> {
             }
             reports.push(report);
         }
-        let results = self.save_valid_reports(reports, batch.allowance).await?;
+        let results = self
+            .save_valid_reports(reports, batch.allowance, batch.restore)
+            .await?;
         Ok(create_json_response(&ReportBatchResponse { results }))
     }
 
@@ -115,13 +117,18 @@ impl<B: MemberBackend> ReportRoutes<B> {
         &self,
         reports: Vec<ValidReport>,
         allowance: Allowance,
+        is_restore: bool,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
         let started_at = Instant::now();
         let report_ids: Vec<_> = reports
             .iter()
             .map(|report| report.report_id.clone())
             .collect();
-        let outcomes = self.backend.save_reports(reports, allowance).await?;
+        let outcomes = if is_restore {
+            self.backend.restore_reports(reports, allowance).await?
+        } else {
+            self.backend.save_reports(reports, allowance).await?
+        };
         if outcomes.len() != report_ids.len() {
             let detail = format!(
                 "{} outcomes for {} reports",
@@ -164,10 +171,17 @@ impl<B: MemberBackend> ReportRoutes<B> {
         &self,
         caller: Caller,
         report_id: String,
+        uri: &Uri,
     ) -> Result<Response, Rejection> {
         // Logged first, because a write that fails or is cancelled may still take effect.
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
-        match self.backend.retract_report(&report_id).await? {
+        let mut parameters = uri.query().unwrap_or_default().split('&');
+        let outcome = if parameters.any(|parameter| parameter == "restore=true") {
+            self.backend.restore_retraction(&report_id).await?
+        } else {
+            self.backend.retract_report(&report_id).await?
+        };
+        match outcome {
             RetractOutcome::Retracted => {
                 let outcome = ReportOutcome::Retracted;
                 Ok(create_json_response(&ReportReceipt { report_id, outcome }))

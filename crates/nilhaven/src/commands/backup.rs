@@ -6,6 +6,7 @@ use anyhow::ensure;
 use nilhaven_client::api::TokenRestoreReceipt;
 use nilhaven_import::{BackupSummary, create_backup, restore_backup};
 
+use super::accept_loss::NEW_HISTORY_MESSAGE;
 use super::import::{UploadArgs, format_outcomes};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
@@ -60,10 +61,12 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
     let summary = block_on(async {
         Ok(restore_backup(&client, &args.file, concurrency, on_progress).await?)
     })?;
+    let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let text = format!(
-        "{}\nretractions: {}{}",
+        "{}\nretractions: {}{}{}",
         format_outcomes(&summary.reports),
         summary.retractions,
+        new_history.unwrap_or_default(),
         summary
             .tokens
             .as_ref()

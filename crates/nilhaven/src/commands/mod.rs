@@ -1,5 +1,6 @@
 //! The subcommands, one module each.
 
+mod accept_loss;
 mod attest;
 mod backup;
 #[cfg(feature = "testing")]
@@ -62,6 +63,8 @@ pub enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup file into a member.
     Restore(backup::RestoreArgs),
+    /// Give up the reports that a member's empty or old data directories lack, so that it counts again.
+    AcceptLoss(accept_loss::AcceptLossArgs),
     /// Create an organization's keys and enrolment, or revise the enrolment.
     #[command(subcommand, name = "org")]
     Organization(organization::OrganizationCommand),
@@ -103,6 +106,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run_export(args),
         Command::Backup(args) => backup::run_backup(args),
         Command::Restore(args) => backup::run_restore(args),
+        Command::AcceptLoss(args) => accept_loss::run_accept_loss(args),
         Command::Organization(command) => organization::run_organization(command),
         Command::Ceremony(command) => ceremony::run_ceremony(command),
         Command::Manifest(command) => manifest::run_manifest(command),

@@ -195,6 +195,10 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
             .chain(store.clock_error.clone())
             .chain(store.scorer_overridden.then(|| mismatch.to_owned()))
     });
+    let quarantines = (status.node.store.iter()).flat_map(|store| &store.kept_quarantines);
+    let quarantine_faults = quarantines.map(|path| {
+        format!("{path} may hold the only copy of some reports, so no compaction erases it; recover what you need, then delete it")
+    });
     let absent_members = status
         .node
         .members
@@ -213,6 +217,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .chain(status.node.required_approval.clone())
         .chain(scoring_fault)
         .chain(scorer_faults)
+        .chain(quarantine_faults)
         .chain(coverage_fault)
         .chain(link_faults)
         .chain(member_faults)

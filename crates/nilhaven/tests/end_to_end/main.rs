@@ -15,6 +15,7 @@ mod harness;
 mod http_settings;
 mod key_share;
 mod launcher;
+mod lost_disks;
 mod privacy;
 mod publishing;
 mod quotas;

@@ -190,7 +190,9 @@ fn member_that_lost_its_only_disk_is_covered_by_its_new_contents() {
     cluster.wait_for_coverage(OWNER_NODE);
     cluster.kill_member(OWNER);
     cluster.processes.erase_data(OWNER_NODE).unwrap();
-    cluster.restart_member(OWNER);
+    cluster.processes.start_node(OWNER_NODE).unwrap();
+    cluster.wait_for_log(OWNER_NODE, "the report store is behind");
+    cluster.send_until_available(OWNER_NODE, "POST", "/v1/loss-acceptances", "{}");
     cluster.save_report(OWNER_NODE, "case-2", &["mule"]);
     let written_at = Instant::now();
     std::thread::sleep(VISIBILITY_DELAY);

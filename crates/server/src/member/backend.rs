@@ -22,12 +22,15 @@ use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_store::StoreError;
 
 use crate::attestation::describe_wait;
+use crate::member::history::WritePath;
 use crate::member::node::Node;
 use crate::member::reports::convert_record;
 
 impl Node {
     pub fn describe_recovery_wait(&self) -> Option<String> {
-        let wait = self.store.get_recovery_wait()?;
+        let Some(wait) = self.store.get_recovery_wait() else {
+            return self.describe_history_fault();
+        };
         Some(describe_wait(
             "the report store",
             wait,
@@ -45,14 +48,13 @@ impl Node {
                 "no quorum of voting aggregators with verified key shares is reachable".to_owned(),
             );
         }
-        if let Some(wait) = self.describe_recovery_wait() {
-            reasons.push(wait);
-        } else if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some()
-        {
+        let wait = self.describe_recovery_wait();
+        reasons.extend(wait.clone());
+        if self.store.are_levels_withheld() && self.store.get_status().lease_age_ms.is_some() {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
         } else if self.store.get_status().awaits_first_sweep {
             reasons.push("the scoring service has not finished its first sweep".to_owned());
-        } else if !self.store.is_ready() {
+        } else if wait.is_none() && !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
         // A node that only awaits an approval must keep receiving reports from its load balancer.
@@ -77,6 +79,10 @@ impl Node {
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
             scoring_error: status.scoring_error,
+            history: Some(self.get_history_state()),
+            kept_quarantines: (self.store.list_kept_quarantines().iter())
+                .map(|path| path.display().to_string())
+                .collect(),
             clock_error: self.describe_clock_error(),
         }
     }
@@ -208,24 +214,41 @@ impl MemberBackend for Node {
         reports: Vec<ValidReport>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let allowance = match allowance {
-            nilhaven_api::Allowance::Live => Allowance::Live,
-            nilhaven_api::Allowance::Import => Allowance::Import,
-        };
-        self.tokenize_and_save(reports, allowance).await
+        let path = self.select_write_path(false)?;
+        self.tokenize_and_save(reports, convert_allowance(allowance), path)
+            .await
+    }
+
+    async fn restore_reports(
+        &self,
+        reports: Vec<ValidReport>,
+        allowance: nilhaven_api::Allowance,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let path = self.select_write_path(true)?;
+        self.tokenize_and_save(reports, convert_allowance(allowance), path)
+            .await
+    }
+
+    async fn accept_loss(&self) -> Result<bool, ReportError> {
+        self.store.accept_loss().await.map_err(convert_write_error)
     }
 
     async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
+        self.check_history_for_read().await?;
         let record = self.store.get_report(report_id).await;
         Ok(record.map_err(convert_read_error)?.map(convert_record))
     }
 
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
-        match self.store.retract_report(report_id).await {
-            Ok(nilhaven_store::RetractOutcome::Unknown) => Ok(RetractOutcome::NotFound),
-            Ok(_) => Ok(RetractOutcome::Retracted),
-            Err(error) => Err(convert_write_error(error)),
-        }
+        self.select_write_path(false)?;
+        convert_retraction(self.store.retract_report(report_id).await)
+    }
+
+    async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
+        convert_retraction(match self.select_write_path(true)? {
+            WritePath::Published => self.store.retract_report(report_id).await,
+            WritePath::Restore => self.store.restore_retraction(report_id).await,
+        })
     }
 
     async fn export_reports(
@@ -233,6 +256,7 @@ impl MemberBackend for Node {
         after: Option<String>,
         limit: usize,
     ) -> Result<Vec<SavedReport>, Unavailable> {
+        self.check_history_for_read().await?;
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())
@@ -244,6 +268,7 @@ impl MemberBackend for Node {
         after: Option<String>,
         limit: usize,
     ) -> Result<Vec<SavedReport>, Unavailable> {
+        self.check_history_for_read().await?;
         let records = self.store.search_reports(identifier, after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())
@@ -254,6 +279,7 @@ impl MemberBackend for Node {
         before_ms: i64,
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
+        self.select_write_path(false)?;
         self.store
             .purge_reports(before_ms, after)
             .await
@@ -261,6 +287,7 @@ impl MemberBackend for Node {
     }
 
     async fn request_compaction(&self) -> Result<u64, ReportError> {
+        self.select_write_path(false)?;
         self.store
             .request_compaction()
             .await
@@ -312,6 +339,22 @@ impl MemberBackend for Node {
     ) -> Result<Result<TokenRestoreReceipt, FieldError>, ReportError> {
         let receipt = self.token_backups.restore_backup(backup).await;
         receipt.map_err(convert_write_error)
+    }
+}
+
+fn convert_allowance(allowance: nilhaven_api::Allowance) -> Allowance {
+    match allowance {
+        nilhaven_api::Allowance::Live => Allowance::Live,
+        nilhaven_api::Allowance::Import => Allowance::Import,
+    }
+}
+
+fn convert_retraction(
+    result: Result<nilhaven_store::RetractOutcome, StoreError>,
+) -> Result<RetractOutcome, ReportError> {
+    match result.map_err(convert_write_error)? {
+        nilhaven_store::RetractOutcome::Unknown => Ok(RetractOutcome::NotFound),
+        _ => Ok(RetractOutcome::Retracted),
     }
 }
 

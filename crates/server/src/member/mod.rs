@@ -3,6 +3,7 @@
 mod backend;
 mod clock_error;
 mod declines;
+mod history;
 mod levels;
 mod node;
 mod query;

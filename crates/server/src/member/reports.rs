@@ -7,6 +7,7 @@ use nilhaven_protocol::message::{Allowance, Rejection};
 
 use nilhaven_store::{ReportRecord, StoredReport};
 
+use crate::member::history::WritePath;
 use crate::member::node::Node;
 
 impl Node {
@@ -15,6 +16,7 @@ impl Node {
         &self,
         reports: Vec<ValidReport>,
         allowance: Allowance,
+        path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
         let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
         let tokens = self
@@ -31,6 +33,7 @@ impl Node {
         });
         let reports = reports.collect();
         let outcomes = match allowance {
+            _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
             Allowance::Live => self.store.save_reports(reports).await,
             Allowance::Import => self.store.import_reports(reports).await,
         };

@@ -8,7 +8,7 @@ use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_publishing::timing::STATUS_TIMEOUT;
-use nilhaven_publishing::{Coverage, LogPosition, Sizing, StandbyMember, Uncovered};
+use nilhaven_publishing::{Coverage, LogPosition, Sizing, StandbyMember, Uncovered, Witness};
 use nilhaven_standby::Holdings;
 use nilhaven_store::Store;
 use nilhaven_transport::{Endpoint, Event, Faults};
@@ -30,6 +30,7 @@ enum Command {
         is_import: bool,
         reply: oneshot::Sender<bool>,
     },
+    ReadWitness(oneshot::Sender<Witness>),
     Flush(oneshot::Sender<()>),
 }
 
@@ -65,6 +66,26 @@ impl MemberStandby {
             });
             outcome.map(|outcome| outcome.unwrap_or(false)).boxed()
         }));
+        let witness_commands = commands.clone();
+        store.set_witness_source(Arc::new(move || {
+            let (reply, result) = oneshot::channel();
+            let _ = witness_commands.send(Command::ReadWitness(reply));
+            Box::pin(async {
+                let Ok(Witness {
+                    epoch,
+                    leader,
+                    index,
+                }) = result.await
+                else {
+                    return std::future::pending().await;
+                };
+                nilhaven_store::Witness {
+                    epoch,
+                    leader,
+                    index,
+                }
+            })
+        }));
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (holdings_sender, holdings) = watch::channel(Holdings::default());
         let (coverage_sender, coverage) = watch::channel(Err(Uncovered::AggregatorsUnavailable));
@@ -92,6 +113,7 @@ impl MemberStandby {
                     declined_owners: Vec::new(),
                     store_tasks: StoreTasks::new(store),
                     waiting_writes: Vec::new(),
+                    waiting_witness_reads: Vec::new(),
                     waiting_flush: None,
                     holdings: holdings_sender,
                     coverage: coverage_sender,
@@ -137,6 +159,7 @@ struct Driver {
     declined_owners: Vec<MemberId>,
     store_tasks: StoreTasks,
     waiting_writes: Vec<(LogPosition, oneshot::Sender<bool>)>,
+    waiting_witness_reads: Vec<oneshot::Sender<Witness>>,
     waiting_flush: Option<oneshot::Sender<()>>,
     holdings: watch::Sender<Holdings>,
     coverage: watch::Sender<Coverage>,
@@ -224,6 +247,12 @@ impl Driver {
                 (self.state).handle_write(position, is_import, read_monotonic());
                 self.waiting_writes.push((position, reply));
             }
+            Command::ReadWitness(reply) => {
+                self.state.start_witness_read(read_monotonic());
+                self.waiting_witness_reads
+                    .retain(|reply| !reply.is_closed());
+                self.waiting_witness_reads.push(reply);
+            }
             Command::Flush(reply) => {
                 self.state.start_flush(read_monotonic());
                 self.waiting_flush = Some(reply);
@@ -263,6 +292,11 @@ impl Driver {
         }
         while let Some(request) = state.poll_store_request() {
             self.store_tasks.start_request(request);
+        }
+        if let Some(witness) = state.poll_witness(now) {
+            for reply in self.waiting_witness_reads.drain(..) {
+                let _ = reply.send(witness);
+            }
         }
         for (position, reply) in std::mem::take(&mut self.waiting_writes) {
             match state.get_write_outcome(position) {

@@ -49,8 +49,20 @@ impl StoreTasks {
 
     /// Returns the term in which this node may publish, and the witness for its next minimum.
     pub fn get_leadership(&self) -> Option<(LeaderTerm, Witness)> {
-        let position = convert_position(self.store.get_leader_position()?);
-        Some((position.term, position.into()))
+        let term = convert_position(self.store.get_leader_position()?).term;
+        let nilhaven_store::Witness {
+            epoch,
+            leader,
+            index,
+        } = self.store.get_leader_witness()?;
+        Some((
+            term,
+            Witness {
+                epoch,
+                leader,
+                index,
+            },
+        ))
     }
 
     pub fn cancel_requests(&mut self) {

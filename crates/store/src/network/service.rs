@@ -61,7 +61,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             Err(Unavailability::InvalidMessage)
         }
         Request::Join { raft_id, applied } => {
-            encode_reply(admission::admit_node(&*node.get_replica()?, raft_id, applied).await)
+            encode_reply(admission::admit_node(node, &*node.get_replica()?, raft_id, applied).await)
         }
         Request::GetScorer => encode_reply(Ok(&node.scorer)),
         Request::AwaitGate {

@@ -1,6 +1,7 @@
 //! Makes a new run a voter in place of the previous run on its machine.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use openraft::{ChangeMembers, EmptyNode};
 use serde::{Deserialize, Serialize};
 
 use super::coordinator::PROBE_TIMEOUT;
+use super::history::{HistoryError, handle_refusal};
 use super::rules::{self, NodeReport};
 use crate::codec::create_corruption_error;
 use crate::error::Unavailability;
@@ -17,6 +19,7 @@ use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogId, Membership, RaftId};
 use crate::replica::Replica;
+use crate::storage::quarantine::Divergence;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +33,9 @@ pub(crate) enum JoinOutcome {
     Voter,
     /// The node has applied an entry that is not in the group's history.
     Diverged,
+    /// The group is behind, and would overwrite the node's log. A node of release 0.3.0 cannot
+    /// decode this response, and so asks again, as it should.
+    LeaderBehind,
 }
 
 /// Asks the leader for admission until this run is a voter.
@@ -37,9 +43,13 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
     while !replica.is_voter() {
         let delay = match request_admission(node, replica).await {
             Ok(JoinOutcome::Diverged) => {
-                let error =
-                    create_corruption_error("the applied state is not part of the group's history");
-                return replica.storage.disk.record_failure(&error);
+                // The failure is recorded, and ends this run.
+                let _ = discard_diverged_state(node, replica).await;
+                return;
+            }
+            Ok(JoinOutcome::LeaderBehind) => {
+                let _ = handle_refusal(node, replica).await;
+                LEADERLESS_RETRY_INTERVAL
             }
             Ok(JoinOutcome::CatchingUp | JoinOutcome::Voter) => RETRY_INTERVAL,
             Err(_) => LEADERLESS_RETRY_INTERVAL,
@@ -58,6 +68,25 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
         })
         .await;
     replica.is_admitted.store(result.is_ok(), Ordering::Relaxed);
+}
+
+/// Fails the storage as corrupt, so that the supervisor moves it to quarantine.
+async fn discard_diverged_state(node: &Node, replica: &Replica) -> io::Result<()> {
+    let (directory, was_behind) = (node.directory.clone(), node.history.was_behind());
+    let current = replica.storage.machine.get_current();
+    let is_log_applied = replica.storage.log.get_last_log_id() <= current.progress.applied;
+    let discard = move || {
+        let is_empty = is_log_applied && current.state.read_reports(None, 1, 0)?.is_empty();
+        directory.record_divergence(match (is_empty, was_behind) {
+            (true, _) => Divergence::Empty,
+            (false, true) => Divergence::Behind,
+            (false, false) => Divergence::Unknown,
+        })?;
+        Err(create_corruption_error(
+            "the applied state is not part of the group's history",
+        ))
+    };
+    replica.storage.disk.run(discard).await
 }
 
 async fn request_admission(node: &Node, replica: &Replica) -> Result<JoinOutcome, Unavailability> {
@@ -92,6 +121,7 @@ async fn request_admission(node: &Node, replica: &Replica) -> Result<JoinOutcome
 /// The leader's side. It keeps no state between requests, so a new leader continues where the
 /// previous one stopped.
 pub(crate) async fn admit_node(
+    node: &Node,
     replica: &Replica,
     raft_id: RaftId,
     applied: Option<LogId>,
@@ -100,8 +130,8 @@ pub(crate) async fn admit_node(
         if replica.get_membership().get_node(&raft_id).is_none() {
             // The read index proves that this leader's history is the group's current one.
             replica.get_read_index_as_leader(true).await?;
-            if !is_compatible(replica, applied).await? {
-                return Ok(JoinOutcome::Diverged);
+            if let Some(refusal) = find_refusal(node, replica, raft_id, applied).await? {
+                return Ok(refusal);
             }
             change_membership(replica, |membership| {
                 let predecessors = membership
@@ -138,6 +168,25 @@ pub(crate) async fn admit_node(
     tokio::time::timeout(JOIN_TIMEOUT, admit)
         .await
         .map_err(|_| Unavailability::Timeout)?
+}
+
+/// Until its history is verified, a group takes only nodes that lose no entry by joining it.
+async fn find_refusal(
+    node: &Node,
+    replica: &Replica,
+    raft_id: RaftId,
+    applied: Option<LogId>,
+) -> Result<Option<JoinOutcome>, Unavailability> {
+    let Err(error) = node.history.get_result() else {
+        return Ok((!is_compatible(replica, applied).await?).then_some(JoinOutcome::Diverged));
+    };
+    let probe = (node.links).call::<NodeReport>(raft_id.get_node(), Request::Probe, PROBE_TIMEOUT);
+    let last_log_id = probe.await?.log.last_log_id.max(applied);
+    match (is_compatible(replica, last_log_id).await?, error) {
+        (true, _) => Ok(None),
+        (false, HistoryError::Behind) => Ok(Some(JoinOutcome::LeaderBehind)),
+        (false, _) => Err(Unavailability::Recovering),
+    }
 }
 
 async fn is_compatible(replica: &Replica, applied: Option<LogId>) -> Result<bool, Unavailability> {

@@ -23,6 +23,7 @@ const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
 /// A group without a leader waits this long for missing nodes, and for an election.
 const MISSING_NODE_TIMEOUT_MS: u64 = 3_000;
 
+const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn create_log_report(
@@ -130,6 +131,18 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         .iter()
         .find(|report| report.log.node == node.number)
         .ok_or(Unavailability::Recovering)?;
+    if reports.len() == node.group.len() && node.history.take_founder(local.raft_id) {
+        tracing::warn!("the store group is behind; replacing its history by this node's");
+        let log_leader = local.log.last_log_id.map(|log_id| log_id.leader_id.node_id);
+        if start_generation(node, &node.group, log_leader)
+            .await
+            .is_err()
+        {
+            // Another node with a current disk may have made the same attempt.
+            return Ok(MAX_REPLACEMENT_DELAY.mul_f64(rand::random()));
+        }
+        return Ok(RETRY_INTERVAL);
+    }
     let leads_without_local_run = |report: &NodeReport| {
         report.is_leader
             && report.log.get_log_generation() > local.log.get_log_generation()
@@ -174,18 +187,29 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         );
         return Ok(LOSS_REMINDER_INTERVAL);
     }
-    start_generation(node, &participants).await?;
+    start_generation(node, &participants, None).await?;
     Ok(RETRY_INTERVAL)
 }
 
-async fn start_generation(node: &Node, participants: &BTreeSet<u8>) -> Result<(), Unavailability> {
+/// With `log_leader`, the founder is the highest of the logs whose last entry is from that run.
+async fn start_generation(
+    node: &Node,
+    participants: &BTreeSet<u8>,
+    log_leader: Option<RaftId>,
+) -> Result<(), Unavailability> {
     let freezes = participants.iter().map(|&peer| {
         node.links
             .call::<FrozenReport>(peer, Request::Freeze, STEP_TIMEOUT)
     });
     let frozen = try_join_all(freezes).await?;
-    let plan =
+    let mut plan =
         rules::plan_generation(&node.group, &frozen).ok_or(Unavailability::InvalidMessage)?;
+    if let Some(log_leader) = log_leader {
+        let candidates = frozen.iter().filter(|report| {
+            (report.log.last_log_id).is_some_and(|log_id| log_id.leader_id.node_id == log_leader)
+        });
+        plan.founder = rules::select_founder(candidates).ok_or(Unavailability::Recovering)?;
+    }
     try_join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
         node.links.call::<()>(
             raft_id.get_node(),

@@ -19,10 +19,13 @@
 //!
 //! **While nodes are missing**, a majority whose disks are known to be current ([`attestation`]) takes
 //! the same steps, if its logs show that the missing nodes cannot form a quorum by themselves.
+//!
+//! **If every disk is empty or old**, only a record outside the group shows it ([`history`]).
 
 pub(crate) mod admission;
 pub(crate) mod attestation;
 pub(crate) mod coordinator;
+pub(crate) mod history;
 #[cfg(test)]
 mod model;
 pub(crate) mod rules;

@@ -220,6 +220,14 @@ pub(super) fn select_generation(
     }
 }
 
+/// Returns the next run of the node with the highest log.
+pub(crate) fn select_founder<'a>(
+    reports: impl Iterator<Item = &'a FrozenReport>,
+) -> Option<RaftId> {
+    let highest = reports.max_by_key(|report| (report.log.last_log_id, report.raft_id));
+    highest.map(|report| report.raft_id)
+}
+
 /// Chooses the next generation and its founder. Returns `None` unless exactly the participants reported.
 pub(crate) fn plan_generation(
     group: &BTreeSet<u8>,
@@ -227,12 +235,9 @@ pub(crate) fn plan_generation(
 ) -> Option<GenerationPlan> {
     let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
     select_participants(group, &logs).filter(|participants| participants.len() == logs.len())?;
-    let founder = reports
-        .iter()
-        .max_by_key(|report| (report.log.last_log_id, report.raft_id))?;
     let highest = logs.iter().map(|log| log.generation).max()?;
     Some(GenerationPlan {
         generation: select_generation(highest, logs.len(), group.len())?,
-        founder: founder.raft_id,
+        founder: select_founder(reports.iter())?,
     })
 }

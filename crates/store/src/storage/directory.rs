@@ -7,7 +7,8 @@
 //! | `state-N/` | report records and the index; the highest `N` is current |
 //! | `incoming-*/` | a directory under construction, renamed once it is complete and durable |
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
-//! | `quarantine/` | the last contents that were found corrupt, until the next compaction |
+//! | `HISTORY` | the history that the directory was last verified to hold |
+//! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};
@@ -24,12 +25,12 @@ const FORMAT: &str = "nilhaven-store 2\n";
 /// Like [`FORMAT`], and the replicated scorer may have a floor.
 const FORMAT_3: &str = "nilhaven-store 3\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
-const STATE_PREFIX: &str = "state-";
+pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
 
 /// A data directory that this process has locked.
 pub(crate) struct DataDirectory {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     pub attestor: Arc<Attestor>,
     _lock: File,
 }
@@ -168,51 +169,7 @@ impl DataDirectory {
         sync_path(&self.path)
     }
 
-    /// Moves the log and the state to `quarantine/`, so that the node starts as if its disk were
-    /// empty. An earlier quarantine is kept until the node has caught up once.
-    pub(crate) fn quarantine(&self) -> io::Result<()> {
-        let quarantine = self.path.join("quarantine");
-        if quarantine.exists() && !self.is_damaged() {
-            fs::remove_dir_all(&quarantine)?;
-        }
-        fs::create_dir_all(&quarantine)?;
-        self.write_file("DAMAGED", "")?;
-        for (_, path) in self
-            .list_entries("log")?
-            .into_iter()
-            .chain(self.list_entries(STATE_PREFIX)?)
-        {
-            let destination = quarantine.join(path.file_name().unwrap_or_default());
-            if destination.exists() {
-                fs::remove_dir_all(path)?
-            } else {
-                fs::rename(path, destination)?
-            }
-        }
-        sync_path(&self.path)
-    }
-
-    pub(crate) fn delete_quarantine(&self) -> io::Result<()> {
-        let quarantine = self.path.join("quarantine");
-        if quarantine.exists() {
-            fs::remove_dir_all(quarantine)?;
-            sync_path(&self.path)?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn is_damaged(&self) -> bool {
-        self.path.join("DAMAGED").exists()
-    }
-
-    pub(crate) fn clear_damage(&self) -> io::Result<()> {
-        if self.is_damaged() {
-            fs::remove_file(self.path.join("DAMAGED"))?;
-        }
-        Ok(())
-    }
-
-    fn write_file(&self, name: &str, contents: &str) -> io::Result<()> {
+    pub(super) fn write_file(&self, name: &str, contents: &str) -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
         file.write_all(contents.as_bytes())?;
         file.as_file().sync_all()?;
@@ -230,7 +187,7 @@ impl DataDirectory {
     }
 
     /// Returns the rest of the name and the path of each entry whose name starts with `prefix`.
-    fn list_entries(&self, prefix: &str) -> io::Result<Vec<(String, PathBuf)>> {
+    pub(super) fn list_entries(&self, prefix: &str) -> io::Result<Vec<(String, PathBuf)>> {
         let mut entries = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;

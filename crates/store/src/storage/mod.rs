@@ -13,6 +13,7 @@ mod log_database;
 pub(crate) mod machine;
 mod migration;
 mod pending_rows;
+pub(crate) mod quarantine;
 mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

@@ -1,6 +1,6 @@
 //! Generations that start while nodes are missing.
 
-use nilhaven_store::{Store, StoreConfig};
+use nilhaven_store::StoreConfig;
 
 use crate::harness::{Group, create_reports, look_up, save_with_retries, wait_until};
 
@@ -34,11 +34,10 @@ async fn marker_is_superseded_once_the_node_has_voted_on_another_machine() {
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
     group.kill_node(0);
     let other_machine = tempfile::tempdir().unwrap();
-    let moved = Store::start(StoreConfig {
+    let moved = group.start_store(StoreConfig {
         data_directory: other_machine.path().to_owned(),
         ..group.create_config(0)
-    })
-    .unwrap();
+    });
     wait_until("the moved node votes", || moved.is_ready()).await;
     save_with_retries(&moved, create_reports(1..2)).await;
     drop(moved);

@@ -12,10 +12,11 @@ use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_store::{Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport};
+use nilhaven_store::{Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport, Witness};
 use nilhaven_transport::certificates::{self, CertifiedKey};
 use nilhaven_transport::{Faults, LinkDelays, Trust};
 use tempfile::TempDir;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// Only a failing test waits this long.
@@ -105,6 +106,8 @@ pub struct Group {
     /// The size in the configuration of nodes that start from now on.
     pub size: usize,
     pub options: StoreOptions,
+    /// What the nodes read as their member's witness. Reads wait while it is `None`.
+    pub witness: watch::Sender<Option<Witness>>,
     /// The `[scorer]` table of each node.
     pub scorers: [ScorerConfig; MAX_NODE_COUNT],
     nodes: Vec<Option<(Store, Faults)>>,
@@ -135,6 +138,7 @@ impl Group {
         Self {
             size,
             options: StoreOptions::default(),
+            witness: watch::Sender::new(Some(Witness::default())),
             scorers: Default::default(),
             nodes: vec![None; MAX_NODE_COUNT],
             addresses: listeners
@@ -201,11 +205,20 @@ impl Group {
     pub fn start_node(&mut self, node: usize) {
         let config = self.create_config(node);
         let faults = config.faults.clone().unwrap();
+        self.nodes[node] = Some((self.start_store(config), faults));
+    }
+
+    pub fn start_store(&self, config: StoreConfig) -> Store {
         let store = Store::start(config).unwrap();
+        let witness = self.witness.clone();
+        store.set_witness_source(Arc::new(move || {
+            let mut receiver = witness.subscribe();
+            Box::pin(async move { receiver.wait_for(Option::is_some).await.unwrap().unwrap() })
+        }));
         store.set_unix_clock(Arc::new(|| {
             Some(UNIX_EPOCH.elapsed().ok()?.as_millis() as u64)
         }));
-        self.nodes[node] = Some((store, faults));
+        store
     }
 
     /// Stops a node without a handover. No clone of its store may remain.

@@ -5,6 +5,7 @@ mod attestation;
 mod clock_errors;
 mod erasure;
 mod harness;
+mod history;
 mod publishing;
 mod random_faults;
 mod recovery;

@@ -1,0 +1,21 @@
+//! `POST /v1/loss-acceptances`.
+
+use nilhaven_api::limits::MAX_BODY_BYTES;
+use nilhaven_api::{Caller, LossAcceptanceReceipt, LossAcceptanceRequest};
+
+use super::AUDIT_TARGET;
+use crate::MemberBackend;
+use crate::body::RequestBody;
+use crate::json::parse_json;
+use crate::response::{Rejection, Response, create_json_response};
+
+pub(super) async fn accept_loss(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let LossAcceptanceRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "loss acceptance requested");
+    let new_history = backend.accept_loss().await?;
+    Ok(create_json_response(&LossAcceptanceReceipt { new_history }))
+}

@@ -1,0 +1,247 @@
+//! A member whose data directories are all empty or old.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::{
+    TIMEOUT, TestCluster, build_command, build_query, build_report, list_files, wait_until,
+};
+
+const MEMBER: &str = "m01";
+const NODES: [&str; 3] = ["m01-0", "m01-1", "m01-2"];
+const BEHIND: &str = "the report store is behind";
+
+fn list_nodes(cluster: &TestCluster) -> &'static [&'static str] {
+    &NODES[..cluster.file.members[1].nodes.len()]
+}
+
+/// Moves the data directory of the stopped `node` to the extension `destination`, and the one with
+/// the extension `source`, if there is one, in its place.
+fn swap_directory(cluster: &TestCluster, node: &str, destination: &str, source: &str) {
+    let path = &cluster.file.find_node(node).unwrap().data_dir;
+    fs::rename(path, path.with_extension(destination)).unwrap();
+    if path.with_extension(source).exists() {
+        fs::rename(path.with_extension(source), path).unwrap();
+    }
+}
+
+/// Copies the member's directories while it runs, as a volume snapshot would.
+fn copy_directories(cluster: &TestCluster) {
+    for node in list_nodes(cluster) {
+        let path = &cluster.file.find_node(node).unwrap().data_dir;
+        let mut copy = Command::new("cp");
+        copy.arg("-a").arg(path).arg(path.with_extension("old"));
+        assert!(copy.status().unwrap().success());
+    }
+}
+
+/// Restarts the member on its copies, or else on empty directories.
+fn replace_directories(cluster: &TestCluster) {
+    cluster.kill_member(MEMBER);
+    for node in list_nodes(cluster) {
+        swap_directory(cluster, node, "real", "old");
+        cluster.processes.start_node(node).unwrap();
+    }
+}
+
+fn return_real_directory(cluster: &TestCluster, node: &str) {
+    cluster.processes.stop_node(node).unwrap();
+    swap_directory(cluster, node, "replaced", "real");
+    cluster.processes.start_node(node).unwrap();
+}
+
+/// Waits until the log, `/readyz` and the status of each node name `cause`.
+#[track_caller]
+fn wait_for_cause(cluster: &TestCluster, cause: &str) {
+    for node in list_nodes(cluster) {
+        cluster.wait_for_log(node, cause);
+        wait_until(cause, || {
+            let response = cluster.send(node, "GET", "/readyz", "");
+            assert_eq!(response.status, 503);
+            response.text.contains(cause).then_some(()).ok_or(response)
+        });
+    }
+    let output = run_command(cluster, &["status"]).unwrap_err();
+    assert!(output.contains(cause), "{output}");
+}
+
+/// Runs a command against the member. Returns its output, as an error if it fails.
+fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Result<String, String> {
+    let mut command = build_command(arguments);
+    command.arg("--url");
+    command.arg(&cluster.file.find_node(NODES[0]).unwrap().url);
+    command.env(
+        "NILHAVEN_TOKEN",
+        cluster.file.get_api_token(NODES[0]).unwrap(),
+    );
+    let output = command.output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() {
+        Ok(text)
+    } else {
+        Err(text)
+    }
+}
+
+fn get_store_status(cluster: &TestCluster, node: &str) -> Value {
+    cluster
+        .send_until_available(node, "GET", "/v1/status", "")
+        .json["store"]
+        .take()
+}
+
+/// Asserts that the member's holders answer for it, with its flag on `device`.
+#[track_caller]
+fn assert_covered_with_flag(cluster: &TestCluster, device: &str) {
+    wait_until("a covered verdict with the flag", || {
+        let verdict = cluster.query_once("m00-0", &build_query(&[device])).json;
+        assert_ne!(verdict["responders"], 6, "{verdict}");
+        let is_expected =
+            verdict["complete"] == true && verdict["identifiers"][0]["flagged_by"] == 1;
+        is_expected.then_some(()).ok_or(verdict)
+    });
+}
+
+#[test]
+fn member_on_empty_disks_stays_covered_and_its_real_directories_win() {
+    let cluster = TestCluster::start();
+    cluster.wait_for_coverage(NODES[0]);
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    assert_covered_with_flag(&cluster, "mule");
+    let report = build_report("case-2", &["other"]).to_string();
+    for (method, path, body) in [
+        ("POST", "/v1/reports", report.as_str()),
+        ("DELETE", "/v1/reports/case-1", ""),
+        ("POST", "/v1/compactions", "{}"),
+        ("GET", "/v1/reports/case-1", ""),
+        ("GET", "/v1/reports", ""),
+    ] {
+        let response = cluster.send(NODES[1], method, path, body);
+        assert!(
+            response.status == 503 && response.text.contains(BEHIND),
+            "{response:?}"
+        );
+    }
+
+    for node in NODES {
+        return_real_directory(&cluster, node);
+        cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+        assert_eq!(get_store_status(&cluster, node)["identifier_count"], 1);
+    }
+    let real_directory = &cluster.file.find_node(NODES[0]).unwrap().data_dir;
+    assert!(!real_directory.join("quarantine").exists());
+    cluster.save_report(NODES[1], "case-2", &["other"]);
+    cluster.wait_for_flags("m00-0", "mule", 6, 1);
+}
+
+#[test]
+fn member_on_snapshots_of_the_same_term_counts_only_after_it_accepts_the_loss() {
+    let cluster = TestCluster::start();
+    cluster.wait_for_coverage(NODES[0]);
+    cluster.save_report(NODES[0], "case-1", &["kept"]);
+    copy_directories(&cluster);
+    cluster.save_report(NODES[0], "case-2", &["lost"]);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+    assert_covered_with_flag(&cluster, "lost");
+
+    let output = run_command(&cluster, &["accept-loss"]).unwrap();
+    assert!(output.contains("started a new history"), "{output}");
+    cluster.wait_for_flags("m00-0", "kept", 6, 1);
+    cluster.wait_for_flags("m00-0", "lost", 6, 0);
+
+    // A real directory that returns too late has the only copy of case-2.
+    cluster.save_report(NODES[1], "case-3", &["other"]);
+    return_real_directory(&cluster, NODES[0]);
+    cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+    cluster.send_until_available(NODES[0], "DELETE", "/v1/reports/case-3", "");
+    run_command(&cluster, &["compact"]).unwrap();
+    let store = get_store_status(&cluster, NODES[0]);
+    let files = list_files(store["kept_quarantines"][0].as_str().unwrap().as_ref());
+    let has_report = |path| {
+        fs::read(path)
+            .unwrap()
+            .windows(6)
+            .any(|bytes| bytes == b"case-2")
+    };
+    assert!(files.iter().any(has_report));
+    let output = run_command(&cluster, &["status"]).unwrap_or_else(|output| output);
+    assert!(output.contains("may hold the only copy"), "{output}");
+}
+
+#[test]
+fn restored_member_counts_only_once_its_restore_has_finished() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let node = NODES[0];
+    cluster.wait_for_coverage(node);
+    cluster.save_report(node, "case-1", &["mule"]);
+    cluster.send_until_available(node, "DELETE", "/v1/reports/case-2", "");
+    let backup = (cluster.file.find_node(node).unwrap().data_dir).with_extension("backup");
+    run_command(&cluster, &["backup", backup.to_str().unwrap()]).unwrap();
+    cluster.save_report(node, "case-3", &["lost"]);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+
+    // The first batch of a restore that is then interrupted.
+    let reports = [build_report("case-1", &["mule"])];
+    let batch = serde_json::json!({"reports": reports, "allowance": "import", "restore": true});
+    let response =
+        cluster.send_until_available(node, "POST", "/v1/reports/batch", &batch.to_string());
+    assert_eq!(response.status, 200, "{response:?}");
+    assert_eq!(get_store_status(&cluster, node)["history"], "behind");
+    assert_covered_with_flag(&cluster, "lost");
+
+    let output = run_command(&cluster, &["restore", backup.to_str().unwrap()]).unwrap();
+    assert!(output.contains("started a new history"), "{output}");
+    cluster.wait_for_flags("m00-0", "mule", 6, 1);
+    let response = cluster.send(node, "GET", "/v1/reports/case-2", "");
+    assert_eq!(response.json["code"], "report_retracted");
+
+    // The holders get the new history, which also survives a restart.
+    cluster.save_report(node, "case-4", &["other"]);
+    cluster.wait_for_coverage(node);
+    cluster.kill_member(MEMBER);
+    assert_covered_with_flag(&cluster, "other");
+    cluster.wait_for_flags("m00-0", "lost", 5, 0);
+    cluster.restart_member(MEMBER);
+}
+
+#[test]
+fn member_without_holders_waits_for_the_aggregators_and_is_never_counted() {
+    let cluster = TestCluster::start_with(|spec| {
+        (spec.members, spec.nodes_per_member, spec.min_responders) = (2, 1, 2);
+    });
+    let (node, aggregators) = (NODES[0], ["a0", "a1", "a2"]);
+    cluster.save_report(node, "case-1", &["kept"]);
+    // A withdrawn member's record may trail its writes by a second.
+    std::thread::sleep(Duration::from_secs(1));
+    copy_directories(&cluster);
+    cluster.save_report(node, "case-2", &["lost"]);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, BEHIND);
+
+    for name in aggregators.into_iter().chain([node]) {
+        cluster.processes.kill_node(name).unwrap();
+    }
+    cluster.processes.start_node(node).unwrap();
+    wait_for_cause(
+        &cluster,
+        "until a majority of the aggregators in committee 0 has answered",
+    );
+    cluster.processes.erase_data("a0").unwrap();
+    cluster.restart_nodes(&aggregators);
+    wait_until("the comparison", || {
+        let verdict = cluster.query_once("m00-0", &build_query(&["lost"])).json;
+        assert_eq!(verdict["complete"], Value::Null, "{verdict}");
+        let store = get_store_status(&cluster, node);
+        (store["history"] == "behind").then_some(()).ok_or(store)
+    });
+
+    return_real_directory(&cluster, node);
+    cluster.wait_for_flags("m00-0", "lost", 2, 1);
+}

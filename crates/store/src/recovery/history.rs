@@ -1,0 +1,317 @@
+//! Checks the group's history against the *witness*: a log entry that the member recorded outside its disks.
+//!
+//! A group whose disks are all empty or old cannot tell by itself. So each run reads the witness, and
+//! answers no lookup until its group has that entry. A group that lacks it is *behind*: it
+//! overwrites no other log, and a node whose disk has the entry founds the next generation.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::Instant;
+
+use crate::error::Unavailability;
+use crate::lease::read_current_state;
+use crate::node::Node;
+use crate::raft_types::{LogId, RaftId};
+use crate::replica::Replica;
+use crate::storage::machine::AppliedState;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The upper half of an epoch counts the losses that the member's operator has accepted.
+const HISTORY_NUMBER_SHIFT: u32 = 32;
+
+/// A log entry that was on enough disks to survive the bad ones. The default is in every history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Witness {
+    /// The [`crate::LogPosition::epoch`] when the entry was recorded.
+    pub epoch: u64,
+    /// The low half of the entry's [`crate::LogPosition::leader`], or 0 if no entry is recorded.
+    pub leader: u32,
+    /// The entry's index, or 0 for the first entry of `leader`.
+    pub index: u64,
+}
+
+impl Witness {
+    pub(crate) fn new(epoch: u64, log_id: LogId) -> Self {
+        Self {
+            epoch,
+            leader: u64::from(log_id.leader_id.node_id) as u32,
+            index: log_id.index,
+        }
+    }
+
+    fn has_leader_of(self, log_id: LogId) -> bool {
+        Self::new(self.epoch, log_id).leader == self.leader
+    }
+
+    /// Returns whether a history at `epoch` was started to replace this witness's.
+    fn is_replaced_by(self, epoch: u64) -> bool {
+        get_history_number(epoch) > get_history_number(self.epoch)
+    }
+
+    /// Returns whether `current` has the entry, or has replaced its history. It blocks.
+    fn is_satisfied_by(self, current: &AppliedState) -> io::Result<bool> {
+        let AppliedState { state, progress } = current;
+        if get_history_number(progress.epoch) != get_history_number(self.epoch) {
+            return Ok(self.is_replaced_by(progress.epoch));
+        }
+        let mut index = match (self.leader, self.index, progress.applied) {
+            (0, ..) => return Ok(true),
+            (_, 0, applied) => applied.map(|applied| applied.index),
+            (_, index, applied) => {
+                applied.and_then(|applied| (index <= applied.index).then_some(index))
+            }
+        };
+        while let Some(start) = index
+            .map(|index| state.find_leader_start(index))
+            .transpose()?
+            .flatten()
+        {
+            if self.has_leader_of(start) {
+                return Ok(true);
+            }
+            index = start.index.checked_sub(1).filter(|_| self.index == 0);
+        }
+        Ok(false)
+    }
+}
+
+fn get_history_number(epoch: u64) -> u64 {
+    epoch >> HISTORY_NUMBER_SHIFT
+}
+
+/// Returns the first epoch of the history that follows the one at `epoch`.
+pub(crate) fn get_next_history_epoch(epoch: u64) -> u64 {
+    (get_history_number(epoch) + 1) << HISTORY_NUMBER_SHIFT
+}
+
+/// Reads the member's newest witness as of the call or later, however long that takes.
+pub type WitnessSource = Arc<dyn Fn() -> BoxFuture<'static, Witness> + Send + Sync>;
+
+/// Why a node's store is not known to have every write that its member has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryError {
+    /// The witness has not been read.
+    #[error(
+        "the report store cannot rule out that its disks are empty or old until a majority of the \
+         aggregators in committee 0 has answered; check the links to them"
+    )]
+    NoWitness,
+    /// The witness has not been compared with a state that a leader has confirmed.
+    #[error("the report store has not confirmed that it is up to date")]
+    Unconfirmed,
+    /// The group lacks the witness.
+    #[error(
+        "the report store is behind: the aggregators have a record of this member's data that its \
+         nodes lack, so their data directories are empty or old; restart the nodes on the real \
+         directories, or if those are lost, run `nilhaven restore BACKUP` or `nilhaven accept-loss`"
+    )]
+    Behind,
+    /// The group lacks the witness, and has refused this node, which also lacks it.
+    #[error(
+        "the report store is behind, and this node's data directory differs from the other nodes' \
+         without being current; restart the nodes on the real directories, or if those are lost, \
+         empty the older directories first"
+    )]
+    Excluded,
+    /// The group lacks the witness, and has refused this node, which has it.
+    #[error(
+        "the other nodes of the report store are behind, and this node's data directory is \
+         current; it replaces theirs once every node is running"
+    )]
+    AwaitingNodes,
+}
+
+/// What one run of Raft knows.
+struct Run {
+    started_at: Instant,
+    result: Result<(), HistoryError>,
+    witness: Option<Witness>,
+    /// The term in which this node led when it asked for `witness`.
+    witness_term: Option<u64>,
+    /// The ID of the run, if its disk should found a generation.
+    founder: Option<RaftId>,
+}
+
+impl Run {
+    fn new() -> Self {
+        Self {
+            started_at: Instant::now(),
+            result: Err(HistoryError::Unconfirmed),
+            witness: None,
+            witness_term: None,
+            founder: None,
+        }
+    }
+}
+
+pub(crate) struct History {
+    pub source: SetOnce<WitnessSource>,
+    run: Mutex<Run>,
+    /// Whether `run.result` is `Ok`, for lookups.
+    is_current: AtomicBool,
+    /// Whether the last comparison, in any run, found the group behind.
+    was_behind: AtomicBool,
+    recheck_requests: Notify,
+}
+
+impl History {
+    pub(crate) fn new() -> Self {
+        Self {
+            source: SetOnce::new(),
+            run: Mutex::new(Run::new()),
+            is_current: false.into(),
+            was_behind: false.into(),
+            recheck_requests: Notify::new(),
+        }
+    }
+
+    /// A new run may join another group of disks than the previous one.
+    pub(crate) fn start_run(&self) {
+        self.is_current.store(false, Ordering::Release);
+        *self.run.lock() = Run::new();
+    }
+
+    pub(crate) fn is_current(&self) -> bool {
+        self.is_current.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn was_behind(&self) -> bool {
+        self.was_behind.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_result(&self) -> Result<(), HistoryError> {
+        self.run.lock().result
+    }
+
+    pub(crate) fn get_run_age(&self) -> Duration {
+        self.run.lock().started_at.elapsed()
+    }
+
+    pub(crate) fn get_witness(&self) -> Option<Witness> {
+        self.run.lock().witness
+    }
+
+    /// Returns the witness that the leader of `term` continues from, while none of its own entries is durable.
+    pub(crate) fn get_inherited_witness(&self, term: u64, epoch: u64) -> Option<Witness> {
+        let run = self.run.lock();
+        let witness = run.witness.filter(|_| run.witness_term == Some(term))?;
+        Some(if witness.is_replaced_by(epoch) {
+            Witness::default()
+        } else {
+            witness
+        })
+    }
+
+    /// Returns whether the run `raft_id` should found a generation, once for each refusal.
+    pub(crate) fn take_founder(&self, raft_id: RaftId) -> bool {
+        self.run.lock().founder.take() == Some(raft_id)
+    }
+
+    fn set_result(&self, result: Result<(), HistoryError>) {
+        self.run.lock().result = result;
+        self.is_current.store(result.is_ok(), Ordering::Release);
+    }
+
+    async fn read_witness(&self) -> Witness {
+        let source = self.source.wait().await;
+        source().await
+    }
+}
+
+/// Verifies the history when the run starts, when it begins to lead, and on request.
+pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
+    let history = &node.history;
+    let get_leader_term = || {
+        let vote = replica.storage.log.get_vote()?;
+        replica.raft.is_leader().then_some(vote.leader_id.term)
+    };
+    let mut server_metrics = replica.raft.server_metrics();
+    history.set_result(Err(HistoryError::NoWitness));
+    loop {
+        let term = get_leader_term();
+        let witness = history.read_witness().await;
+        if history.run.lock().witness.replace(witness).is_none() {
+            history.set_result(Err(HistoryError::Unconfirmed));
+        }
+        // A disk failure is recorded, and ends this run.
+        if wait_until_satisfied(node, replica, witness).await.is_err() {
+            return;
+        }
+        history.run.lock().witness_term = term;
+        while get_leader_term().is_none_or(|current| Some(current) == term) {
+            tokio::select! {
+                () = history.recheck_requests.notified() => break,
+                result = server_metrics.changed() => if result.is_err() { return },
+            }
+        }
+    }
+}
+
+/// Keeps `witness` while the group is behind. A leader of release 0.3.0 would publish over it.
+async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) -> io::Result<()> {
+    let (history, storage) = (&node.history, &replica.storage);
+    while read_current_state(node, replica, true).await.is_err() {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    if !is_in_applied_state(replica, witness).await? {
+        history.was_behind.store(true, Ordering::Relaxed);
+        history.set_result(Err(HistoryError::Behind));
+        let is_replaced = |current: &AppliedState| witness.is_replaced_by(current.progress.epoch);
+        storage.machine.wait_for_state(is_replaced).await;
+        tracing::warn!(
+            "the report store has started a new history, without the data that it lacked"
+        );
+    }
+    let (directory, current) = (node.directory.clone(), storage.machine.get_current());
+    let record_history = move || {
+        let first_entry = current.state.find_leader_start(0)?;
+        let founder = first_entry.map_or(0, |log_id| u64::from(log_id.leader_id.node_id));
+        directory.record_history(founder, get_history_number(current.progress.epoch))
+    };
+    storage.disk.run(record_history).await?;
+    history.was_behind.store(false, Ordering::Relaxed);
+    history.set_result(Ok(()));
+    Ok(())
+}
+
+async fn is_in_applied_state(replica: &Replica, witness: Witness) -> io::Result<bool> {
+    let current = replica.storage.machine.get_current();
+    let check = move || witness.is_satisfied_by(&current);
+    replica.storage.disk.run(check).await
+}
+
+/// Fails unless the group has the newest witness.
+pub(crate) async fn confirm_history(node: &Node, replica: &Replica) -> Result<(), Unavailability> {
+    let witness = node.history.read_witness().await;
+    read_current_state(node, replica, true).await?;
+    if !is_in_applied_state(replica, witness).await? {
+        node.history.recheck_requests.notify_one();
+        return Err(Unavailability::Recovering);
+    }
+    Ok(())
+}
+
+/// Decides whether this node's disk should replace the group, whose leader is behind and has refused it.
+pub(crate) async fn handle_refusal(node: &Node, replica: &Replica) -> io::Result<()> {
+    let Some(witness) = node.history.get_witness() else {
+        return Ok(());
+    };
+    // After a power loss, the state can lack entries that the log has.
+    let last_log_id = replica.storage.log.get_last_log_id();
+    let is_in_log =
+        last_log_id.is_some_and(|last| witness.has_leader_of(last) && last.index >= witness.index);
+    if is_in_log || is_in_applied_state(replica, witness).await? {
+        node.history.run.lock().founder = Some(replica.raft_id);
+        node.history.set_result(Err(HistoryError::AwaitingNodes));
+    } else {
+        node.history.set_result(Err(HistoryError::Excluded));
+    }
+    Ok(())
+}

@@ -1,0 +1,216 @@
+//! Groups whose disks are all empty or old, with a witness in place of the aggregators.
+
+use std::fs;
+
+use nilhaven_store::{HistoryError, RetractOutcome, SaveOutcome, StoreError};
+
+use crate::harness::{Group, create_reports, look_up_level, save_with_retries, wait_until};
+
+/// A group whose witness includes reports 0 to 9.
+struct Member {
+    group: Group,
+}
+
+impl Member {
+    /// Starts the group. Its saved disks are from the same leader's term, and lack reports 5 to 9.
+    async fn start(size: usize) -> Self {
+        let group = Group::start(size).await;
+        save_with_retries(group.get_store(0), create_reports(0..5)).await;
+        group.wait_for_report_count(4, 1).await;
+        (0..size).for_each(|node| group.save_disk(node));
+        save_with_retries(group.get_store(0), create_reports(5..10)).await;
+        let member = Self { group };
+        member.publish_witness().await;
+        member
+    }
+
+    /// Records the leader's newest entry.
+    async fn publish_witness(&self) {
+        wait_until("the leader's last entry is durable", || {
+            self.group.list_running().any(|(_, store)| {
+                let last_index = store.get_leader_position().map(|position| position.index);
+                let witness = store.get_leader_witness();
+                let witness = witness.filter(|witness| Some(witness.index) == last_index);
+                witness
+                    .inspect(|&witness| _ = self.group.witness.send_replace(Some(witness)))
+                    .is_some()
+            })
+        })
+        .await;
+    }
+
+    /// Restarts the group on old copies or empty disks, and keeps the real ones.
+    fn replace_disks(&mut self, has_old_copies: bool) {
+        self.group.kill_all();
+        for node in 0..self.group.size {
+            let path = self.group.get_data_directory(node);
+            fs::rename(&path, path.with_extension("real")).unwrap();
+            if has_old_copies {
+                fs::rename(path.with_extension("old"), &path).unwrap();
+            }
+        }
+        self.group.start_stopped_nodes();
+    }
+
+    fn return_real_disk(&mut self, node: usize) {
+        self.group.kill_node(node);
+        self.group.erase_disk(node);
+        let path = self.group.get_data_directory(node);
+        fs::rename(path.with_extension("real"), &path).unwrap();
+        self.group.start_node(node);
+    }
+
+    /// Waits until every running node reports `expected`, and asserts that none answers meanwhile.
+    async fn wait_for_error(&self, expected: HistoryError) {
+        wait_until(&format!("every node reports {expected:?}"), || {
+            let mut is_done = true;
+            for (_, store) in self.group.list_running() {
+                assert_eq!(look_up_level(store, 9), None);
+                assert!(!store.is_ready() && store.get_leader_witness().is_none());
+                is_done &= store.check_history() == Err(expected);
+            }
+            is_done
+        })
+        .await;
+    }
+
+    async fn compact_stores(&self) {
+        let log_index = self.group.get_store(0).request_compaction().await.unwrap();
+        wait_until("every node has compacted", || {
+            let mut stores = self.group.list_running();
+            stores.all(|(_, store)| store.get_status().compacted_index >= log_index)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
+    for (size, has_old_copies) in [(3, false), (5, true)] {
+        let mut member = Member::start(size).await;
+        let real_node = member.group.find_leader().await;
+        member.replace_disks(has_old_copies);
+        member.wait_for_error(HistoryError::Behind).await;
+        member.group.kill_all();
+        member.group.start_stopped_nodes();
+        member.wait_for_error(HistoryError::Behind).await;
+
+        member.return_real_disk(real_node);
+        member.group.wait_until_ready().await;
+        member.group.wait_for_report_count(9, 1).await;
+        let has_quarantine = |node| {
+            member
+                .group
+                .get_data_directory(node)
+                .join("quarantine")
+                .exists()
+        };
+        assert_eq!(
+            (0..size)
+                .filter(|&node| !has_quarantine(node))
+                .collect::<Vec<_>>(),
+            [real_node]
+        );
+        member.compact_stores().await;
+        assert!(!(0..size).any(has_quarantine));
+    }
+}
+
+#[tokio::test]
+async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has() {
+    let mut member = Member::start(3).await;
+    let witness = member.group.witness.send_replace(None);
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::NoWitness).await;
+    let result = member.group.get_store(0).check_history_for_read().await;
+    assert!(
+        matches!(result, Err(StoreError::History(HistoryError::NoWitness))),
+        "{result:?}"
+    );
+    assert!(member.group.get_store(0).accept_loss().await.is_err());
+
+    for node in 0..3 {
+        member.return_real_disk(node);
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    member
+        .group
+        .get_store(0)
+        .check_history_for_read()
+        .await
+        .unwrap();
+    member.wait_for_error(HistoryError::NoWitness).await;
+    member.group.witness.send_replace(witness);
+    member.group.wait_until_ready().await;
+    member.group.wait_for_report_count(9, 1).await;
+}
+
+#[tokio::test]
+async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_is_kept() {
+    let mut member = Member::start(3).await;
+    assert!(!member.group.get_store(0).accept_loss().await.unwrap());
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(1);
+    let outcomes = store.restore_reports(create_reports(0..2)).await.unwrap();
+    assert_eq!(outcomes, [SaveOutcome::Created; 2]);
+    assert_eq!(
+        store.restore_retraction("report-0").await.unwrap(),
+        RetractOutcome::Retracted
+    );
+    member.group.kill_all();
+    member.group.start_stopped_nodes();
+    member.wait_for_error(HistoryError::Behind).await;
+
+    assert!(member.group.get_store(2).accept_loss().await.unwrap());
+    member.group.wait_until_ready().await;
+    member.publish_witness().await;
+    member.return_real_disk(1);
+    member.group.wait_until_ready().await;
+    for (token_number, expected) in [(0, 0), (1, 1), (9, 0)] {
+        member
+            .group
+            .wait_for_report_count(token_number, expected)
+            .await;
+    }
+
+    // Neither a later quarantine nor a compaction deletes the real store.
+    let directory = member.group.get_data_directory(1).canonicalize().unwrap();
+    member.group.kill_node(1);
+    fs::remove_file(directory.join("log/version")).unwrap();
+    member.group.start_all().await;
+    member.compact_stores().await;
+    let kept = directory.join("quarantine-1");
+    assert!(kept.join("state-0").exists() && !directory.join("quarantine").exists());
+    assert_eq!(member.group.get_store(1).list_kept_quarantines(), [kept]);
+}
+
+#[tokio::test]
+async fn two_lost_disks_leave_the_witness_of_a_later_leader_on_the_third() {
+    let mut member = Member::start(3).await;
+    let previous = *member.group.witness.borrow();
+    let survivor = member.group.find_leader().await;
+    member.group.kill_node(survivor);
+    wait_until("the next leader has a witness", || {
+        let mut stores = member.group.list_running();
+        let witness = stores.find_map(|(_, store)| store.get_leader_witness());
+        witness.inspect(|_| assert_eq!(witness, previous)).is_some()
+    })
+    .await;
+    member.group.kill_all();
+    (1..3).for_each(|offset| member.group.erase_disk((survivor + offset) % 3));
+    member.group.start_all().await;
+    member.group.wait_for_report_count(9, 1).await;
+}
+
+#[tokio::test]
+async fn witness_of_release_0_3_0_needs_only_its_leader() {
+    let mut member = Member::start(3).await;
+    (member.group.witness).send_modify(|witness| witness.as_mut().unwrap().index = 0);
+    for _ in 0..2 {
+        member.group.kill_all();
+        member.group.start_all().await;
+    }
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+}
