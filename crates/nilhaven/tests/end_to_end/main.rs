@@ -16,6 +16,7 @@ mod http_settings;
 mod key_share;
 mod launcher;
 mod lost_disks;
+mod member_clocks;
 mod privacy;
 mod publishing;
 mod quotas;

@@ -151,15 +151,8 @@ impl Node {
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 
         let driver = Arc::clone(&node.driver);
-        // Reports expire only when the aggregators' clocks and the member's own agree that they have.
         node.store.set_unix_clock(Arc::new(move || {
-            let now = read_clocks();
-            Some(
-                driver
-                    .lock_node()
-                    .get_committee_unix_ms(now)
-                    .min(now.unix_ms),
-            )
+            driver.lock_node().get_agreed_unix_ms(read_clocks())
         }));
         let driver = Arc::clone(&node.driver);
         let network = &node.driver.network;
