@@ -219,6 +219,16 @@ def test_resubmission_after_a_reload_is_a_duplicate(cluster, page):
     assert submit_report("d-5", "^Report ID: .*other content") == saved
 
 
+def test_resubmission_without_the_read_scope_suggests_no_new_id(cluster, page):
+    node, form = cluster.members[1][0], page.locator("#report-form")
+    save_report(node, "case-submit", "submit@mail.net")
+    created = node.send_request("POST", "/v1/tokens", {"name": "intake", "scopes": ["submit"]})
+    sign_in(page, node, token=created.json()["token"])
+    fill_identifier(form, "email", "submit@mail.net")
+    form.get_by_label("Report ID").fill("case-submit")
+    submit_until(form, "^Report ID: a report with this ID is already saved.*scope read$")
+
+
 def test_rejected_submission_does_not_set_the_confirmation_time(cluster, page):
     node, form = cluster.members[1][0], page.locator("#report-form")
     submission_time = datetime.now(UTC).replace(microsecond=0)

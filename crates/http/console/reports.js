@@ -50,7 +50,12 @@ async function saveReport(report, typedTime) {
     if (typedTime || error.code !== "report_id_conflict") throw error;
   }
   // An earlier submission got its own default time. The node compares the rest of the content.
-  return sendReport((await callApi("GET", getReportPath(report.report_id))).confirmed_at);
+  const saved = await callApi("GET", getReportPath(report.report_id)).catch((error) => {
+    if (error.code !== "forbidden") throw error;
+    const cause = "a report with this ID is already saved, perhaps by your earlier submission; comparing them needs the scope read";
+    throw new FieldError("report_id", cause);
+  });
+  return sendReport(saved.confirmed_at);
 }
 
 async function submitReport(form) {
