@@ -57,8 +57,7 @@ The machine was overloaded throughout (load average 24 in the first row, 95 to 1
 | a relay sleeps 8 ms before it waits for events; alternated with the previous row | 0.36, 0.34 | 0.22, 0.20 |
 
 The first two rows differ in load and in the transport, so those two changes' own gains are unmeasured. P-256 arithmetic was over 11%
-of the first row's profile. Not tried: sending a payload to one node of each holder, which passes it to its siblings. That would remove
-two thirds of the relays' traffic, but no wake-up of a member node.
+of the first row's profile. `standby-traffic.md` continues this.
 
 ## What each rule is for
 

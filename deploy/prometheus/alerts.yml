@@ -176,6 +176,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: an outage of this member would leave its cohort out of verdicts"
 
+      - alert: NilhavenTablesDeclined
+        expr: nilhaven_standby_declined_owners > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no memory for the standby tables of {{ $value }} members"
+
       - alert: NilhavenMemberAbsent
         expr: min by (member) (nilhaven_member_absent_seconds) > 300
         labels: {severity: warning}

@@ -126,3 +126,54 @@ impl Fetcher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nilhaven_manifest::testing::generate_consortium;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::message::{RelayMessage, Status, decode_value, encode_value};
+    use crate::testing::HashAuthenticator;
+    use crate::timing::SECOND;
+    use crate::{Sizing, StandbyMember, Topology, Uncovered};
+
+    #[test]
+    fn unanswered_fetch_backs_off_and_waits_while_its_reply_is_queued() {
+        let consortium = generate_consortium(3, 3, 2, 2, &mut StdRng::seed_from_u64(1));
+        let (member, id) = (MemberId(1), PayloadId([1; 16]));
+        let mut node = StandbyMember::new(
+            member,
+            consortium.member_keys[1].encryption.clone(),
+            Arc::new(HashAuthenticator(member)),
+            Arc::new(Topology::new(&consortium.manifest)),
+            Sizing::default(),
+            [0; 32],
+        );
+        let status = RelayMessage::Status(Status {
+            reachable: Default::default(),
+            coverage: Err(Uncovered::Publishing),
+            offers: vec![(MemberId(0), id)],
+        });
+        let fetch_seconds = (0..50).filter(|second| {
+            let notice = (25..40)
+                .contains(second)
+                .then(|| RelayMessage::Queued(vec![id]));
+            for message in notice.iter().chain([&status]) {
+                let result =
+                    node.handle_frame(get_relay_id(0), &encode_value(message), second * SECOND);
+                result.unwrap();
+            }
+            std::iter::from_fn(|| node.poll_transmit()).any(|transmit| {
+                matches!(
+                    decode_value(&transmit.frame),
+                    Ok(MemberMessage::Fetch { .. })
+                )
+            })
+        });
+        assert_eq!(Vec::from_iter(fetch_seconds), [0, 2, 6, 14, 22, 41, 49]);
+    }
+}
