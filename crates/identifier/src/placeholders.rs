@@ -145,9 +145,9 @@ fn is_marker_word(word: &[u8]) -> bool {
     matches!(
         word,
         b"true" | b"false" | b"yes" | b"no" | b"wahr" | b"falsch" | b"vrai" | b"faux"
-            | b"anonymous" | b"anon" | b"guest" | b"hidden" | b"masked" | b"removed" | b"deleted"
+            | b"anonymous" | b"anon" | b"guest" | b"masked"
             | b"nodevice" | b"nodata" | b"novalue" | b"notfound" | b"unknowndevice" | b"unset"
-            | b"tbd" | b"device" | b"deviceid"
+            | b"tbd"
             // Type names, as PHP, Power Query and SQL clients print them.
             | b"array" | b"object" | b"record" | b"list" | b"table" | b"string" | b"binary"
             | b"blob" | b"clob" | b"optionalempty"
