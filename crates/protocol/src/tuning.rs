@@ -24,8 +24,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             batch_interval_ms: crate::knob!("X_BASE", 8) as u32,
-            max_standing_delay_ms: crate::knob!("X_TARGET", 40) as u32,
-            max_forwarding_rate: crate::knob!("X_FORWARD", 600) as u32,
+            max_standing_delay_ms: crate::knob!("X_TARGET", 30) as u32,
+            max_forwarding_rate: crate::knob!("X_FORWARD", 1000) as u32,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
         }

@@ -8,7 +8,6 @@ use nilhaven_protocol::member::{GatewayLoad, QueryTrace, Stage};
 use nilhaven_protocol::time::{Micros, SECOND};
 
 const STAGE_METRIC: &str = "nilhaven_query_stage_seconds";
-const STANDING_DELAY_METRIC: &str = "nilhaven_standing_delay_seconds";
 const MARGIN_METRIC: &str = "nilhaven_margin_seconds";
 const EXPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -67,7 +66,7 @@ impl AggregatorMetrics {
 pub async fn export_gateway_load(read_load: impl Fn() -> GatewayLoad) {
     loop {
         let load = read_load();
-        gauge!(STANDING_DELAY_METRIC).set(convert_to_seconds(load.standing_delay));
+        gauge!("nilhaven_standing_delay_seconds").set(convert_to_seconds(load.standing_delay));
         gauge!("nilhaven_query_rate_limit").set(load.rate_limit.unwrap_or_default());
         gauge!(MARGIN_METRIC, "stage" => "evaluation")
             .set(convert_to_seconds(load.evaluation_margin));
@@ -80,7 +79,6 @@ pub async fn export_gateway_load(read_load: impl Fn() -> GatewayLoad) {
 pub async fn export_coordinator_load(read_load: impl Fn() -> CoordinatorLoad) {
     loop {
         let load = read_load();
-        gauge!(STANDING_DELAY_METRIC).set(convert_to_seconds(load.standing_delay));
         gauge!("nilhaven_coordinator_delay_seconds").set(convert_to_seconds(load.mean_delay));
         gauge!(MARGIN_METRIC, "stage" => "batch").set(convert_to_seconds(load.member_timeout));
         for (origin, count) in [

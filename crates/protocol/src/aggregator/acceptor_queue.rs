@@ -15,7 +15,6 @@ use crate::member::AggregatorAddress;
 use crate::message::{AcceptorMessage, Outbox};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
-use crate::timing::estimators::StandingDelay;
 use crate::timing::{MAX_SLACK, REFRESH_INTERVAL};
 
 /// Several seconds of messages at peak. Further ones are dropped, like frames on a full link.
@@ -49,8 +48,6 @@ pub(super) struct AcceptorQueue<S> {
     job_queued_at: Option<Micros>,
     /// The same for each finished job whose last write is not yet synced, with that write.
     unsynced_jobs: VecDeque<(Sequence, Micros)>,
-    /// The time from an accept's arrival to its sync.
-    pub vote_delay: StandingDelay,
 }
 
 impl<S> Default for AcceptorQueue<S> {
@@ -69,7 +66,6 @@ impl<S> Default for AcceptorQueue<S> {
             queued_at: 0,
             job_queued_at: None,
             unsynced_jobs: VecDeque::new(),
-            vote_delay: StandingDelay::default(),
         }
     }
 }
@@ -184,7 +180,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 .pop_front_if(|job| job.0 <= self.synced_sequence)
             {
                 let time = now.saturating_sub(queued_at);
-                self.vote_delay.add_sample(time, now);
                 crate::debug_sample("vote", time / 1000, 25, 0); // DBG
                 events.push_back(AggregatorEvent::StageTimed(AggregatorStage::Vote, time));
             }

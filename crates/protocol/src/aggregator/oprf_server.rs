@@ -12,6 +12,7 @@ use crate::consortium::GRACE_PERIOD;
 use crate::message::{AggregatorMessage, Evaluate, MAX_MERGED_ELEMENTS, Outbox, Rejection};
 use crate::node::{Job, JobKind};
 use crate::time::Micros;
+use crate::timing::MAX_MARGIN;
 
 /// The most elements of one priority that wait for a thread: about a second of one core's work.
 const MAX_QUEUED_ELEMENTS: usize = 65_536;
@@ -44,6 +45,8 @@ pub struct Evaluations {
     replies: Outbox,
     element_count: usize,
     is_bulk: bool,
+    /// How long the job waited for a thread.
+    wait: Micros,
 }
 
 #[derive(Default)]
@@ -60,7 +63,9 @@ pub(super) struct OprfServer {
     erase_at: Micros,
     /// The requests for queries, and the bulk ones.
     queues: [Queue; 2],
-    /// The node's standing delay, which every reply reports.
+    /// The smoothed wait of a query's job for a thread.
+    pub mean_wait: Micros,
+    /// The node's load, which every reply reports.
     pub queue_time: u32,
 }
 
@@ -70,6 +75,7 @@ impl OprfServer {
             key_shares: BTreeMap::from([(roster, Arc::new(key_share))]),
             erase_at: 0,
             queues: Default::default(),
+            mean_wait: 0,
             queue_time: 0,
         }
     }
@@ -108,7 +114,11 @@ impl OprfServer {
     }
 
     /// Moves the queued requests into jobs that are small enough to run side by side.
-    pub fn start_jobs<S>(&mut self, jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>) {
+    pub fn start_jobs<S>(
+        &mut self,
+        jobs: &mut VecDeque<Job<AggregatorJobOutput<S>>>,
+        queued_at: Micros,
+    ) {
         for (queue, is_bulk) in self.queues.iter_mut().zip([false, true]) {
             while let Some(roster) = queue.requests.front().map(|request| request.message.roster) {
                 let (mut requests, mut element_count) = (Vec::new(), 0);
@@ -131,6 +141,7 @@ impl OprfServer {
                             replies,
                             element_count,
                             is_bulk,
+                            wait: now.saturating_sub(queued_at),
                         })
                     }),
                 });
@@ -140,6 +151,9 @@ impl OprfServer {
 
     pub fn handle_evaluations(&mut self, evaluations: Evaluations, outbox: &mut Outbox) {
         self.queues[usize::from(evaluations.is_bulk)].element_count -= evaluations.element_count;
+        if !evaluations.is_bulk {
+            self.mean_wait = (1023 * self.mean_wait + evaluations.wait.min(MAX_MARGIN)) / 1024;
+        }
         outbox.append(evaluations.replies);
     }
 }

@@ -140,7 +140,7 @@ pub struct Status {
     pub member_round_trip: u32,
     /// How long the sender expects to wait until k members count.
     pub quorum_scoring_time: u32,
-    /// The standing delay of hops 3 to 7, as the sender sees it.
+    /// The mean of the [waits](crate::timing::WAITS_PER_ROUND_TRIP) of a round trip through the sender.
     pub queue_time: u32,
     /// The receiver's use of its OPRF budgets, if this answers a ping.
     pub budget_use: Option<BudgetPercents>,

@@ -8,6 +8,8 @@ use crate::tuning::Tuning;
 const UPDATE_INTERVAL: Micros = QUERY_DEADLINE / 8;
 /// The queries per second that a gateway admits in any case. They keep its measurements current.
 const MIN_RATE: f64 = 20.0;
+/// How long a lower rate takes to show in the delay. The limit falls at most once in this time.
+const RECOVERY_TIME: Micros = QUERY_DEADLINE;
 /// How long after its last refusal a gateway drops its rate limit.
 const LIMIT_LIFETIME: Micros = SECOND / 2;
 
@@ -75,15 +77,19 @@ struct RateLimit {
     bucket: TokenBucket,
     earned_at: Micros,
     expires_at: Micros,
+    recovery_end: Micros,
 }
 
 /// Limits a gateway's rate of new queries, so that their standing delay stays at a target.
 ///
-/// There is no limit until the delay passes the target. The limit then follows a proportional-integral
-/// law, as in PIE (RFC 8033). It is a rate and not a fraction, so retries and surges do not raise it.
+/// There is no limit until queries time out with the delay above the target, or the delay is so long that
+/// they must. Each such congestion event cuts the admitted rate, and the limit grows again the faster the
+/// shorter the delay is. It is a rate and not a fraction, so retries and surges do not raise it.
 pub(crate) struct CongestionController {
     target: Micros,
     limit: Option<RateLimit>,
+    /// Until when the last timeout is evidence of an overload.
+    timeout_until: Micros,
     /// The delay at the last update.
     delay: Micros,
     updated_at: Micros,
@@ -98,6 +104,7 @@ impl CongestionController {
         Self {
             target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
             limit: None,
+            timeout_until: 0,
             delay: 0,
             updated_at: 0,
             admitted_count: 0,
@@ -130,6 +137,11 @@ impl CongestionController {
         true
     }
 
+    /// Takes a query that has missed its deadline.
+    pub fn observe_timeout(&mut self, now: Micros) {
+        self.timeout_until = now + QUERY_DEADLINE / 4;
+    }
+
     /// Adjusts the limit if that is due. `measure_delay` returns the standing delay of a whole query.
     pub fn update_limit(&mut self, measure_delay: impl FnOnce() -> Micros, now: Micros) {
         let elapsed = now.saturating_sub(self.updated_at);
@@ -139,28 +151,33 @@ impl CongestionController {
         let rate =
             f64::from(std::mem::take(&mut self.admitted_count)) / convert_to_seconds(elapsed);
         self.admitted_rate += (rate - self.admitted_rate) / 3.0;
-        let delay = measure_delay().min(2 * QUERY_DEADLINE);
-        let previous = std::mem::replace(&mut self.delay, delay);
-        self.updated_at = now;
-        if delay <= self.target {
+        (self.delay, self.updated_at) = (measure_delay(), now);
+        let load = self.delay as f64 / self.target as f64;
+        let is_congested = load > 2.0 || (load > 1.0 && now < self.timeout_until);
+        if !is_congested {
             self.limit.take_if(|limit| now >= limit.expires_at);
-        } else if self.limit.is_none() {
-            self.limit = Some(RateLimit {
+            if let Some(limit) = &mut self.limit {
+                let growth = crate::knob!("X_GROWTH", 20) as f64 / 10.0
+                    * (1.0 - load / 2.0).powi(2)
+                    * convert_to_seconds(UPDATE_INTERVAL);
+                limit.rate *= 1.0 + growth;
+            }
+        } else {
+            let limit = self.limit.get_or_insert(RateLimit {
                 rate: self.admitted_rate,
                 bucket: TokenBucket::default(),
                 earned_at: now,
                 expires_at: now + LIMIT_LIFETIME,
+                recovery_end: now,
             });
+            if now >= limit.recovery_end {
+                let factor = load
+                    .powf(-(crate::knob!("X_CUT", 10) as f64) / 10.0)
+                    .clamp(crate::knob!("X_MIN_CUT", 50) as f64 / 100.0, 0.9);
+                limit.rate = (limit.rate.min(self.admitted_rate) * factor).max(MIN_RATE);
+                limit.recovery_end = now + RECOVERY_TIME * crate::knob!("X_RECOVERY", 10) / 8;
+            }
         }
-        let Some(limit) = &mut self.limit else {
-            return;
-        };
-        let [delay, previous, target] = [delay, previous, self.target].map(convert_to_seconds);
-        let integral_gain =
-            crate::knob!("X_ALPHA", 30) as f64 * convert_to_seconds(UPDATE_INTERVAL);
-        let change = integral_gain * (target - delay)
-            + crate::knob!("X_BETA", 5) as f64 * (previous - delay);
-        limit.rate = (limit.rate * change.exp()).max(MIN_RATE);
     }
 }
 

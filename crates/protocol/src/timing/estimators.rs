@@ -8,7 +8,9 @@ use crate::time::{Micros, SECOND};
 pub(crate) const BASELINE_WINDOW: Micros = 8 * SECOND;
 /// How long every sample must be delayed before the delay counts as a queue. It exceeds a round trip,
 /// so that the first request after a pause is answered within it.
-const STANDING_WINDOW: Micros = QUERY_DEADLINE / 4;
+const STANDING_WINDOW: Micros = QUERY_DEADLINE / 5;
+/// The fewest samples in a window. A few slow ones at a gateway with little traffic are no queue.
+const MIN_SAMPLE_COUNT: u8 = 4;
 
 /// The least sample of the last one to two windows. Only a sample starts a new window, so a burst of
 /// delayed samples after a pause does not displace those from before it.
@@ -17,17 +19,21 @@ pub(crate) struct WindowedMinimum<const WINDOW: Micros, T = Micros> {
     /// The minima of the previous and the current window.
     minima: Option<(T, T)>,
     window_end: Micros,
+    sample_count: u8,
 }
 
 impl<const WINDOW: Micros, T: Copy + Ord> WindowedMinimum<WINDOW, T> {
     pub fn add_sample(&mut self, sample: T, now: Micros) {
         let (previous, current) = self.minima.unwrap_or((sample, sample));
-        self.minima = Some(if now < self.window_end {
-            (previous, current.min(sample))
-        } else {
-            self.window_end = now + WINDOW;
-            (current, sample)
-        });
+        self.minima = Some(
+            if now < self.window_end || self.sample_count < MIN_SAMPLE_COUNT {
+                self.sample_count = self.sample_count.saturating_add(1);
+                (previous, current.min(sample))
+            } else {
+                (self.window_end, self.sample_count) = (now + WINDOW, 1);
+                (current, sample)
+            },
+        );
     }
 
     pub fn get(&self) -> Option<T> {
@@ -44,12 +50,16 @@ pub(crate) type RoundTrip = WindowedMinimum<BASELINE_WINDOW>;
 pub(crate) struct StandingDelay {
     baseline: WindowedMinimum<BASELINE_WINDOW>,
     recent: WindowedMinimum<STANDING_WINDOW>,
+    sampled_at: Micros,
 }
 
 impl StandingDelay {
     pub fn add_sample(&mut self, time: Micros, now: Micros) {
+        // The first samples may already be from an overload.
+        self.baseline.minima.get_or_insert((0, 0));
         self.baseline.add_sample(time, now);
         self.recent.add_sample(time, now);
+        self.sampled_at = now;
     }
 
     /// Returns 0 if there has been no sample within a deadline.
@@ -57,7 +67,7 @@ impl StandingDelay {
         let recent = self.recent.get();
         let times = recent.zip(self.baseline.get());
         times
-            .filter(|_| now < self.recent.window_end + QUERY_DEADLINE)
+            .filter(|_| now < self.sampled_at + QUERY_DEADLINE)
             .map_or(0, |(recent, baseline)| recent.saturating_sub(baseline))
     }
 }

@@ -35,6 +35,9 @@ pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
 /// or does not need it unless a node fails.
 pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
 
+/// How often a request and its reply wait at an aggregator node: for its interface and its thread, each way.
+pub const WAITS_PER_ROUND_TRIP: Micros = 4;
+
 /// How often an aggregator sends a heartbeat to each peer. A query survives its coordinator only if
 /// the failure is noticed within a small part of the deadline.
 pub const HEARTBEAT_INTERVAL: Micros = QUERY_DEADLINE / 40;

@@ -18,17 +18,17 @@ pub struct PathTimes {
 }
 
 impl PathTimes {
-    const fn get_total(&self) -> Micros {
-        let evaluation = self.quorum_round_trip;
+    /// Returns the time of hops 3 to 7.
+    pub const fn get_decision_time(&self) -> Micros {
         let submission = self.quorum_round_trip / 2;
         let scoring = self.member_round_trip + MIN_MARGIN;
         let opening = self.quorum_round_trip;
-        evaluation + submission + scoring + opening
+        submission + scoring + opening
     }
 
     /// Returns what is left of the deadline after the seven hops.
     pub const fn get_spare_time(&self) -> Micros {
-        GATEWAY_TIMEOUT.saturating_sub(self.get_total())
+        GATEWAY_TIMEOUT.saturating_sub(self.quorum_round_trip + self.get_decision_time())
     }
 }
 
@@ -82,12 +82,12 @@ impl Pacing {
 
     /// Returns the time between two steps of a busy aggregator node.
     pub fn get_aggregator_interval(&self) -> Micros {
-        self.get_base_interval() * crate::knob!("X_AGGREGATOR", 1) / 16
+        self.get_base_interval() * crate::knob!("X_AGGREGATOR", 2) / 16
     }
 
     /// Returns the least time between two frames of a link, unless one of them is urgent.
     pub fn get_frame_interval(&self) -> Micros {
-        self.get_base_interval() * crate::knob!("X_FRAME", 8) / 16
+        self.get_base_interval() * crate::knob!("X_FRAME", 4) / 16
     }
 
     /// Returns the time between two batches of a busy coordinator.

@@ -138,19 +138,21 @@ impl Node {
         node.open_store(Duration::ZERO);
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_coordinator_load(move || {
-            driver
-                .lock_node()
-                .get_coordinator()
-                .get_load(read_monotonic())
+            driver.lock_node().get_coordinator().get_load()
         }));
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         let handler = Arc::clone(&node);
-        tokio::spawn(Arc::clone(&node.driver).run(
+        let steps = Arc::clone(&node.driver).run(
             node.standby.cover_plan.clone(),
             |state, plan| state.set_cover_plan(plan),
             move |event| handler.handle_event(event),
-        ));
+        );
+        if nilhaven_protocol::knob!("X_STEP_THREAD", 0) == 1 {
+            crate::process::spawn_paced_thread("step", steps)?;
+        } else {
+            tokio::spawn(steps);
+        }
         Ok(node)
     }
 

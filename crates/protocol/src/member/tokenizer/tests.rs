@@ -92,6 +92,7 @@ impl Fixture {
                 siblings: crate::member::siblings::Siblings::new(LOCAL_NODE, 0),
                 pacing: Pacing::new(&tuning),
                 input_wait: 0,
+                congestion: crate::timing::congestion::CongestionController::new(&tuning),
                 rng,
                 outbox: Default::default(),
                 events: VecDeque::new(),
