@@ -17,7 +17,7 @@ use crate::storage::state::State;
 use crate::store::Store;
 
 /// Decides, on the leader, when the reports or retractions at a log position may be acknowledged.
-/// The second argument is whether they are imported. `false` means that another leader must decide.
+/// The second argument is whether they are part of a bulk import. `false` means that another leader must decide.
 pub type WriteGate = Arc<dyn Fn(LogPosition, bool) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// The committed shards and the changes since their builds, at one log position.

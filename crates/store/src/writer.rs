@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::error::Unavailability;
+use crate::import_volume::ImportVolume;
 use crate::network::messages::Request;
 use crate::node::{GATE_TIMEOUT, Node};
 use crate::raft_types::{LogPosition, Operation, Outcome};
@@ -123,6 +124,7 @@ async fn run_batcher(
     is_import: bool,
 ) {
     let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+    let mut import_volume = ImportVolume::new(Instant::now());
     while let Ok(permit) = in_flight.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {
@@ -142,6 +144,8 @@ async fn run_batcher(
         if writes.is_empty() {
             continue;
         }
+        let operations = writes.iter().flat_map(|write| &write.operations);
+        let is_import = is_import && import_volume.add_batch(operations, Instant::now());
         let node = node.clone();
         tokio::spawn(async move { write_batch(&node, writes, permit, is_import).await });
     }

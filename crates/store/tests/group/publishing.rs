@@ -213,17 +213,18 @@ async fn acknowledgements_wait_for_the_gate_of_the_leader() {
     // A waiting write does not hold up later ones, of which all are duplicates or retractions.
     let mut waiting = Vec::new();
     let mut previous_position = LogPosition::default();
-    for index in 0..6 {
+    for index in 0..7 {
         let store = follower.clone();
         let write = tokio::spawn(async move {
             match index {
                 4 => store.import_reports(create_reports(0..1)).await.map(drop),
-                5 => store.retract_report("report-0").await.map(drop),
+                5 => store.import_reports(create_reports(0..300)).await.map(drop),
+                6 => store.retract_report("report-0").await.map(drop),
                 _ => store.save_reports(create_reports(0..1)).await.map(drop),
             }
         });
         let (position, is_import, decision) = calls.recv().await.unwrap();
-        assert!(position > previous_position && is_import == (index == 4));
+        assert!(position > previous_position && is_import == (index == 5));
         previous_position = position;
         waiting.push((write, decision));
     }
