@@ -70,4 +70,5 @@ Time from the start of the killed processes, in a debug build with 6 members of 
 - Nothing detects a machine that is resumed from a snapshot of its memory, a majority that returns to earlier machines, or the
   original of a moved disk whose copy an operator attested.
 - A store that fails between preparing a generation and admitting its voters needs every node.
-- Relays do not use attestations for their minimums, so standby still waits for every relay after a majority was down.
+
+`relay-recovery.md` applies attestation to the relays.

@@ -20,7 +20,7 @@ pub use admin::{
     ApprovalReceipt, Attestation, Cover, DecisionRecord, Injection, ManifestApproval,
     ManifestReceipt,
 };
-pub use coverage::{Coverage, UncoveredReason};
+pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{

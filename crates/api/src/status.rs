@@ -179,6 +179,9 @@ pub struct MemberHealth {
     /// Whether the coordinator can get standby answers for the member.
     #[serde(default)]
     pub covered: bool,
+    /// What the member's own queries get at this aggregator, if a node of it is connected.
+    #[serde(default)]
+    pub queries: Option<crate::QueryForecast>,
     /// Duration of the ongoing absence, if `answering` is false.
     pub absent_for_ms: Option<u64>,
     /// Queries of the member that this aggregator has counted since it started.

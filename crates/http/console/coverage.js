@@ -2,8 +2,12 @@
 
 import { createBadge, createElement, formatCount, setChildren } from "./dom.js";
 
-/** A holder's own query covers the owner only if a second holder of its kind confirms the answer. */
-const MIN_SAFE_HOLDERS = 2;
+const MAINTENANCE_RISKS = {
+  not_covered: "If all your nodes stopped, some verdicts would omit your reports: covering every query needs 2 running holders of each kind.",
+  others_not_covered: "If all your nodes stopped, some verdicts would omit another member, which is absent.",
+  queries_refused: "If all your nodes stopped, other members' queries would be refused, because too few members would count.",
+  unknown: "No majority of the aggregators says whether others depend on your nodes. Ask an aggregator's operator if a member is absent.",
+};
 const UNCOVERED_REASONS = {
   no_holders: "The manifest gives it no holders.",
   aggregators_unavailable: "No majority of the aggregators is connected and recovered.",
@@ -13,22 +17,19 @@ const UNCOVERED_REASONS = {
 };
 
 function describeCoverage(status) {
-  const { covered, reason, table_holders: tableHolders, key_holders: keyHolders } = status.coverage;
+  const { covered, reason, maintenance, table_holders: tableHolders, key_holders: keyHolders } = status.coverage;
   if (!covered) {
     const text = `Verdicts would omit your organization's reports if all of its nodes stopped. ${UNCOVERED_REASONS[reason]}`;
     return ["warning", "not covered", "Postpone maintenance.", text];
   }
   const holders = `${formatCount(tableHolders, "table holder")} and ${formatCount(keyHolders, "key holder")}`;
-  if (Math.min(tableHolders, keyHolders) < MIN_SAFE_HOLDERS) {
-    const text = `Only ${holders} can answer for your organization. Covering every query needs ${MIN_SAFE_HOLDERS} of each.`;
-    return ["warning", "partly covered", "Postpone maintenance.", text];
+  if (maintenance === "safe") {
+    const text = `If all your nodes stop now, ${holders} keep your reports in verdicts, and no other member is affected.`;
+    return ["success", "covered", "Safe for maintenance.", text];
   }
-  const requirement = `Verdicts need ${status.min_responders} running members`;
-  if (status.member_count <= status.min_responders) {
-    return ["warning", "covered", "Maintenance stops all verdicts.", `${requirement}, which is all of them.`];
-  }
-  const text = `If all your nodes stop, ${holders} keep your reports in verdicts. ${requirement}.`;
-  return ["success", "covered", "Safe for maintenance.", text];
+  const label = maintenance === "not_covered" ? "partly covered" : "covered";
+  const text = `${holders} can answer for your organization. ${MAINTENANCE_RISKS[maintenance]}`;
+  return ["warning", label, "Postpone maintenance.", text];
 }
 
 export function renderCoverage(status) {

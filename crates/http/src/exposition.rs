@@ -132,6 +132,8 @@ fn record_members(node: &NodeStatus) {
     for member in &node.members {
         let labels = [("member", member.name.clone())];
         gauge!("nilhaven_member_answering", &labels).set(u8::from(member.answering));
+        let is_refused = member.queries == Some(nilhaven_api::QueryForecast::Refused);
+        gauge!("nilhaven_member_refused", &labels).set(u8::from(is_refused));
         gauge!("nilhaven_member_connected_nodes", &labels).set(member.connected_nodes);
         gauge!("nilhaven_member_absent_seconds", &labels)
             .set(member.absent_for_ms.unwrap_or(0) as f64 / 1000.0);

@@ -5,8 +5,8 @@ use nilhaven_api::limits::{
     MAX_QUERY_IDENTIFIERS, MAX_REPORT_IDENTIFIERS, MAX_VALUE_BYTES,
 };
 use nilhaven_api::{
-    Allowance, Category, IdentifierType, NodeRole, ProblemCode, RefusalCause, ReportOutcome,
-    ReportState, UncoveredReason, Verdict,
+    Allowance, Category, IdentifierType, Maintenance, NodeRole, ProblemCode, QueryForecast,
+    RefusalCause, ReportOutcome, ReportState, UncoveredReason, Verdict,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -318,11 +318,13 @@ fn build_status_schemas() -> Value {
     });
     let reasons = [&UncoveredReason::ALL.map(Some)[..], &[None]].concat();
     let coverage = json!({
-        "covered": describe_type("boolean", "Whether verdicts would count the member if it stopped."),
+        "covered": describe_type("boolean", "Whether holders of both kinds can answer for the member."),
         "reason": allow_null(describe_enum(&reasons)),
         "table_holders": describe_count("Reachable members that have the current tables."),
         "key_holders": describe_count("Reachable members that have the current keys."),
+        "maintenance": describe_enum(&Maintenance::ALL),
     });
+    let forecasts = [&QueryForecast::ALL.map(Some)[..], &[None]].concat();
     let member = json!({
         "id": describe_count("The member's ID in the manifest."),
         "name": describe_type("string", "The member's name."),
@@ -330,6 +332,7 @@ fn build_status_schemas() -> Value {
         "connected_nodes": describe_count("The member's nodes that are connected here."),
         "answering": describe_type("boolean", "Whether the member is expected to answer."),
         "covered": describe_type("boolean", "Whether its holders can answer for the member."),
+        "queries": allow_null(describe_enum(&forecasts)),
         "absent_for_ms": allow_null(describe_count("Duration of the ongoing absence.")),
         "query_count": describe_count("The member's queries that this node has counted."),
     });

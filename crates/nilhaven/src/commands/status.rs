@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use nilhaven_client::api::{NodeRole, Status, TrafficSample};
+use nilhaven_client::api::{Maintenance, NodeRole, QueryForecast, Status, TrafficSample};
 use nilhaven_client::{Client, ClientError, NodeClient};
 use serde::Serialize;
 
@@ -11,7 +11,7 @@ use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{format_error, print_result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-const HEADINGS: [&str; 10] = [
+const HEADINGS: [&str; 11] = [
     "NODE",
     "STATE",
     "MANIFEST",
@@ -22,6 +22,7 @@ const HEADINGS: [&str; 10] = [
     "VERDICTS",
     "REFUSALS",
     "P99",
+    "MAINTENANCE",
 ];
 
 #[derive(clap::Args)]
@@ -155,6 +156,14 @@ fn build_row(status: &Status, traffic: Option<&TrafficSample>) -> Vec<String> {
         traffic
             .and_then(|traffic| traffic.p99_ms)
             .map(|p99_ms| format!("{p99_ms} ms")),
+        node.coverage.map(|coverage| {
+            match coverage.maintenance {
+                Maintenance::Safe => "safe",
+                Maintenance::Unknown => "unknown",
+                _ => "postpone",
+            }
+            .to_owned()
+        }),
     ];
     cells
         .map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
@@ -180,6 +189,19 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .map(|cause| format!("the latest batch was not scored: {cause}"));
     let coverage_fault = (status.node.coverage.and_then(|coverage| coverage.reason))
         .map(|reason| format!("the member is not covered: {reason}"));
+    let maintenance_fault = (status.node.coverage)
+        .filter(|coverage| coverage.covered)
+        .map(|coverage| coverage.maintenance)
+        .filter(|effect| !matches!(effect, Maintenance::Safe | Maintenance::Unknown))
+        .map(|effect| format!("postpone maintenance: if the member stopped, {effect}"));
+    let query_faults = status.node.members.iter().filter_map(|member| {
+        let fault = match member.queries.filter(|_| status.node.ready)? {
+            QueryForecast::Complete => return None,
+            QueryForecast::Incomplete => "get incomplete verdicts",
+            QueryForecast::Refused => "are refused",
+        };
+        Some(format!("the queries of member {} {fault}", member.name))
+    });
     let scorer_faults = status.node.store.iter().flat_map(|store| {
         let mismatch =
             "its [scorer] table is not in effect, because no majority of the member's nodes has it, or a switch to a service waits for an absent or older node";
@@ -219,8 +241,10 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .chain(scorer_faults)
         .chain(quarantine_faults)
         .chain(coverage_fault)
+        .chain(maintenance_fault)
         .chain(link_faults)
         .chain(member_faults)
+        .chain(query_faults)
 }
 
 fn align_columns(rows: &[Vec<String>]) -> Vec<String> {

@@ -16,14 +16,14 @@ fn start_cluster(aggregator_count: u8) -> TestCluster {
     })
 }
 
-fn kill_nodes(cluster: &TestCluster, names: &[&str]) {
+pub fn kill_nodes(cluster: &TestCluster, names: &[&str]) {
     for name in names {
         cluster.processes.kill_node(name).unwrap();
     }
 }
 
 /// Returns the path of `entry` in the directory of node `name`.
-fn get_path(cluster: &TestCluster, name: &str, entry: &str) -> PathBuf {
+pub fn get_path(cluster: &TestCluster, name: &str, entry: &str) -> PathBuf {
     cluster
         .file
         .find_node(name)
@@ -33,7 +33,7 @@ fn get_path(cluster: &TestCluster, name: &str, entry: &str) -> PathBuf {
 }
 
 /// Restarts node `name` without its markers.
-fn reboot_node(cluster: &TestCluster, name: &str) {
+pub fn reboot_node(cluster: &TestCluster, name: &str) {
     kill_nodes(cluster, &[name]);
     fs::remove_dir_all(get_path(cluster, name, "run")).unwrap();
     cluster.processes.start_node(name).unwrap();
@@ -55,7 +55,7 @@ fn restore_files(directory: &Path, backup: &[(PathBuf, Vec<u8>)]) {
     }
 }
 
-fn build_node_command(cluster: &TestCluster, name: &str, arguments: &[&str]) -> Command {
+pub fn build_node_command(cluster: &TestCluster, name: &str, arguments: &[&str]) -> Command {
     let mut command = build_command(arguments);
     command.args(["--url", &cluster.file.find_node(name).unwrap().url]);
     command.env("NILHAVEN_TOKEN", cluster.file.get_api_token(name).unwrap());
@@ -64,7 +64,7 @@ fn build_node_command(cluster: &TestCluster, name: &str, arguments: &[&str]) -> 
 
 /// Waits until `nilhaven status` prints `expected` for node `name`, and returns the text after it.
 #[track_caller]
-fn wait_for_status(cluster: &TestCluster, name: &str, expected: &str) -> String {
+pub fn wait_for_status(cluster: &TestCluster, name: &str, expected: &str) -> String {
     wait_until(&format!("{expected:?} in the status of {name}"), || {
         let output = build_node_command(cluster, name, &["status"])
             .output()
@@ -76,11 +76,11 @@ fn wait_for_status(cluster: &TestCluster, name: &str, expected: &str) -> String 
     })
 }
 
-fn read_incarnation(cluster: &TestCluster, name: &str) -> String {
+pub fn read_incarnation(cluster: &TestCluster, name: &str) -> String {
     wait_for_status(cluster, name, "nilhaven attest --incarnation ")[..16].to_owned()
 }
 
-fn build_attest_command(cluster: &TestCluster, name: &str, incarnation: &str) -> Command {
+pub fn build_attest_command(cluster: &TestCluster, name: &str, incarnation: &str) -> Command {
     build_node_command(cluster, name, &["attest", "--incarnation", incarnation])
 }
 
@@ -184,7 +184,7 @@ fn marker_is_superseded_once_the_aggregator_has_run_on_another_machine() {
 }
 
 /// Restarts node `name` with an empty disk and no markers. The result puts the previous ones back.
-fn move_to_second_machine(cluster: &TestCluster, name: &str) -> impl FnOnce() + use<> {
+pub fn move_to_second_machine(cluster: &TestCluster, name: &str) -> impl FnOnce() + use<> {
     let paths = ["data", "run"].map(|entry| get_path(cluster, name, entry));
     kill_nodes(cluster, &[name]);
     for path in &paths {

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
     AggregatorLink, DecisionRecord, Injection, ManifestReceipt, MemberHealth, NodeStatus,
+    QueryForecast,
 };
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_http::{
@@ -152,8 +153,17 @@ impl Node {
             .members
             .iter()
             .zip(&consortium.cohort_indices);
+        let counts = self.read_availability(consortium).count_members(consortium);
+        let forecasts = counts
+            .into_iter()
+            .map(|count| match count.map(usize::from) {
+                None => QueryForecast::Refused,
+                Some(count) if count < consortium.cohort_indices.len() => QueryForecast::Incomplete,
+                Some(_) => QueryForecast::Complete,
+            });
         members
-            .map(|(member, &cohort_index)| {
+            .zip(forecasts)
+            .map(|((member, &cohort_index), forecast)| {
                 let state = self.driver.lock_node();
                 let coordinator = state.get_coordinator();
                 let health = coordinator.get_member_health(member.id, read_monotonic());
@@ -162,7 +172,8 @@ impl Node {
                     name: member.name.clone(),
                     cohort: cohort_index as u16,
                     connected_nodes: health.linked_node_count as u8,
-                    answering: health.response_time.is_some() && health.outage.is_none(),
+                    answering: health.is_answering(),
+                    queries: (health.linked_node_count > 0).then_some(forecast),
                     covered: health.is_coverable,
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
                     query_count: coordinator

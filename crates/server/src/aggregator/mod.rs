@@ -1,6 +1,7 @@
 //! The aggregator node: connects its state machine to sockets and a disk.
 
 mod audit;
+mod availability;
 mod backend;
 mod budget_file;
 mod decision_disk;

@@ -142,6 +142,9 @@ impl Node {
         }));
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
+        if config.committee == nilhaven_publishing::RELAY_COMMITTEE {
+            tokio::spawn(Arc::clone(&node).assess_maintenance_repeatedly());
+        }
         let handler = Arc::clone(&node);
         let steps = Arc::clone(&node.driver).run(
             node.standby.cover_plan.clone(),

@@ -61,6 +61,10 @@ impl Node {
         if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
             reasons.push("the node is not offering to score batches".to_owned());
         }
+        if reasons.is_empty() && !self.standby.has_caught_up() {
+            reasons
+                .push("the node is fetching the standby tables that its siblings hold".to_owned());
+        }
         reasons
     }
 

@@ -34,11 +34,8 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         reloader.start(&server);
         tracing::info!(node = %config.node_id(), "member node started");
         shutdown.await;
-        tokio::join!(
-            node.drain(),
-            node.standby.flush_version(),
-            server.shutdown()
-        );
+        let drain = async { tokio::join!(node.drain(), server.shutdown()) };
+        node.standby.flush_during(drain).await;
         node.store.shutdown();
         Ok(())
     })

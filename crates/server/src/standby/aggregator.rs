@@ -1,13 +1,14 @@
 //! Connects an aggregator node's [`StandbyAggregator`] to its sockets and its disk.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
 use nilhaven_attestation::DiskState;
 use nilhaven_config::{AggregatorConfig, TlsIdentity};
-use nilhaven_manifest::Manifest;
-use nilhaven_publishing::StandbyAggregator;
+use nilhaven_manifest::{Manifest, MemberId};
+use nilhaven_publishing::{Maintenance, StandbyAggregator};
 use nilhaven_standby::CoverPlan;
 use nilhaven_transport::{Endpoint, Event, Faults};
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ pub struct AggregatorStandby {
     /// The state of the relay's recovery.
     pub attestation: Arc<Mutex<RelayAttestation>>,
     manifest: watch::Sender<Manifest>,
+    maintenance: watch::Sender<BTreeMap<MemberId, Maintenance>>,
 }
 
 impl AggregatorStandby {
@@ -49,6 +51,7 @@ impl AggregatorStandby {
         let shared_attestation = attestation.clone();
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (plan_sender, cover_plan) = watch::channel(CoverPlan::default());
+        let (maintenance, maintenance_receiver) = watch::channel(BTreeMap::new());
         let local = config.node_id();
         let query_endpoint = Arc::<OnceLock<_>>::default();
         let bandwidth =
@@ -70,7 +73,7 @@ impl AggregatorStandby {
                 bandwidth,
                 files,
                 shared_attestation,
-                manifests,
+                (manifests, maintenance_receiver),
                 plan_sender,
             )
         })?;
@@ -80,7 +83,13 @@ impl AggregatorStandby {
             query_endpoint,
             attestation,
             manifest,
+            maintenance,
         })
+    }
+
+    /// Sets what would happen if each member stopped.
+    pub fn set_maintenance(&self, effects: BTreeMap<MemberId, Maintenance>) {
+        self.maintenance.send_replace(effects);
     }
 
     /// Accepts connections on the listener of `query_endpoint`, and yields to its traffic.
@@ -101,7 +110,10 @@ async fn run_aggregator(
     mut bandwidth: BandwidthMonitor,
     files: MinimumFiles,
     attestation: Arc<Mutex<RelayAttestation>>,
-    mut manifests: watch::Receiver<Manifest>,
+    (mut manifests, mut maintenance): (
+        watch::Receiver<Manifest>,
+        watch::Receiver<BTreeMap<MemberId, Maintenance>>,
+    ),
     cover_plan: watch::Sender<CoverPlan>,
 ) {
     let (files, mut syncs) = (Arc::new(Mutex::new(files)), JoinSet::new());
@@ -125,6 +137,7 @@ async fn run_aggregator(
             Ok(()) = manifests.changed() => {
                 state.set_topology(links.apply_manifest(&manifests.borrow()), read_monotonic());
             }
+            Ok(()) = maintenance.changed() => state.set_maintenance(maintenance.borrow().clone()),
             () = tokio::time::sleep_until(next_timeout) => state.handle_timeout(read_monotonic()),
         }
         bandwidth.update_budget(&mut state, read_monotonic());

@@ -1,9 +1,28 @@
 //! Presents a member's coverage in its status and metrics.
 
 use nilhaven_api::UncoveredReason;
-use nilhaven_publishing::{Coverage, Uncovered};
+use nilhaven_publishing::{Coverage, Maintenance, Uncovered};
 
-pub fn convert_coverage(coverage: Coverage) -> nilhaven_api::Coverage {
+/// What the standby thread tells the rest of a member node.
+#[derive(Clone, Copy)]
+pub struct MemberState {
+    pub coverage: Coverage,
+    pub maintenance: Option<Maintenance>,
+    pub has_caught_up: bool,
+}
+
+impl Default for MemberState {
+    fn default() -> Self {
+        Self {
+            coverage: Err(Uncovered::AggregatorsUnavailable),
+            maintenance: None,
+            has_caught_up: false,
+        }
+    }
+}
+
+pub fn convert_coverage(state: MemberState) -> nilhaven_api::Coverage {
+    let coverage = state.coverage;
     let counts = coverage.unwrap_or_default();
     nilhaven_api::Coverage {
         covered: coverage.is_ok(),
@@ -16,6 +35,13 @@ pub fn convert_coverage(coverage: Coverage) -> nilhaven_api::Coverage {
         }),
         table_holders: counts.table,
         key_holders: counts.key,
+        maintenance: match state.maintenance {
+            None => nilhaven_api::Maintenance::Unknown,
+            Some(Maintenance::Safe) => nilhaven_api::Maintenance::Safe,
+            Some(Maintenance::OthersNotCovered) => nilhaven_api::Maintenance::OthersNotCovered,
+            Some(Maintenance::NotCovered) => nilhaven_api::Maintenance::NotCovered,
+            Some(Maintenance::QueriesRefused) => nilhaven_api::Maintenance::QueriesRefused,
+        },
     }
 }
 

@@ -8,20 +8,20 @@ use nilhaven_config::{MemberConfig, TlsIdentity};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_publishing::timing::STATUS_TIMEOUT;
-use nilhaven_publishing::{Coverage, LogPosition, Sizing, StandbyMember, Uncovered, Witness};
+use nilhaven_publishing::{LogPosition, Sizing, StandbyMember, Uncovered, Witness};
 use nilhaven_standby::Holdings;
 use nilhaven_store::Store;
 use nilhaven_transport::{Endpoint, Event, Faults};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::coverage::{convert_coverage, record_coverage};
+use super::coverage::{MemberState, convert_coverage, record_coverage};
 use super::links::Links;
 use super::memory::MemoryMonitor;
 use super::store_tasks::{StoreTasks, convert_position};
 use crate::clock::{convert_to_instant, read_monotonic};
 
-/// The longest that a shutdown waits for the last version.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that a withdrawn member's shutdown waits for a version. Docker kills after 10 s.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(8);
 
 enum Command {
     /// Replies whether the write may be acknowledged, as soon as that is known.
@@ -40,7 +40,7 @@ pub struct MemberStandby {
     pub endpoint: Endpoint,
     /// The other members' versions that this node can answer from.
     pub holdings: watch::Receiver<Holdings>,
-    coverage: watch::Receiver<Coverage>,
+    coverage: watch::Receiver<MemberState>,
     manifest: watch::Sender<Manifest>,
     commands: mpsc::UnboundedSender<Command>,
 }
@@ -88,8 +88,8 @@ impl MemberStandby {
         }));
         let (manifest, manifests) = watch::channel(manifest.clone());
         let (holdings_sender, holdings) = watch::channel(Holdings::default());
-        let (coverage_sender, coverage) = watch::channel(Err(Uncovered::AggregatorsUnavailable));
-        record_coverage(*coverage.borrow());
+        let (coverage_sender, coverage) = watch::channel(MemberState::default());
+        record_coverage(coverage.borrow().coverage);
         let (member, memory) = (config.member, MemoryMonitor::new(config.standby_memory_mib));
         let mut siblings = config.store.list_peers();
         siblings.retain(|&(node, _)| node < config.node);
@@ -140,11 +140,24 @@ impl MemberStandby {
         convert_coverage(*self.coverage.borrow())
     }
 
-    /// Publishes a last version if this node leads its store, which releases the waiting writes.
-    pub async fn flush_version(&self) {
-        let (reply, completion) = oneshot::channel();
-        let _ = self.commands.send(Command::Flush(reply));
-        let _ = tokio::time::timeout(FLUSH_TIMEOUT, completion).await;
+    /// Returns whether this node has what its siblings held of absent members when it started.
+    pub fn has_caught_up(&self) -> bool {
+        self.coverage.borrow().has_caught_up
+    }
+
+    /// Runs `drain`, which ends this node's writes. If the node leads its store, it publishes a
+    /// version meanwhile, which releases the waiting writes, and a last one if it is still withdrawn.
+    pub async fn flush_during(&self, drain: impl Future) {
+        let deadline = tokio::time::Instant::now() + FLUSH_TIMEOUT;
+        let flush_version = async || {
+            let (reply, completion) = oneshot::channel();
+            let _ = self.commands.send(Command::Flush(reply));
+            let _ = tokio::time::timeout_at(deadline, completion).await;
+        };
+        tokio::join!(drain, flush_version());
+        if self.coverage.borrow().coverage == Err(Uncovered::Withdrawn) {
+            flush_version().await;
+        }
     }
 }
 
@@ -162,7 +175,7 @@ struct Driver {
     waiting_witness_reads: Vec<oneshot::Sender<Witness>>,
     waiting_flush: Option<oneshot::Sender<()>>,
     holdings: watch::Sender<Holdings>,
-    coverage: watch::Sender<Coverage>,
+    coverage: watch::Sender<MemberState>,
 }
 
 impl Driver {
@@ -309,7 +322,14 @@ impl Driver {
             let _ = reply.send(());
         }
         let coverage = state.get_coverage(now);
-        let previous = self.coverage.send_replace(coverage);
+        let previous = self
+            .coverage
+            .send_replace(MemberState {
+                coverage,
+                maintenance: state.get_maintenance(now),
+                has_caught_up: state.has_caught_up(),
+            })
+            .coverage;
         if coverage != previous {
             record_coverage(coverage);
         }

@@ -3,6 +3,7 @@
 mod approval;
 mod changes;
 mod committees;
+mod joining;
 pub mod load;
 mod mistakes;
 mod roster;

@@ -169,6 +169,19 @@ impl Api {
         })
     }
 
+    /// Waits until `expected_count` holders of either kind have a version of the member of `node`.
+    #[track_caller]
+    pub fn wait_for_holder_count(&self, node: &str, expected_count: u64) {
+        wait_until("the expected holder count", || {
+            let coverage = self.wait_for_coverage(node);
+            let counts =
+                ["table_holders", "key_holders"].map(|key| coverage[key].as_u64().unwrap());
+            (counts[0] + counts[1] == expected_count)
+                .then_some(())
+                .ok_or(coverage)
+        });
+    }
+
     /// Sends `query` once.
     #[track_caller]
     pub fn query_once(&self, node: &str, query: &Value) -> Response {

@@ -1,0 +1,204 @@
+//! Predicts each member's verdicts, now and after one more member has stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nilhaven_manifest::Holders;
+use nilhaven_protocol::cohort_rule::WholeCohorts;
+use nilhaven_protocol::consortium::Consortium;
+use nilhaven_protocol::member_set::MemberSet;
+use nilhaven_publishing::Maintenance;
+
+use super::node::Node;
+use crate::clock::read_monotonic;
+
+/// The most that an assessment lags this node's knowledge of an absence.
+const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Node {
+    pub fn read_availability(&self, consortium: &Consortium) -> Availability {
+        let (members, now) = (&consortium.manifest.members, read_monotonic());
+        let live = {
+            let state = self.driver.lock_node();
+            let get_health = |index: usize| {
+                state
+                    .get_coordinator()
+                    .get_member_health(members[index].id, now)
+            };
+            (0..members.len())
+                .filter(|&index| get_health(index).is_answering())
+                .collect()
+        };
+        let plan = self.standby.cover_plan.borrow();
+        let holders = members.iter().enumerate().map(|(index, member)| {
+            let cover = plan
+                .owners
+                .get(&member.id)
+                .filter(|cover| now < cover.valid_until);
+            cover.map_or_else(Holders::default, |cover| {
+                consortium.list_cover_holders(index, cover)
+            })
+        });
+        Availability {
+            live,
+            holders: holders.collect(),
+        }
+    }
+
+    /// Keeps the relay's assessments current. Each takes time quadratic in the number of members.
+    pub async fn assess_maintenance_repeatedly(self: Arc<Self>) {
+        let mut assessed = None;
+        loop {
+            let versions = self.manifests.get_versions();
+            let availability = self.read_availability(versions.get_newest());
+            let input = Some((versions.get_newest().manifest.version, availability.clone()));
+            if input != assessed {
+                assessed = input;
+                let assess = move || {
+                    let consortium = versions.get_newest();
+                    let ids = consortium.manifest.members.iter().map(|member| member.id);
+                    ids.zip(availability.assess_maintenance(consortium))
+                        .collect()
+                };
+                let effects = tokio::task::spawn_blocking(assess).await;
+                self.standby.set_maintenance(effects.unwrap_or_default());
+            }
+            tokio::time::sleep(ASSESSMENT_INTERVAL).await;
+        }
+    }
+}
+
+/// What one coordinator knows of the members, by member index.
+#[derive(Clone, PartialEq)]
+pub struct Availability {
+    pub live: MemberSet,
+    /// The holders that have a usable version of each member, whether or not they are live.
+    pub holders: Vec<Holders>,
+}
+
+/// The live holders of one absent member.
+struct Cover {
+    owner_index: usize,
+    /// A holder has no vote in its own queries, so they lack the owner if it is the last of its kind.
+    sole_holders: Vec<usize>,
+}
+
+impl Availability {
+    fn find_cover(&self, owner_index: usize, live: &MemberSet) -> Option<Cover> {
+        let mut sole_holders = Vec::new();
+        for holders in [
+            &self.holders[owner_index].table,
+            &self.holders[owner_index].key,
+        ] {
+            let mut live_holders = holders.iter().filter(|&&index| live.contains(index));
+            let first = *live_holders.next()?;
+            sole_holders.extend(live_holders.next().is_none().then_some(first));
+        }
+        Some(Cover {
+            owner_index,
+            sole_holders,
+        })
+    }
+
+    /// Returns how many members a query of each member counts, or `None` if it is refused.
+    pub fn count_members(&self, consortium: &Consortium) -> Vec<Option<u16>> {
+        self.count_members_with(&self.live, consortium)
+    }
+
+    fn count_members_with(&self, live: &MemberSet, consortium: &Consortium) -> Vec<Option<u16>> {
+        let indices = 0..self.holders.len();
+        let absent_indices = indices.clone().filter(|&index| !live.contains(index));
+        let covers =
+            Vec::from_iter(absent_indices.filter_map(|index| self.find_cover(index, live)));
+        let owner_indices = covers.iter().map(|cover| cover.owner_index);
+        let usual_cohorts = WholeCohorts::new(consortium, live, owner_indices);
+        let count_for = |querier_index| {
+            let is_usable = |cover: &&Cover| !cover.sole_holders.contains(&querier_index);
+            let set = if covers.iter().all(|cover| is_usable(&cover)) {
+                usual_cohorts.select_set(querier_index)
+            } else {
+                let owner_indices = covers
+                    .iter()
+                    .filter(is_usable)
+                    .map(|cover| cover.owner_index);
+                WholeCohorts::new(consortium, live, owner_indices).select_set(querier_index)
+            };
+            Some(set?.counts.counted)
+        };
+        indices.map(count_for).collect()
+    }
+
+    /// Returns what it would do to the live members' queries if each member stopped.
+    pub fn assess_maintenance(&self, consortium: &Consortium) -> Vec<Maintenance> {
+        let current_counts = self.count_members(consortium);
+        let assess_stop = |stopped_index| {
+            let live: MemberSet = (self.live.iter())
+                .filter(|&index| index != stopped_index)
+                .collect();
+            let counts = self.count_members_with(&live, consortium);
+            let cover = self.find_cover(stopped_index, &live);
+            if live.iter().any(|index| counts[index].is_none()) {
+                Maintenance::QueriesRefused
+            } else if cover.is_none_or(|cover| !cover.sole_holders.is_empty()) {
+                Maintenance::NotCovered
+            } else if live
+                .iter()
+                .any(|index| counts[index] < current_counts[index])
+            {
+                Maintenance::OthersNotCovered
+            } else {
+                Maintenance::Safe
+            }
+        };
+        (0..self.holders.len()).map(assess_stop).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+
+    /// Applies the rules of a coordinator to one query, without the shortcuts of [`Availability`].
+    fn count_members(consortium: &Consortium, stopped: &[usize], querier: usize) -> Option<u16> {
+        let live = (0..consortium.holders.len()).filter(|index| !stopped.contains(index));
+        let can_vote = |index: &usize| *index != querier && !stopped.contains(index);
+        let covered = stopped.iter().copied().filter(|&owner| {
+            let holders = &consortium.holders[owner];
+            holders.table.iter().any(can_vote) && holders.key.iter().any(can_vote)
+        });
+        let set = WholeCohorts::new(consortium, &live.collect(), covered).select_set(querier)?;
+        Some(set.counts.counted)
+    }
+
+    #[test]
+    fn maintenance_is_safe_exactly_if_every_query_stays_complete() {
+        let mut results = std::collections::BTreeSet::new();
+        for (member_count, min_responders) in [(5, 2), (6, 2), (6, 4), (7, 3), (8, 6), (12, 6)] {
+            let generated =
+                generate_consortium(member_count, 3, 2, min_responders, &mut rand::rng());
+            let consortium = Consortium::new(generated.manifest);
+            let indices = 0..usize::from(member_count);
+            let list_counts = |stopped: &[usize]| {
+                let queriers = indices.clone().filter(|index| !stopped.contains(index));
+                Vec::from_iter(queriers.map(|querier| count_members(&consortium, stopped, querier)))
+            };
+            for first in indices.clone() {
+                let availability = Availability {
+                    live: indices.clone().filter(|&index| index != first).collect(),
+                    holders: consortium.holders.clone(),
+                };
+                let claims = availability.assess_maintenance(&consortium);
+                for second in indices.clone().filter(|&index| index != first) {
+                    let (claim, counts) = (claims[second], list_counts(&[first, second]));
+                    let is_complete = counts.iter().all(|&count| count == Some(member_count));
+                    assert_eq!(claim == Maintenance::Safe, is_complete, "{first}, {second}");
+                    assert_eq!(claim == Maintenance::QueriesRefused, counts.contains(&None));
+                    results.insert(claim);
+                }
+            }
+        }
+        assert_eq!(results.len(), 4, "{results:?}");
+    }
+}
