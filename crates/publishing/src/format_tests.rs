@@ -176,6 +176,7 @@ fn standby_frames_match_the_version_2_fixture() {
     };
     let member_messages = [MemberMessage::InventoryChanges(InventoryChanges {
         sequence: 7,
+        is_whole: false,
         linked_siblings: 6,
         owners: vec![(owner, Some((1, list))), (MemberId(1), None)],
     })];

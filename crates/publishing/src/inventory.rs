@@ -26,8 +26,10 @@ pub(crate) type ListChange = (u8, VersionList);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct InventoryChanges {
-    /// Counts the messages since the one that changed an empty inventory, which has 0.
+    /// Counts the connection's messages of this type, so that a dropped one leaves a gap.
     pub sequence: u64,
+    /// Whether the changes are to an empty inventory, instead of to the previous one.
+    pub is_whole: bool,
     /// A bitmap of the sender's siblings that it can pass payloads to.
     pub linked_siblings: u16,
     /// `None` removes an owner.
@@ -69,14 +71,14 @@ fn compute_changes(
     removed.map(|&owner| (owner, None)).chain(changed).collect()
 }
 
-/// For each connected aggregator node, the next sequence number and the inventory that it has.
+/// For each connected aggregator node, the next sequence number and the inventory that it has, if any.
 #[derive(Default)]
-pub(crate) struct InventorySender(BTreeMap<NodeId, (u64, Inventory)>);
+pub(crate) struct InventorySender(BTreeMap<NodeId, (u64, Option<Inventory>)>);
 
 impl InventorySender {
     /// Makes the next message to `aggregator` list the whole inventory.
     pub fn reset_peer(&mut self, aggregator: NodeId) {
-        self.0.insert(aggregator, Default::default());
+        self.0.entry(aggregator).or_default().1 = None;
     }
 
     pub fn remove_peer(&mut self, aggregator: NodeId) {
@@ -99,12 +101,13 @@ impl InventorySender {
                 WireVersion::V1 => MemberMessage::Inventory(inventory.clone()),
                 WireVersion::V2 => MemberMessage::InventoryChanges(InventoryChanges {
                     sequence: *sequence,
+                    is_whole: previous.is_none(),
                     linked_siblings,
-                    owners: compute_changes(previous, inventory),
+                    owners: compute_changes(&previous.take().unwrap_or_default(), inventory),
                 }),
             };
             outbox.push_message(peer, &message);
-            (*sequence, *previous) = (*sequence + 1, inventory.clone());
+            (*sequence, *previous) = (*sequence + 1, Some(inventory.clone()));
         }
     }
 }
@@ -141,6 +144,7 @@ mod tests {
             let expected = generate_inventory(rng);
             let changes = InventoryChanges {
                 sequence,
+                is_whole: false,
                 linked_siblings: 0,
                 owners: compute_changes(&inventory, &expected),
             };

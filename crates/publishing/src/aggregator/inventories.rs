@@ -71,13 +71,13 @@ impl Inventories {
     /// Returns the listing that results from `changes`, or `None` if earlier changes are missing.
     pub fn apply_changes(&self, node: MemberNodeId, changes: InventoryChanges) -> Option<Listing> {
         let mut listing = Listing::default();
-        if changes.sequence > 0 {
+        if !changes.is_whole {
             let previous = self.0.get(&node);
             let previous =
                 previous.filter(|previous| previous.next_sequence == changes.sequence)?;
             listing.inventory = previous.inventory.clone();
         }
-        listing.next_sequence = changes.sequence + 1;
+        listing.next_sequence = changes.sequence.wrapping_add(1);
         listing.linked_siblings = changes.linked_siblings;
         changes.apply_to(&mut listing.inventory);
         Some(listing)
@@ -121,5 +121,36 @@ impl Inventories {
             }));
         }
         nodes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inventory::InventorySender;
+    use crate::message::{MemberMessage, WireVersion, decode_value};
+    use crate::outbox::Outbox;
+    use crate::topology::get_relay_id;
+
+    #[test]
+    fn changes_to_a_whole_inventory_that_was_dropped_are_refused() {
+        let (relay, member) = (get_relay_id(0), MemberId(0));
+        let node = MemberNodeId { member, node: 0 };
+        let (mut sender, mut outbox) = (InventorySender::default(), Outbox::default());
+        outbox.handle_connect(relay, WireVersion::V2);
+        let [first, _dropped, third] = [true, true, false].map(|is_whole| {
+            if is_whole {
+                sender.reset_peer(relay);
+            }
+            sender.send_inventory(None, &Inventory::new(), 0, &mut outbox);
+            match decode_value(&outbox.pop_transmit().unwrap().frame).unwrap() {
+                MemberMessage::InventoryChanges(changes) => changes,
+                other => panic!("unexpected message {other:?}"),
+            }
+        });
+        let mut inventories = Inventories::default();
+        let listing = inventories.apply_changes(node, first).unwrap();
+        inventories.insert_listing(node, listing, 0);
+        assert!(inventories.apply_changes(node, third).is_none());
     }
 }
