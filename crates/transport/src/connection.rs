@@ -68,7 +68,7 @@ impl<'a> Connection<'a> {
 
     /// Transfers frames until the connection ends, and returns the reason.
     pub(crate) async fn transfer_frames(&mut self) -> ConnectionError {
-        if let Err(error) = crate::socket::grow_receive_buffer(self.socket) {
+        if let Err(error) = crate::socket::configure_buffers(self.socket) {
             return error.into();
         }
         // The handshake's last read may have included frames.
@@ -166,7 +166,7 @@ impl<'a> Connection<'a> {
                 deliver_frame(self.shared, self.link, frame);
             } else {
                 self.delayed_inbound
-                    .push_frame(frame, due_tick, &self.shared.wake_timer);
+                    .push_frame(frame, due_tick, None, &self.shared.wake_timer);
             }
         }
         Ok(())

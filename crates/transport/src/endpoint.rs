@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -215,6 +215,17 @@ impl Endpoint {
     /// Returns false, and drops the frame, if the peer is not connected, the queue holds
     /// [`crate::MAX_QUEUED_BYTES`], or the frame exceeds [`MAX_FRAME_BYTES`].
     pub fn send(&self, peer: NodeId, frame: Bytes) -> bool {
+        self.send_with_deadline(peer, frame, None)
+    }
+
+    /// Like [`Self::send`], but a congested link drops `frame` instead of writing it after `deadline`.
+    /// See [`crate::MAX_EXPIRED_BYTES`]. Deadlines must not decrease from one frame to the next.
+    pub fn send_with_deadline(
+        &self,
+        peer: NodeId,
+        frame: Bytes,
+        mut deadline: Option<Instant>,
+    ) -> bool {
         let shared = &*self.0;
         if frame.len() > MAX_FRAME_BYTES {
             tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
@@ -228,10 +239,12 @@ impl Endpoint {
         let timer = &shared.wake_timer;
         if let Some(faults) = &shared.faults {
             faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
-            due_tick = timer
-                .compute_due_tick(link.outbound_delay.sample_delay() + faults.get_extra_delay());
+            let delay = link.outbound_delay.sample_delay() + faults.get_extra_delay();
+            due_tick = timer.compute_due_tick(delay);
+            // An injected delay stands for time on the wire, not in this queue.
+            deadline = deadline.map(|deadline| deadline + delay);
         }
-        let result = link.queue_frame(frame, due_tick, timer);
+        let result = link.queue_frame(frame, due_tick, deadline, timer);
         if let Err(SendError::QueueFull) = result {
             metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
         }

@@ -2,7 +2,7 @@
 //!
 //! An [`Endpoint`] keeps at most one connection per peer. Between a peer's [`Event::Connected`] and
 //! [`Event::Disconnected`], the frames that [`Endpoint::send`] accepted arrive in order and without
-//! gaps. Frames that are still queued when a connection ends are lost.
+//! gaps, apart from those whose deadline has passed. Frames that are still queued when a connection ends are lost.
 
 pub mod capture;
 pub mod certificates;
@@ -24,6 +24,7 @@ mod wake_timer;
 pub use endpoint::{ByteCounts, DEFAULT_IDLE_TIMEOUT, Endpoint, EndpointConfig, Event, Handler};
 pub use error::{StartError, TrustError};
 pub use faults::{Faults, LinkDelays};
+pub use frame_queue::MAX_EXPIRED_BYTES;
 pub use framing::MAX_FRAME_BYTES;
 pub use link::MAX_QUEUED_BYTES;
 pub use rustls::pki_types::{CertificateDer, PrivateKeyDer};

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::Waker;
+use std::time::Instant;
 
 use bytes::Bytes;
 use nilhaven_manifest::NodeId;
@@ -81,16 +82,18 @@ impl Link {
         &self,
         frame: Bytes,
         due_tick: Tick,
+        deadline: Option<Instant>,
         timer: &WakeTimer,
     ) -> Result<(), SendError> {
         let mut state = self.state.lock();
         if state.is_closed {
             return Err(SendError::Closed);
         }
+        state.outbound.drop_expired_frames(timer);
         if state.outbound.get_size_bytes() + frame.len() > MAX_QUEUED_BYTES {
             return Err(SendError::QueueFull);
         }
-        state.outbound.push_frame(frame, due_tick, timer);
+        state.outbound.push_frame(frame, due_tick, deadline, timer);
         Ok(())
     }
 
@@ -101,7 +104,9 @@ impl Link {
         target_bytes: usize,
         output: &mut Vec<u8>,
     ) {
-        self.state.lock().outbound.release_frames(timer, |frame| {
+        let outbound = &mut self.state.lock().outbound;
+        outbound.drop_expired_frames(timer);
+        outbound.release_frames(timer, |frame| {
             encode_frame(&frame, output);
             output.len() < target_bytes
         });

@@ -9,6 +9,8 @@ use tokio::net::{TcpSocket, TcpStream};
 
 /// What a link takes in one wake-up: the standby answers to a large batch.
 pub(crate) const BURST_BYTES: usize = 1 << 20;
+/// The kernel's limit on bytes that it has not yet transmitted. Bytes in flight do not count.
+const MAX_UNSENT_BYTES: usize = 128 << 10;
 
 /// Creates a socket of the family of `address`. Accepted sockets inherit a listener's options.
 ///
@@ -25,27 +27,24 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Makes the receive buffer of `socket` hold [`BURST_BYTES`].
+/// Makes the receive buffer of `socket` hold [`BURST_BYTES`], and keeps a backlog out of its send buffer,
+/// where several MiB of frames could not expire.
 ///
-/// Linux grows the buffer to fit `SO_RCVLOWAT`, and keeps it when that is lowered again. `SO_RCVBUF` would
-/// be capped at `net.core.rmem_max`, often 208 KiB, and would turn automatic growth off.
-pub(crate) fn grow_receive_buffer(socket: &TcpStream) -> io::Result<()> {
-    for byte_count in [BURST_BYTES as libc::c_int, 1] {
+/// Linux grows the receive buffer to fit `SO_RCVLOWAT`, and keeps it when that is lowered again. `SO_RCVBUF`
+/// would be capped at `net.core.rmem_max`, often 208 KiB, and would turn automatic growth off.
+pub(crate) fn configure_buffers(socket: &TcpStream) -> io::Result<()> {
+    for (level, option, byte_count) in [
+        (libc::SOL_SOCKET, libc::SO_RCVLOWAT, BURST_BYTES),
+        (libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1),
+        (libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES),
+    ] {
+        let byte_count = byte_count as libc::c_int;
         let (value, length) = (
             (&raw const byte_count).cast(),
             size_of_val(&byte_count) as libc::socklen_t,
         );
         // SAFETY: `socket` is open, and `value` points to `length` readable bytes.
-        if unsafe {
-            libc::setsockopt(
-                socket.as_raw_fd(),
-                libc::SOL_SOCKET,
-                libc::SO_RCVLOWAT,
-                value,
-                length,
-            )
-        } != 0
-        {
+        if unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, length) } != 0 {
             return Err(io::Error::last_os_error());
         }
     }

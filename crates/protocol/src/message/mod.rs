@@ -85,6 +85,24 @@ impl Message {
         encode_with_prefix(self, 0)
     }
 
+    /// Returns whether the message is useless after [`QUERY_LIFETIME`](crate::timing::QUERY_LIFETIME),
+    /// because it serves a query or is repeated by then.
+    fn is_expiring(&self) -> bool {
+        match self {
+            Self::Member(MemberMessage::Evaluate(request)) => !request.is_bulk(),
+            Self::Aggregator(AggregatorMessage::Evaluated {
+                result: Ok(elements),
+                ..
+            }) => elements.len() <= MAX_MERGED_ELEMENTS,
+            Self::Member(_) | Self::Aggregator(_) | Self::Coordinator(_) | Self::Sibling(_) => true,
+            Self::Acceptor(message) => matches!(
+                message,
+                AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
+            ),
+            Self::Manifest(_) => false,
+        }
+    }
+
     fn append_to(&self, frame: &mut Vec<u8>) {
         frame.reserve(postcard::serialized_size(self).expect("a message is serializable"));
         postcard::to_extend(self, frame).expect("a message is serializable");

@@ -1,9 +1,9 @@
 //! Ordering, queue limits, reconnection and replacement.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nilhaven_transport::{Event, MAX_FRAME_BYTES, MAX_QUEUED_BYTES};
+use nilhaven_transport::{Event, MAX_EXPIRED_BYTES, MAX_FRAME_BYTES, MAX_QUEUED_BYTES};
 
 use crate::support::{AGGREGATOR, Authorities, MEMBER, TestNode};
 
@@ -65,6 +65,34 @@ async fn send_refuses_unknown_peer_oversized_frame_and_full_queue() {
         .count();
     assert_eq!(accepted_count, MAX_QUEUED_BYTES / frame.len() - 1);
     assert!(client.endpoint.get_queued_bytes(AGGREGATOR) <= MAX_QUEUED_BYTES);
+}
+
+#[tokio::test]
+async fn congested_link_drops_expired_frames_and_keeps_the_others_in_order() {
+    let (client, mut server) = start_connected_pair(&Authorities::generate()).await;
+    let (past, future) = (Instant::now(), Instant::now() + Duration::from_secs(3600));
+    let send = |frame: &Bytes, deadline| {
+        let endpoint = &client.endpoint;
+        assert!(endpoint.send_with_deadline(AGGREGATOR, frame.clone(), deadline));
+    };
+    let [expired, permanent, current] = [0, 1, 2].map(|byte| Bytes::from(vec![byte; 1 << 17]));
+    // Nothing is written until this task yields.
+    send(&permanent, None);
+    for _ in 0..2 * MAX_QUEUED_BYTES / expired.len() {
+        send(&expired, Some(past));
+    }
+    assert!(client.endpoint.get_queued_bytes(AGGREGATOR) < 3 * expired.len());
+    send(&current, Some(future));
+    send(&permanent, None);
+    for frame in [&permanent, &current, &permanent] {
+        server
+            .expect_event(Event::Frame(MEMBER, frame.clone()))
+            .await;
+    }
+
+    let small = Bytes::from(vec![3; MAX_EXPIRED_BYTES]);
+    send(&small, Some(past));
+    server.expect_event(Event::Frame(MEMBER, small)).await;
 }
 
 #[tokio::test]

@@ -36,7 +36,9 @@ impl Cluster {
         sender: NodeId,
         frames: Vec<message::Frame>,
     ) -> Vec<Packet> {
-        let create_packet = |message::Frame { destination, bytes }| {
+        let create_packet = |message::Frame {
+                                 destination, bytes, ..
+                             }| {
             let link = [sender, destination];
             let weight = match &mut self.network.link_model {
                 Some(model) => model.weigher.weigh_frame(link, &bytes, self.network.now),
