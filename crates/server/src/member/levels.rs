@@ -5,9 +5,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use nilhaven_crypto::Token;
 use nilhaven_protocol::member::LevelSource;
-use nilhaven_protocol::time::Micros;
+use nilhaven_protocol::time::{MILLISECOND, Micros};
 use nilhaven_scoring::DelaySampler;
 use nilhaven_store::Store;
+
+use crate::clock::read_monotonic;
+
+/// How long a ready store is not asked again. Every step asks, and the answer reads state that other
+/// threads write. Each lookup still checks the lease.
+const READINESS_CACHE_TIME: Micros = 50 * MILLISECOND;
 
 /// What the node changes while the responder runs.
 #[derive(Default)]
@@ -16,6 +22,8 @@ pub struct ResponderControls {
     pub is_draining: AtomicBool,
     /// The injected delay of every reply, beyond the sampled one.
     pub extra_delay: AtomicU64,
+    /// Until when the store counts as ready without being asked.
+    ready_until: AtomicU64,
 }
 
 pub struct StoredLevels {
@@ -26,11 +34,23 @@ pub struct StoredLevels {
 
 impl LevelSource for StoredLevels {
     fn is_ready(&self) -> bool {
-        self.store.is_ready() && !self.controls.is_draining.load(Relaxed)
+        let (controls, now) = (&*self.controls, read_monotonic());
+        if now >= controls.ready_until.load(Relaxed) {
+            if !self.store.is_ready() {
+                return false;
+            }
+            controls
+                .ready_until
+                .store(now + READINESS_CACHE_TIME, Relaxed);
+        }
+        !controls.is_draining.load(Relaxed)
     }
 
     fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool {
-        self.store.look_up_levels(tokens, levels).is_ok()
+        let result = self.store.look_up_levels(tokens, levels);
+        result
+            .inspect_err(|_| self.controls.ready_until.store(0, Relaxed))
+            .is_ok()
     }
 
     fn sample_reply_delay(&mut self, _now: Micros) -> Micros {

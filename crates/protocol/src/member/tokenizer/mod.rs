@@ -113,8 +113,9 @@ pub(super) struct Tokenizer {
     requests: BTreeMap<u64, Box<Request>>,
     /// The requests that have something to do in this step.
     due_requests: Vec<u64>,
-    /// No request is due earlier, unless a reply arrives or a link fails.
-    next_timeout: Micros,
+    /// When each waiting request is due, unless a reply arrives or a link fails. They are kept apart
+    /// from `requests`, so that a step loads only the requests that it advances.
+    request_timeouts: Vec<(u64, Micros)>,
     lookups: HashMap<Ticket, Lookup>,
     /// The results of [`Self::request_tokens`], for the node to drain.
     pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
@@ -143,7 +144,7 @@ impl Tokenizer {
             }),
             requests: BTreeMap::new(),
             due_requests: Vec::new(),
-            next_timeout: Micros::MAX,
+            request_timeouts: Vec::new(),
             lookups: HashMap::default(),
             finished: VecDeque::new(),
         }
@@ -337,20 +338,21 @@ impl Tokenizer {
             .iter_mut()
             .for_each(|source| source.open_request = None);
         let mut due_requests = std::mem::take(&mut self.due_requests);
-        // A finished request must not leave its timeout behind, which would cost a wake-up.
-        if !due_requests.is_empty() || now >= self.next_timeout || context.links.has_new_suspect {
-            self.next_timeout = Micros::MAX;
-            due_requests.extend(self.requests.keys());
-        }
+        self.request_timeouts.retain(|&(request_id, timeout)| {
+            let is_due = now >= timeout || context.links.has_new_suspect;
+            due_requests.extend(is_due.then_some(request_id));
+            !is_due
+        });
         for request_id in due_requests.drain(..) {
             let Some(request) = self.requests.get_mut(&request_id) else {
                 continue;
             };
+            self.request_timeouts.retain(|entry| entry.0 != request_id);
             if request.can_carry_challenge() && request.roster == self.roster {
                 request.challenge = self.verifier.take_challenge(Micros::MAX);
             }
             match request.advance(self.verifier.get_verification(now), context, now) {
-                Progress::WaitUntil(time) => self.next_timeout = self.next_timeout.min(time),
+                Progress::WaitUntil(time) => self.request_timeouts.push((request_id, time)),
                 Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
                     if let Some(challenge) = request.challenge.take() {
@@ -415,7 +417,8 @@ impl Tokenizer {
 
     pub fn get_timeout(&self) -> Micros {
         if self.due_requests.is_empty() && self.finished.is_empty() {
-            self.next_timeout.min(self.verifier.get_timeout())
+            let timeouts = self.request_timeouts.iter().map(|entry| entry.1);
+            timeouts.fold(self.verifier.get_timeout(), Micros::min)
         } else {
             0
         }
