@@ -189,6 +189,13 @@ groups:
         annotations:
           summary: "Member {{ $labels.member }} has been absent for {{ $value | humanizeDuration }}"
 
+      - alert: NilhavenMemberRefused
+        expr: min by (member) (nilhaven_member_refused) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The queries of member {{ $labels.member }} are refused, because too many others are absent"
+
       - alert: NilhavenHoldersDisagree
         expr: increase(nilhaven_standby_mismatches_total[10m]) > 0
         labels: {severity: critical}

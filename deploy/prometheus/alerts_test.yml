@@ -75,6 +75,7 @@ tests:
       - {series: nilhaven_acceptor_watermark_ahead, values: 1x20}
       - {series: nilhaven_sums_out_of_range_total, values: 0x15 1x4}
       - {series: nilhaven_member_absent_seconds, values: 0+60x20}
+      - {series: nilhaven_member_refused, values: 1x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -99,6 +100,7 @@ tests:
           - {labels: '{alertname="NilhavenWrongKeyShare"}', value: 1}
           - {labels: '{alertname="NilhavenSumOutOfRange"}', value: 1}
           - {labels: '{alertname="NilhavenMemberAbsent"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberRefused"}', value: 1}
           - {labels: '{alertname="NilhavenMemberUncovered"}', value: 1}
           - {labels: '{alertname="NilhavenTablesDeclined"}', value: 1}
           - {labels: '{alertname="NilhavenPeersRejected"}', value: 1}

@@ -423,8 +423,23 @@ def test_aggregator_shows_member_health_and_no_forms(cluster, page):
         expect(page.locator(".member.success")).to_have_count(5)
     with pause_nodes([node for nodes in cluster.members[1:] for node in nodes]):
         expect(page.locator("#readiness")).to_have_text("too few members")
-        expect(page.locator(".member.danger")).to_have_count(5)
-        expect(page.locator(".member.warning")).to_have_text([re.compile("^m00.*not counted")])
+        expect(page.locator(".member.danger")).to_have_count(6)
+        expect(page.locator(".member").first).to_have_text(re.compile("^m00.*not counted.*refused"))
+    expect(page.locator(".member.success")).to_have_count(6)
+
+
+def test_consoles_show_what_a_second_absence_does(cluster, page):
+    sign_in(page, cluster.members[1][0])
+    expect(page.locator("#coverage")).to_contain_text("Safe for maintenance")
+    with pause_nodes(cluster.members[1]):
+        sign_in(page, cluster.members[2][0])
+        expect(page.locator("#coverage")).to_contain_text(re.compile("Postpone.*would be refused"))
+        sign_in(page, cluster.aggregators[0])
+        expect(page.locator("#readiness .success")).to_have_text("ready")
+        with pause_nodes(cluster.members[2]):
+            expect(page.locator("#readiness .danger")).to_have_text("queries refused")
+            tile = page.locator(".member.danger", has_text="m04")
+            expect(tile).to_contain_text("its queries are refused")
     expect(page.locator(".member.success")).to_have_count(6)
 
 

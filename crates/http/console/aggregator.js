@@ -3,6 +3,11 @@
 import { SAMPLE_COUNT, createChart } from "./chart.js";
 import { createElement, formatDuration, formatNumber, setChildren, sumValues } from "./dom.js";
 
+const QUERY_FAULTS = {
+  refused: { tone: "danger", label: "queries refused", text: "its queries are refused" },
+  incomplete: { tone: "warning", label: "verdicts incomplete", text: "its verdicts are incomplete" },
+};
+
 const samples = [];
 let previous = null;
 
@@ -38,7 +43,9 @@ function describeMember(member, isCohortWhole, isNodeReady) {
   const absence = `absent ${formatDuration((member.absent_for_ms ?? 0) / 1000)}`;
   if (!member.answering && !member.covered) return ["danger", `${absence}, not covered`];
   const [tone, state] = member.answering ? ["success", "answering"] : ["blue", `${absence}, covered`];
-  return isCohortWhole ? [tone, state] : ["warning", `${state}, not counted`];
+  const fault = QUERY_FAULTS[member.queries];
+  const text = [state, !isCohortWhole && "not counted", fault?.text].filter(Boolean).join(", ");
+  return [fault?.tone ?? (isCohortWhole ? tone : "warning"), text];
 }
 
 function createMemberTile(member, isCohortWhole, isNodeReady) {
@@ -55,9 +62,15 @@ function createMemberTile(member, isCohortWhole, isNodeReady) {
 
 export function assessAggregatorService(status) {
   const count = countAnswering(status);
-  if (count >= status.min_responders) return { tone: "success", label: "ready" };
-  const fault = `${count} of ${status.member_count} members answer this node, and a verdict needs ${status.min_responders}`;
-  return { tone: "danger", label: "too few members", fault };
+  if (count < status.min_responders) {
+    const fault = `${count} of ${status.member_count} members answer this node, and a verdict needs ${status.min_responders}`;
+    return { tone: "danger", label: "too few members", fault };
+  }
+  for (const [forecast, { tone, label }] of Object.entries(QUERY_FAULTS)) {
+    const names = status.members.filter((member) => member.queries === forecast).map((member) => member.name);
+    if (names.length > 0) return { tone, label, fault: `${label} for ${names.join(", ")}, because of absent members` };
+  }
+  return { tone: "success", label: "ready" };
 }
 
 export function renderAggregatorView(status) {
