@@ -85,6 +85,11 @@ fn rolling_restart_of_all_holders_at_once_keeps_an_absent_owner_covered() {
     for number in 0..usize::from(NODE_COUNT) {
         let nodes = holders.concat().into_iter().skip(number);
         let nodes = Vec::from_iter(nodes.step_by(NODE_COUNT.into()));
+        // A fetch then takes several times as long as the first status.
+        for &node in &nodes {
+            let links = list_all_nodes().into_iter().map(|sender| (sender, node));
+            (cluster.link_delays).extend(links.map(|link| (link, 200 * MILLISECOND)));
+        }
         cluster.restart_nodes(&nodes);
         cluster.run_until(10 * SECOND, |cluster| {
             nodes
