@@ -96,3 +96,24 @@ With spare cores 0.2.0 is faster, because its extra CPU time is in the OPRF, whi
 up to one busy core, and applying entries is serial. It has grown by the search rows and the tracking of level changes.
 More batches in flight do not help: 56 took 11.9 s, and with 96 on a loaded machine nine batches were sent twice.
 Writing the search rows on another thread is untried.
+
+## Shortening the serial apply: 200,000 identifiers/s is still missed
+
+A call-graph profile split a replica's 10 µs per report into 3.0 for `fjall`'s journal and memtable, 2.3 for the tally, the level changes
+and the record, 2.2 for finding that the report ID is new, 1.0 for the index and 0.4 for the log. The search rows cannot be written
+apart from their reports, because one batch makes both atomic. The lookups and the index can be, and that needs no change of format.
+
+The same million rows, in three alternating rounds of release builds without LTO, at load averages of 22 to 60:
+
+| seconds | CPU of the leader's and followers' `store-disk` threads, per replica | elapsed |
+|---|---|---|
+| before | 9.7 to 10.6 | 11.7, 16.0, 11.3 |
+| report IDs are looked up ahead, and the index is updated, on a second thread | 6.9 to 7.4 | 9.5, 11.9, 9.3 |
+| and small values are encoded on the stack | 6.2 to 7.5 | 8.5, 12.9, 9.5 |
+| and 60 batches in flight, not 32 (not kept) | 6.4 to 6.7 | 11.3, 15.5, 8.6 |
+
+The two halves of the second row were measured only together. Their work has moved to another thread, not gone. The third row's gain is within the noise,
+although the reallocations had 5% of the thread's samples. About 6.5 µs bounds the rate at 150,000/s.
+
+Untried: applying the next transaction while `fjall` writes the previous one, which would leave about 4 µs, but every read of the apply would
+need an overlay of the unwritten rows. Discarding the shards sooner in an import would save about a second, whatever its size.

@@ -4,7 +4,13 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+const SMALL_VALUE_BYTES: usize = 256;
+
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    // A vector that grows from empty is reallocated five times for a typical record.
+    if let Ok(bytes) = postcard::to_slice(&value, &mut [0; SMALL_VALUE_BYTES]) {
+        return bytes.to_vec();
+    }
     // Postcard fails only on sequences of unknown length, and the store's types have none.
     postcard::to_vec(&value).expect("store types are serializable")
 }

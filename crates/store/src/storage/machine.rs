@@ -149,10 +149,7 @@ impl StateMachine {
         let (entries, responders): (Vec<Entry>, Vec<_>) = batch.into_iter().unzip();
         let apply = move |shared: &Shared, current: AppliedState| {
             let mut transaction = Transaction::new(&current.state, current.progress)?;
-            let outcomes = entries
-                .iter()
-                .map(|entry| transaction.apply_entry(entry))
-                .collect::<io::Result<Vec<_>>>()?;
+            let outcomes = transaction.apply_entries(&entries)?;
             let progress = transaction.commit()?;
             shared
                 .current

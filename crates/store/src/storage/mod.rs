@@ -14,6 +14,7 @@ pub(crate) mod machine;
 mod migration;
 mod pending_rows;
 pub(crate) mod quarantine;
+mod read_ahead;
 mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

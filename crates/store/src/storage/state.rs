@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use super::engine::{convert_error, create_database, create_keyspace, sync_database};
 use super::erasure::Erasure;
 use super::level_rules::LevelRules;
+use super::read_ahead::{MIN_PARALLEL_ITEMS, create_helper};
 use super::rewritable::RewritableDatabase;
 use super::schema::{
     API_TOKENS_KEY, ERASURE_KEY, PROGRESS_KEY, Progress, REPORT_PREFIX, Record, create_leader_key,
@@ -226,7 +227,7 @@ impl State {
         Ok(())
     }
 
-    /// Atomically writes `rows` (`None` deletes) and `progress`, then updates the index.
+    /// Atomically writes `rows` (`None` deletes) and `progress`, and updates the index.
     pub(super) fn commit(
         &self,
         rows: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
@@ -234,6 +235,33 @@ impl State {
         progress: &Progress,
     ) -> io::Result<()> {
         let mut checkpoints = self.checkpoints.lock();
+        // Raft has committed the changes, so lookups may see them before the rows are written.
+        std::thread::scope(|scope| {
+            let update_index = || self.index.apply(changes);
+            let is_spawned = changes.len() >= MIN_PARALLEL_ITEMS
+                && create_helper().spawn_scoped(scope, update_index).is_ok();
+            self.write_records(rows, changes, progress, &mut checkpoints)?;
+            if !is_spawned {
+                update_index();
+            }
+            io::Result::Ok(())
+        })?;
+        if checkpoints.change_count >= self.checkpoint_interval_changes {
+            checkpoints.change_count = 0;
+            // The checkpoint must never be ahead of the durable records.
+            self.sync()?;
+            drop(self.index.checkpoint(encode_marker(progress.applied)));
+        }
+        Ok(())
+    }
+
+    fn write_records(
+        &self,
+        rows: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
+        changes: &IndexChanges,
+        progress: &Progress,
+        checkpoints: &mut CheckpointState,
+    ) -> io::Result<()> {
         let version = self.database.get_version();
         let mut batch: Vec<_> = rows
             .into_iter()
@@ -263,15 +291,7 @@ impl State {
             Some(encode_marker(progress.applied).into()),
         ));
         batch.push((RECORDS, PROGRESS_KEY.into(), Some(encode(progress).into())));
-        self.database.write_rows(batch)?;
-        self.index.apply(changes);
-        if checkpoints.change_count >= self.checkpoint_interval_changes {
-            checkpoints.change_count = 0;
-            // The checkpoint must never be ahead of the durable records.
-            self.sync()?;
-            drop(self.index.checkpoint(encode_marker(progress.applied)));
-        }
-        Ok(())
+        self.database.write_rows(batch)
     }
 
     /// Returns the first log index that the durable index checkpoint does not include.

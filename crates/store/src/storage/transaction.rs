@@ -16,6 +16,7 @@ use parking_lot::MutexGuard;
 
 use super::erasure::Erasure;
 use super::pending_rows::PendingRows;
+use super::read_ahead::{AbsenceFlags, find_absent_reports};
 use super::schema::{
     API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
     create_tally_key,
@@ -56,6 +57,7 @@ pub(super) struct Transaction<'a> {
     /// `None` if the transaction has no operation on tokens.
     api_tokens: Option<Arc<TokenTable>>,
     pending_tallies: HashMap<Token, PendingTally>,
+    absence_flags: Option<AbsenceFlags>,
     /// Taken from `shards_slot`, to which a commit returns it.
     pub(super) shards: Shards,
     shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
@@ -77,9 +79,20 @@ impl<'a> Transaction<'a> {
             erasure: *state.erasure.lock(),
             api_tokens: None,
             pending_tallies: HashMap::default(),
+            absence_flags: None,
             shards,
             shards_slot,
             are_rules_changed: false,
+        })
+    }
+
+    pub(super) fn apply_entries(&mut self, entries: &[Entry]) -> io::Result<Vec<Vec<Outcome>>> {
+        std::thread::scope(|scope| {
+            self.absence_flags = find_absent_reports(scope, self.state, entries);
+            entries
+                .iter()
+                .map(|entry| self.apply_entry(entry))
+                .collect()
         })
     }
 
@@ -183,7 +196,8 @@ impl<'a> Transaction<'a> {
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
-        if let Some(existing) = self.read_record(&report.content.report_id)? {
+        let is_absent = self.absence_flags.as_mut().and_then(Iterator::next) == Some(true);
+        if let Some(existing) = self.find_record(&report.content.report_id, is_absent)? {
             return Ok(match existing.report {
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
                 Some(_) => SaveOutcome::Duplicate,
@@ -217,9 +231,15 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
+        self.find_record(report_id, false)
+    }
+
+    /// With `is_absent`, the committed state is known to have no record of `report_id`.
+    fn find_record(&self, report_id: &str, is_absent: bool) -> io::Result<Option<Record<'static>>> {
         let key = create_report_key(report_id);
         match self.pending_rows.get(&key) {
             Some(value) => value.as_deref().map(decode).transpose(),
+            None if is_absent => Ok(None),
             None => self.state.read_value(&key),
         }
     }

@@ -247,3 +247,28 @@ async fn start_refuses_a_directory_in_use_or_of_another_format() {
     let error = Store::start(group.create_config(0)).err().unwrap();
     assert!(error.to_string().contains("nilhaven-store 99"), "{error}");
 }
+
+/// A transaction of this size looks up its report IDs and updates the index on other threads.
+#[tokio::test]
+async fn large_import_finds_stored_retracted_and_repeated_ids() {
+    let group = Group::start(3).await;
+    let store = group.get_store(0);
+    store.import_reports(create_reports(0..300)).await.unwrap();
+    store.retract_report("report-350").await.unwrap();
+    let mut reports = create_reports(200..600);
+    reports.extend([
+        create_report("report-599", &[599]),
+        create_report("report-598", &[1]),
+    ]);
+    let mut expected = [
+        vec![Duplicate; 100],
+        vec![Created; 300],
+        vec![Duplicate, Conflict],
+    ]
+    .concat();
+    expected[150] = Retracted;
+    assert_eq!(store.import_reports(reports).await.unwrap(), expected);
+    for (token_number, expected) in [(599, 1), (350, 0), (200, 1), (1, 1)] {
+        group.wait_for_report_count(token_number, expected).await;
+    }
+}
