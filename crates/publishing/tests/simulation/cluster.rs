@@ -207,7 +207,7 @@ impl Cluster {
             self.paused_until.remove(&node);
             self.inputs.retain(|_, (receiver, _)| *receiver != node);
             for peer in self.list_peers(node) {
-                self.schedule_input(self.now, peer, Input::Disconnect(node));
+                self.schedule_after_frames(node, peer, Input::Disconnect(node));
             }
         }
     }
@@ -235,7 +235,7 @@ impl Cluster {
             };
             self.processes.insert(node, process);
             for peer in self.list_peers(node) {
-                self.schedule_input(self.now, peer, Input::Connect(node));
+                self.schedule_after_frames(node, peer, Input::Connect(node));
                 self.schedule_input(self.now, node, Input::Connect(peer));
             }
         }
@@ -392,7 +392,9 @@ impl Cluster {
     }
 
     pub fn pause_node(&mut self, node: NodeId, duration: Micros) {
-        self.paused_until.insert(node, self.now + duration);
+        // A shorter pause would let new inputs overtake those that the current one has postponed.
+        let resume_time = self.get_resume_time(node).max(self.now + duration);
+        self.paused_until.insert(node, resume_time);
     }
 
     fn get_resume_time(&self, node: NodeId) -> Micros {
@@ -402,6 +404,12 @@ impl Cluster {
     fn schedule_input(&mut self, time: Micros, node: NodeId, input: Input) {
         self.input_count += 1;
         self.inputs.insert((time, self.input_count), (node, input));
+    }
+
+    /// Like the transport, delivers no frame of a connection after its end.
+    fn schedule_after_frames(&mut self, sender: NodeId, receiver: NodeId, input: Input) {
+        let last_arrival = self.last_arrivals.get(&(sender, receiver)).unwrap_or(&0);
+        self.schedule_input(self.now.max(*last_arrival), receiver, input);
     }
 
     fn handle_input(&mut self, node: NodeId, input: Input) {
