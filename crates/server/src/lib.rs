@@ -21,6 +21,7 @@ mod thread_pools;
 mod wake_pacing;
 
 pub use data_owner::claim_data_directory;
+pub use huge_pages::request_huge_code_pages;
 pub use manifests::Manifests;
 pub use network::Network;
 pub use wake_pacing::set_wake_interval;

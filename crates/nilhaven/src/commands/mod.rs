@@ -86,6 +86,11 @@ pub enum Command {
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
+    #[cfg(feature = "testing")]
+    if matches!(command, Command::Cluster(_) | Command::Bench(_)) {
+        // The nodes that these commands start cannot replace pages that this process maps too.
+        nilhaven_server::request_huge_code_pages();
+    }
     match command {
         #[cfg(feature = "testing")]
         Command::Demo => demo::run_demo(),
