@@ -187,7 +187,8 @@ impl NodeBackend for Node {
 
 impl MemberBackend for Node {
     fn get_unix_ms(&self) -> u64 {
-        self.driver.lock_node().get_committee_unix_ms(read_clocks())
+        (self.queries.filter.get_committee_unix_ms(read_monotonic()))
+            .unwrap_or_else(|| self.driver.lock_node().get_committee_unix_ms(read_clocks()))
     }
 
     fn has_used_normalization_version_1(&self) -> bool {
@@ -205,7 +206,7 @@ impl MemberBackend for Node {
     }
 
     fn check_admission(&self) -> Option<QueryOutcome> {
-        let is_admitted = self.driver.lock_node().admit_query(read_monotonic());
+        let is_admitted = self.queries.filter.pass_query(read_monotonic());
         (!is_admitted).then(|| self.create_refusal(RefusalCause::Overloaded))
     }
 

@@ -1,5 +1,6 @@
 //! The member node: connects its state machine to sockets and the store.
 
+mod admission;
 mod backend;
 mod clock_error;
 mod declines;

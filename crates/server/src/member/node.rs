@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
-use nilhaven_protocol::member::{MemberEvent, MemberNode, Outcome};
+use nilhaven_protocol::member::{MemberEvent, MemberNode};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::tuning::Tuning;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::declines::Declines;
 use super::levels::{ResponderControls, StoredLevels};
+use super::query::Queries;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
 use crate::attestation::{log_waits, prepare_runtime_directory};
@@ -42,7 +43,7 @@ pub struct Node {
     pub replica_count: usize,
     pub driver: Arc<Driver<MemberNode>>,
     pub manifests: Arc<Manifests<MemberSecrets>>,
-    pub queries: Waiters<Outcome>,
+    pub queries: Arc<Queries>,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub query_runtime: tokio::runtime::Handle,
     pub responder: Arc<ResponderControls>,
@@ -136,7 +137,7 @@ impl Node {
             member,
             replica_count: config.store.peers.len(),
             driver: Driver::new(state, network),
-            queries: Waiters::default(),
+            queries: Arc::default(),
             tokenizations: Arc::default(),
             query_runtime: tokio::runtime::Handle::current(),
             responder,
@@ -194,7 +195,7 @@ impl Node {
     fn handle_event(&self, event: MemberEvent) {
         match event {
             MemberEvent::QueryFinished(ticket, outcome) => {
-                self.queries.complete_ticket(ticket, outcome)
+                self.queries.waiters.complete_ticket(ticket, outcome)
             }
             MemberEvent::QueryTraced(trace, _) => self.metrics.record_trace(&trace),
             MemberEvent::TokenizationFinished(ticket, tokens) => {

@@ -9,10 +9,12 @@ use nilhaven_protocol::member::{Identifier, Outcome, Query};
 use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::Micros;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
-use crate::clock::{convert_to_micros, read_clocks};
+use crate::clock::convert_to_micros;
+use crate::member::admission::AdmissionFilter;
 use crate::member::node::Node;
+use crate::member::waiters::Waiters;
 
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
@@ -22,6 +24,13 @@ const CHUNK_SIZE: usize = MAX_ELEMENTS - 1;
 
 /// Bounds the work that batches add to one step of the query thread.
 static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
+
+/// What verdict requests share with the state machine's steps.
+#[derive(Default)]
+pub struct Queries {
+    pub filter: AdmissionFilter,
+    pub waiters: Waiters<Outcome>,
+}
 
 impl Node {
     /// Returns the verified tokens of reported `identifiers`.
@@ -65,17 +74,10 @@ impl Node {
 
     /// Returns a provisional refusal.
     pub fn create_refusal(&self, cause: RefusalCause) -> QueryOutcome {
-        let min_responders = self
-            .driver
-            .lock_node()
-            .get_versions()
-            .get_newest()
-            .manifest
-            .min_responders;
         QueryOutcome::Refusal {
             cause,
             is_final: false,
-            min_responders,
+            min_responders: self.queries.filter.get_min_responders(),
         }
     }
 
@@ -88,13 +90,20 @@ impl Node {
             is_retry_only: query.is_retry_only,
         };
         let received_at = convert_to_micros(query.received_at);
-        let outcome = self
-            .driver
-            .update_node(|state| {
-                self.queries
-                    .register_ticket(state.start_query(request, received_at, read_clocks()))
-            })
-            .await;
+        let ((sender, receiver), queries) = (oneshot::channel(), self.queries.clone());
+        self.driver.queue_update(move |state, now| {
+            let is_admitted = request.is_retry_only || state.admit_query(now.monotonic);
+            queries.filter.copy_state(state, now);
+            if is_admitted {
+                let ticket = state.start_query(request, received_at, now);
+                queries.waiters.register_sender(ticket, sender);
+            } else {
+                drop(sender.send(Outcome::Rejected(Rejection::Overloaded)));
+            }
+        });
+        let outcome = receiver
+            .await
+            .unwrap_or(Outcome::Rejected(Rejection::Unavailable));
         let refuse = |cause| Ok(self.create_refusal(cause));
         match outcome {
             Outcome::Verdict {

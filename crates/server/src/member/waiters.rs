@@ -18,12 +18,17 @@ impl<T> Waiters<T> {
     /// Returns the future result of `ticket`. Call it before the state machine is unlocked.
     pub fn register_ticket(&self, ticket: Ticket) -> impl Future<Output = T> + use<T> {
         let (sender, receiver) = oneshot::channel();
-        self.0.lock().insert(ticket, sender);
+        self.register_sender(ticket, sender);
         async {
             receiver
                 .await
                 .expect("a waiter is removed only to be completed")
         }
+    }
+
+    /// Like [`Self::register_ticket`], for a caller that already waits on the receiver of `sender`.
+    pub fn register_sender(&self, ticket: Ticket, sender: oneshot::Sender<T>) {
+        self.0.lock().insert(ticket, sender);
     }
 
     pub fn complete_ticket(&self, ticket: Ticket, result: T) {

@@ -31,6 +31,7 @@ use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
 use crate::query::PerIdentifier;
 use crate::time::Micros;
 use crate::timing::GATEWAY_TIMEOUT;
+use crate::timing::estimators::StandingDelay;
 use crate::tuning::Tuning;
 
 /// Enough for the identifiers that are being reported many times a second.
@@ -116,6 +117,10 @@ pub(super) struct Tokenizer {
     /// When each waiting request is due, unless a reply arrives or a link fails. They are kept apart
     /// from `requests`, so that a step loads only the requests that it advances.
     request_timeouts: Vec<(u64, Micros)>,
+    /// The requests whose job has not finished, oldest first, with its start. Bulk jobs are left out.
+    job_starts: VecDeque<(u64, Micros)>,
+    /// Of the oldest of those jobs. A job's own time would miss a queue, because a step runs some itself.
+    job_delay: StandingDelay,
     lookups: HashMap<Ticket, Lookup>,
     /// The results of [`Self::request_tokens`], for the node to drain.
     pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
@@ -145,6 +150,8 @@ impl Tokenizer {
             requests: BTreeMap::new(),
             due_requests: Vec::new(),
             request_timeouts: Vec::new(),
+            job_starts: VecDeque::new(),
+            job_delay: StandingDelay::default(),
             lookups: HashMap::default(),
             finished: VecDeque::new(),
         }
@@ -261,6 +268,11 @@ impl Tokenizer {
 
     fn handle_request_output(&mut self, output: RequestOutput, context: &mut Context, now: Micros) {
         self.due_requests.push(output.request_id);
+        if let Some(index) = (self.job_starts.iter()).position(|job| job.0 == output.request_id) {
+            let oldest_age = now.saturating_sub(self.job_starts[0].1);
+            self.job_delay.add_sample(oldest_age, now);
+            self.job_starts.remove(index);
+        }
         let request = self.requests.get_mut(&output.request_id);
         let request = request.expect("a request outlives its job");
         let input = match request.handle_job_output(output, now) {
@@ -351,7 +363,12 @@ impl Tokenizer {
             if request.can_carry_challenge() && request.roster == self.roster {
                 request.challenge = self.verifier.take_challenge(Micros::MAX);
             }
-            match request.advance(self.verifier.get_verification(now), context, now) {
+            let job_count = context.jobs.len();
+            let progress = request.advance(self.verifier.get_verification(now), context, now);
+            if context.jobs.get(job_count).is_some_and(|job| !job.is_bulk) {
+                self.job_starts.push_back((request_id, now));
+            }
+            match progress {
                 Progress::WaitUntil(time) => self.request_timeouts.push((request_id, time)),
                 Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
@@ -413,6 +430,11 @@ impl Tokenizer {
                     .push_back((waiter.ticket, request.purpose, result));
             }
         }
+    }
+
+    /// Returns the standing delay of a request's two jobs in the queue of the curve threads.
+    pub fn get_standing_delay(&self, now: Micros) -> Micros {
+        2 * self.job_delay.get(now)
     }
 
     pub fn get_timeout(&self) -> Micros {

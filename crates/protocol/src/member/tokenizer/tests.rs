@@ -317,3 +317,32 @@ fn server_that_disconnects_after_a_wrong_evaluation_is_reported() {
     fixture.run_for(DETECTION_TIME);
     assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
 }
+
+/// Returns the standing delay while every other job waits behind `queue_length` others.
+fn measure_job_delay(queue_length: usize) -> Micros {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    let (tokenizer, context) = (&mut fixture.tokenizer, &mut fixture.context);
+    let (mut queue, mut now) = (VecDeque::new(), fixture.now);
+    for ticket in 0..40u64 {
+        now += STEP_TIME;
+        let identifiers = [Identifier::from(&ticket.to_le_bytes()[..])];
+        tokenizer.request_tokens(ticket, &identifiers, Purpose::Query, context);
+        tokenizer.handle_timeout(context, now);
+        let mut job = context.jobs.pop_back();
+        if ticket % 2 == 0 {
+            queue.extend(job);
+            job = (queue.len() > queue_length).then(|| queue.pop_front().unwrap());
+        }
+        if let Some(job) = job {
+            tokenizer.handle_job_output((job.run)(now), context, now);
+        }
+    }
+    tokenizer.get_standing_delay(now)
+}
+
+#[test]
+fn a_queue_of_curve_jobs_is_a_standing_delay_even_if_steps_run_some_jobs_themselves() {
+    assert_eq!(measure_job_delay(0), 0);
+    assert!(measure_job_delay(5) >= 2 * 5 * STEP_TIME);
+}
