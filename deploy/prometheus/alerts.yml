@@ -213,3 +213,69 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write decisions to disk"
+
+  # A node reports a fault only once it has lasted, so these rules have no `for`.
+  - name: nilhaven-faults
+    interval: 5s
+    rules:
+      - alert: NilhavenOwnLinksSlow
+        expr: nilhaven_fault{cause="own_links_slow"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The round trips of {{ $labels.instance }} to other organizations exceed 80 ms"
+
+      - alert: NilhavenAggregatorsSlow
+        expr: >-
+          nilhaven_link_round_trip_seconds > 0.08
+          and on (instance) nilhaven_fault{cause="aggregators_slow"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Aggregator {{ $labels.aggregator }} is {{ $value | humanizeDuration }} from {{ $labels.instance }}, and no majority is nearer than 80 ms"
+
+      - alert: NilhavenOwnAnswersLate
+        expr: nilhaven_fault{cause="own_answers_late"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} takes more than 50 ms to answer a batch"
+
+      - alert: NilhavenVotesSlow
+        expr: nilhaven_fault{cause="votes_slow"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Aggregators' votes reach {{ $labels.instance }} late, because their disk syncs are slow or they lack CPU"
+
+      - alert: NilhavenQueriesTimingOut
+        expr: nilhaven_fault{cause="queries_timing_out"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Most queries of {{ $labels.instance }} time out"
+
+      - alert: NilhavenVerdictsIncomplete
+        expr: nilhaven_fault{cause="verdicts_incomplete"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Most verdicts of {{ $labels.instance }} are incomplete, because a member has not started, or is down or late without holders"
+
+      - alert: NilhavenDecisionDiskSlow
+        expr: nilhaven_fault{cause="disk_slow"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A sync of the decision log of {{ $labels.instance }} takes more than 25 ms"
+
+      - alert: NilhavenMemberMissing
+        expr: max by (member) (nilhaven_fault{cause="member_missing"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.member }} has not started or is down, and is not covered, so every verdict is incomplete"
+
+      - alert: NilhavenMemberLinksSlow
+        expr: max by (member) (nilhaven_fault{cause="member_links_slow"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The round trip to member {{ $labels.member }} exceeds 80 ms"
+
+      - alert: NilhavenMemberLate
+        expr: max by (member) (nilhaven_fault{cause="member_late"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.member }} answers batches more than 50 ms later than the others"

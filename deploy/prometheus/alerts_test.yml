@@ -134,3 +134,37 @@ tests:
         exp_samples:
           - {labels: '{alertname="NilhavenCertificateExpired", instance="expired"}', value: 1}
           - {labels: '{alertname="NilhavenCertificateExpiring", instance="13-days"}', value: 1}
+
+  - name: each fault raises its alert at the first scrape that has it
+    interval: 15s
+    input_series:
+      - {series: nilhaven_node_ready, values: 1x20}
+      - {series: 'nilhaven_fault{cause="own_links_slow"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="aggregators_slow"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="own_answers_late"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="votes_slow"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="queries_timing_out"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="verdicts_incomplete"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="disk_slow"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="member_missing",member="m03"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="member_links_slow",member="m03"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="member_late",member="m03"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="member_late",member="m04"}', values: 0x20}
+      - {series: 'nilhaven_link_round_trip_seconds{aggregator="a0"}', values: 0.02x20}
+      - {series: 'nilhaven_link_round_trip_seconds{aggregator="a2"}', values: 0.12x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 115s, exp_samples: []}
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname, aggregator, member) (ALERTS{alertstate="firing"})
+        eval_time: 125s
+        exp_samples:
+          - {labels: '{alertname="NilhavenOwnLinksSlow"}', value: 1}
+          - {labels: '{alertname="NilhavenAggregatorsSlow", aggregator="a2"}', value: 1}
+          - {labels: '{alertname="NilhavenOwnAnswersLate"}', value: 1}
+          - {labels: '{alertname="NilhavenVotesSlow"}', value: 1}
+          - {labels: '{alertname="NilhavenQueriesTimingOut"}', value: 1}
+          - {labels: '{alertname="NilhavenVerdictsIncomplete"}', value: 1}
+          - {labels: '{alertname="NilhavenDecisionDiskSlow"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberMissing", member="m03"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberLinksSlow", member="m03"}', value: 1}
+          - {labels: '{alertname="NilhavenMemberLate", member="m03"}', value: 1}

@@ -479,3 +479,24 @@ def test_unscored_count_and_store_faults_are_shown(cluster, page):
     expected = f"{MARKUP}; identifiers with a provisional level: 12; no time"
     expect(page.locator("#banner")).to_contain_text(expected)
     page.unroute_all(behavior="ignoreErrors")
+
+
+# Last, because the faults outlast the injection by up to a minute.
+def test_late_member_is_named_at_the_member_and_the_aggregator(cluster, page):
+    late_nodes = cluster.members[3]
+
+    def has_banner(text):
+        cluster.members[0][0].query_device("d-18")
+        return text in page.locator("#banner").inner_text()
+
+    try:
+        for node in late_nodes:
+            node.send_request("PUT", "/v1/injection", {"scoring_delay_ms": 170})
+        sign_in(page, late_nodes[0])
+        wait_until(lambda: has_banner("this node answers late"))
+        expect(page.locator("#readiness .warning")).to_have_text("degraded")
+        sign_in(page, cluster.aggregators[0])
+        wait_until(lambda: has_banner("member m03 answers late"))
+    finally:
+        for node in late_nodes:
+            node.send_request("PUT", "/v1/injection", {})

@@ -53,6 +53,9 @@ pub struct Injection {
     pub link_delay_ms: u32,
     /// Extra delay of the scorer; no effect on an aggregator.
     pub scoring_delay_ms: u32,
+    /// Extra time of each sync of the decision log; no effect on a member node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sync_delay_ms: Option<u32>,
 }
 
 /// One line of `GET /v1/decisions`: a proposal that the aggregator accepted.

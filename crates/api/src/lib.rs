@@ -6,6 +6,8 @@
 mod admin;
 mod coverage;
 mod erasure;
+mod explanation;
+mod fault;
 mod history;
 mod identifier;
 pub mod limits;
@@ -22,6 +24,8 @@ pub use admin::{
 };
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
 pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
+pub use explanation::{QueryAttempt, QueryExplanation};
+pub use fault::{Fault, FaultCause};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};
 pub use identifier::{
     Identifier, check_identifier_count, normalize_identifier, normalize_identifiers,

@@ -68,6 +68,9 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Why `ready` is false.
     pub not_ready_reasons: Vec<String>,
+    /// What loses or weakens verdicts, whether or not the node is ready.
+    #[serde(default)]
+    pub faults: Vec<crate::Fault>,
     /// Version of the newest installed manifest.
     pub manifest_version: u32,
     /// Hash of that manifest, in hexadecimal.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use nilhaven_api::{
-    Identifier, QueryRequest, QueryResponse, ReportBatchRequest, ReportBatchResponse, ReportPage,
-    ReportReceipt, ReportRecord, ReportRequest, Status,
+    Identifier, QueryExplanation, QueryRequest, QueryResponse, ReportBatchRequest,
+    ReportBatchResponse, ReportPage, ReportReceipt, ReportRecord, ReportRequest, Status,
 };
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -123,6 +123,15 @@ impl Client {
             request = request.with_parameter("after", after);
         }
         self.execute(request).await
+    }
+
+    /// Returns what the member's nodes remember of a recent query. An unknown ID is the problem `not_found`.
+    pub async fn explain_query(
+        &self,
+        query_id: uuid::Uuid,
+    ) -> Result<QueryExplanation, ClientError> {
+        let path = format!("v1/queries/{query_id}");
+        self.execute(Request::new(Method::GET, &path)).await
     }
 
     /// Returns the status of any one node.

@@ -95,6 +95,8 @@ pub(crate) struct LogState {
     pub expired_buckets: Vec<BTreeMap<u64, Bucket>>,
     /// The segments of earlier buckets may have been deleted.
     pub first_retained_bucket: u64,
+    /// The duration of the latest commit, until it is taken.
+    pub sync_time: Option<std::time::Duration>,
     pub has_failed: bool,
     pub is_closing: bool,
 }

@@ -16,6 +16,11 @@ use crate::log::{Log, RecordReader, Segment};
 pub struct DecisionReader(pub(crate) Arc<Log>);
 
 impl DecisionReader {
+    /// Returns how long the latest write and sync took, unless there has been none since the last call.
+    pub fn take_sync_time(&self) -> Option<std::time::Duration> {
+        self.0.state.lock().sync_time.take()
+    }
+
     /// Returns the proposals that are synced now, oldest first, each reduced to its entries with a
     /// query timestamp in `range_ms`. A register appears once for each ballot that it accepted.
     /// Expired entries may be missing. The iterator does blocking reads, one segment at a time.

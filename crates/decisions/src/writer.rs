@@ -57,7 +57,9 @@ impl Writer {
                 return on_sync(Err(error.into()));
             }
             on_sync(Ok(records[records.len() - 1].sequence));
-            sync_seconds.record(started_at.elapsed());
+            let sync_time = started_at.elapsed();
+            sync_seconds.record(sync_time);
+            self.log.state.lock().sync_time = Some(sync_time);
             self.delete_expired_data();
         }
     }

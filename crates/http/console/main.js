@@ -33,6 +33,7 @@ function listFaults(status) {
   const failedLinks = status.aggregators.filter((link) => link.dial_error);
   return [
     ...status.not_ready_reasons,
+    ...status.faults.map((fault) => fault.detail),
     ...(status.required_approval ? [status.required_approval] : []),
     ...(status.decline_cause ? [`the latest batch was not scored: ${status.decline_cause}`] : []),
     ...(status.store ? listStoreFaults(status.store) : []),
@@ -64,7 +65,9 @@ function renderNode(status, service) {
   document.title = `${status.name} · Nilhaven`;
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
-  setChildren("readiness", status.ready ? createBadge(service.tone, service.label) : createBadge("danger", "not ready"));
+  const isDegraded = status.faults.length > 0 && service.tone !== "danger";
+  const { tone, label } = isDegraded ? { tone: "warning", label: "degraded" } : service;
+  setChildren("readiness", status.ready ? createBadge(tone, label) : createBadge("danger", "not ready"));
   const faults = listFaults(status).concat((status.ready && service.fault) || []);
   setChildren("banner", ...(faults.length ? [faults.join("; ")] : []));
   const rows = status.aggregators.map((link) => [

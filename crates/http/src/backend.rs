@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
     Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, FieldError, IdentifierResult,
-    Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, RefusalCause, ReportOutcome,
-    ReportState, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
+    Injection, ManifestReceipt, NodeStatus, NormalizedIdentifier, QueryExplanation, RefusalCause,
+    ReportOutcome, ReportState, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName,
     TokenRestoreReceipt, TokenSecret, ValidReport,
 };
 use nilhaven_attestation::AttestationError;
@@ -93,7 +93,7 @@ pub trait MemberBackend: NodeBackend {
     ///
     /// Called once per query, before its identifiers are normalized. If it returns `None`,
     /// [`Self::query`] follows without an await in between, unless the request is invalid.
-    fn check_admission(&self) -> Option<QueryOutcome> {
+    fn check_admission(&self, _query_id: Uuid) -> Option<QueryOutcome> {
         None
     }
 
@@ -102,6 +102,15 @@ pub trait MemberBackend: NodeBackend {
         &self,
         query: ValidQuery,
     ) -> impl Future<Output = Result<QueryOutcome, QueryError>> + Send;
+
+    /// Returns what the member's nodes remember of `query_id`.
+    fn explain_query(&self, query_id: Uuid) -> impl Future<Output = QueryExplanation> + Send {
+        std::future::ready(QueryExplanation {
+            query_id,
+            attempts: Vec::new(),
+            unreachable_nodes: Vec::new(),
+        })
+    }
 
     /// Saves reports durably, and returns one outcome per report, in order.
     fn save_reports(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use nilhaven_api::{NodeStatus, ProblemCode, Status};
+use nilhaven_api::{FaultCause, NodeStatus, ProblemCode, Status};
 
 use crate::request_metrics::{QUERY_DURATION, QUERY_RESPONDERS};
 
@@ -110,6 +110,24 @@ fn record_status(status: &Status) {
     }
     record_links(node);
     record_members(node);
+    record_faults(node);
+}
+
+fn record_faults(node: &NodeStatus) {
+    let is_active = |cause, member: Option<&str>| {
+        let mut faults = node.faults.iter();
+        u8::from(faults.any(|fault| fault.cause == cause && fault.member.as_deref() == member))
+    };
+    for cause in FaultCause::ALL {
+        if !cause.has_member() {
+            gauge!("nilhaven_fault", "cause" => cause.as_str()).set(is_active(cause, None));
+            continue;
+        }
+        for member in &node.members {
+            gauge!("nilhaven_fault", "cause" => cause.as_str(), "member" => member.name.clone())
+                .set(is_active(cause, Some(&member.name)));
+        }
+    }
 }
 
 fn record_links(node: &NodeStatus) {

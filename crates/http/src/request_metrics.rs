@@ -15,6 +15,7 @@ pub(crate) const QUERY_RESPONDERS: &str = "nilhaven_query_responders";
 
 pub(crate) struct RequestMetrics {
     verdicts: Counter,
+    incomplete_verdicts: Counter,
     refusals: [Counter; RefusalCause::ALL.len()],
     query_duration: Histogram,
     responders: Histogram,
@@ -28,6 +29,7 @@ impl RequestMetrics {
             |outcome: &'static str| counter!("nilhaven_queries_total", "outcome" => outcome);
         Self {
             verdicts: register_queries("verdict"),
+            incomplete_verdicts: counter!("nilhaven_incomplete_verdicts_total"),
             refusals: RefusalCause::ALL.map(|cause| register_queries(cause.as_str())),
             query_duration: histogram!(QUERY_DURATION),
             responders: histogram!(QUERY_RESPONDERS),
@@ -40,7 +42,15 @@ impl RequestMetrics {
     pub(crate) fn record_query(&self, outcome: &QueryOutcome, latency: Duration) {
         self.query_duration.record(latency);
         match outcome {
-            QueryOutcome::Verdict { responders, .. } => {
+            QueryOutcome::Verdict {
+                responders,
+                members_counted,
+                member_count,
+                ..
+            } => {
+                if members_counted < member_count {
+                    self.incomplete_verdicts.increment(1);
+                }
                 self.verdicts.increment(1);
                 self.responders.record(*responders);
             }

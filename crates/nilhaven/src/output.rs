@@ -16,6 +16,12 @@ pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> anyhow
     Ok(())
 }
 
+/// Joins `lines` of text from the network, which must not reach the terminal as an escape sequence.
+pub fn join_untrusted_lines(lines: &[String]) -> String {
+    let lines = lines.iter().map(|line| line.replace(char::is_control, " "));
+    lines.collect::<Vec<_>>().join("\n")
+}
+
 /// Joins the messages of `error` and its causes. A cause that the preceding message already ends
 /// with is omitted.
 pub fn format_error(error: &anyhow::Error) -> String {

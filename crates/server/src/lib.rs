@@ -6,6 +6,7 @@ pub mod budget_metrics;
 mod clock;
 mod data_owner;
 mod driver;
+mod faults;
 mod http_certificate;
 mod huge_pages;
 mod manifest_approval;

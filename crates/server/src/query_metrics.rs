@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use metrics::{Histogram, counter, gauge, histogram};
+use metrics::{Counter, Histogram, counter, gauge, histogram};
 use nilhaven_protocol::aggregator::{AggregatorStage, CoordinatorLoad};
 use nilhaven_protocol::member::{GatewayLoad, QueryTrace, Stage};
 use nilhaven_protocol::time::{Micros, SECOND};
@@ -15,11 +15,32 @@ fn convert_to_seconds(time: Micros) -> f64 {
     time as f64 / SECOND as f64
 }
 
+fn get_timeout_counter(stage: Stage) -> Counter {
+    let label = match stage {
+        Stage::Blocked => "blocked",
+        Stage::Forwarded => "forwarded",
+        Stage::Evaluation => "evaluation",
+        Stage::Collection => "collection",
+        Stage::Opening => "opening",
+    };
+    counter!("nilhaven_query_timeouts_total", "stage" => label)
+}
+
 /// The histograms of a gateway's stages, in the order of a query.
 pub struct GatewayMetrics([Histogram; 3]);
 
 impl GatewayMetrics {
     pub fn register() -> Self {
+        // `rate()` misses the first increment of a series that did not exist at 0.
+        for stage in [
+            Stage::Blocked,
+            Stage::Forwarded,
+            Stage::Evaluation,
+            Stage::Collection,
+            Stage::Opening,
+        ] {
+            get_timeout_counter(stage).increment(0);
+        }
         Self(
             ["evaluation", "collection", "opening"]
                 .map(|stage| histogram!(STAGE_METRIC, "stage" => stage)),
@@ -37,15 +58,9 @@ impl GatewayMetrics {
                 histogram.record(convert_to_seconds(time));
             }
         }
-        let stage = match trace.timed_out_in {
-            None => return,
-            Some(Stage::Blocked) => "blocked",
-            Some(Stage::Forwarded) => "forwarded",
-            Some(Stage::Evaluation) => "evaluation",
-            Some(Stage::Collection) => "collection",
-            Some(Stage::Opening) => "opening",
-        };
-        counter!("nilhaven_query_timeouts_total", "stage" => stage).increment(1);
+        if let Some(stage) = trace.timed_out_in {
+            get_timeout_counter(stage).increment(1);
+        }
     }
 }
 

@@ -22,6 +22,7 @@ mod network;
 mod node;
 mod pacing;
 mod publishing;
+mod query_traces;
 mod raft_types;
 mod recovery;
 mod replica;

@@ -114,6 +114,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
             build_query_paths(),
             build_report_paths(),
             super::data_management::build_paths(),
+            super::diagnosis::build_paths(),
             build_node_paths(),
         ]),
         NodeRole::Aggregator => merge_objects([build_aggregator_paths(), build_node_paths()]),

@@ -22,6 +22,7 @@ pub(super) fn build_schemas() -> Value {
         build_query_schemas(),
         build_report_schemas(),
         super::data_management::build_schemas(),
+        super::diagnosis::build_schemas(),
         build_status_schemas(),
         build_admin_schemas(),
     ])
@@ -285,6 +286,7 @@ fn build_status_schemas() -> Value {
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
         "required_approval": describe_type("string", "How the newest manifest weakens the member's privacy, until it is approved."),
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
+        "faults": describe_array("Fault"),
         "members": describe_array("MemberHealth"),
     });
     let link = json!({
@@ -401,6 +403,7 @@ fn build_admin_schemas() -> Value {
                 },
                 "link_delay_ms": delay,
                 "scoring_delay_ms": delay,
+                "sync_delay_ms": allow_null(delay.clone()),
             },
         },
         "DecisionRecord": describe_object(decision, &[]),

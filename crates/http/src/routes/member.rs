@@ -12,7 +12,8 @@ use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, erasure, history, manifest_approval, reject_method, rescoring, tokens,
+    Request, Router, erasure, explanations, history, manifest_approval, reject_method, rescoring,
+    tokens,
 };
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
@@ -46,6 +47,13 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             let caller = authorize(Access::Write(Scope::Admin)).await?;
             return tokens::revoke_token(&*self.backend, caller, name).await;
+        }
+        if let Some(query_id) = path.strip_prefix("/v1/queries/") {
+            if request.method() != Method::GET {
+                return Ok(reject_method("GET, HEAD"));
+            }
+            authorize(Access::Status).await?;
+            return explanations::explain_query(&*self.backend, query_id).await;
         }
         match (request.method(), path, id_segment) {
             (&Method::POST, "/v1/reports", _) => {

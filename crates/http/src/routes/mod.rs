@@ -4,6 +4,7 @@ mod aggregator;
 mod assets;
 mod authorization;
 mod erasure;
+mod explanations;
 mod history;
 mod manifest_approval;
 mod member;

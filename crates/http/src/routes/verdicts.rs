@@ -141,7 +141,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             .resolver
             .resolve_query_id(&request, || self.backend.get_unix_ms())?;
         let mut skipped = Vec::new();
-        let admission = match self.backend.check_admission() {
+        let admission = match self.backend.check_admission(query_id) {
             Some(refusal) => Err(refusal),
             None => Ok(ValidQuery {
                 query_id,

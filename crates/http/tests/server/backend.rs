@@ -86,7 +86,7 @@ impl MemberBackend for MockBackend {
         self.member_secret
     }
 
-    fn check_admission(&self) -> Option<QueryOutcome> {
+    fn check_admission(&self, _query_id: uuid::Uuid) -> Option<QueryOutcome> {
         self.admission_refusal.lock().clone()
     }
 

@@ -12,6 +12,7 @@ mod compact;
 mod config;
 #[cfg(feature = "testing")]
 mod demo;
+mod explain;
 mod export;
 mod import;
 mod manifest;
@@ -38,7 +39,7 @@ pub enum Command {
     Member(node::NodeArgs),
     /// Run one aggregator node from its configuration file.
     Aggregator(node::NodeArgs),
-    /// Show the state of nodes; fail unless all are ready.
+    /// Show the state of nodes; fail unless all are ready and report no fault.
     Status(status::StatusArgs),
     /// State that a rebooted node holds the disk with which it last voted, so that it recovers without a missing node.
     Attest(attest::AttestArgs),
@@ -47,6 +48,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Ask the consortium about identifiers.
     Query(query::QueryArgs),
+    /// Show the coordinator, the stage times and the cause of a recent slow or refused query.
+    Explain(explain::ExplainArgs),
     /// Save a fraud report, or get, search for, retract or purge reports.
     Report(report::ReportArgs),
     /// Remove retracted and purged reports from the files of a member's nodes now.
@@ -103,6 +106,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "testing")]
         Command::Bench(args) => bench::run_bench(args),
         Command::Query(args) => query::run_query(args),
+        Command::Explain(args) => explain::run_explain(args),
         Command::Report(args) => report::run_report(args),
         Command::Compact(args) => compact::run_compact(args),
         Command::Rescore(args) => rescore::run_rescore(args),

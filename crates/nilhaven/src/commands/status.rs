@@ -1,5 +1,6 @@
-//! `nilhaven status`: shows the state of nodes, and fails unless all of them are ready.
+//! `nilhaven status`: shows the state of nodes, and fails unless all of them are ready and report no fault.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -8,7 +9,7 @@ use nilhaven_client::{Client, ClientError, NodeClient};
 use serde::Serialize;
 
 use crate::connection::{ConnectionArgs, block_on};
-use crate::output::{format_error, print_result};
+use crate::output::{format_error, join_untrusted_lines, print_result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const HEADINGS: [&str; 11] = [
@@ -80,6 +81,20 @@ pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         ready_count == node_count,
         "only {ready_count} of {node_count} nodes are ready"
     );
+    let causes = BTreeSet::from_iter(
+        reports
+            .iter()
+            .flat_map(|report| match &report.result {
+                NodeResult::Reached { status, .. } => &status.node.faults[..],
+                NodeResult::Failed { .. } => &[],
+            })
+            .map(|fault| fault.cause.as_str()),
+    );
+    ensure!(
+        causes.is_empty(),
+        "verdicts are lost or weakened: {}",
+        Vec::from_iter(causes).join(", ")
+    );
     Ok(())
 }
 
@@ -117,9 +132,7 @@ fn format_reports(reports: &[NodeReport]) -> String {
         lines.push(String::new());
         lines.extend(faults);
     }
-    // The text comes from the network, and must not reach the terminal as an escape sequence.
-    let lines = lines.iter().map(|line| line.replace(char::is_control, " "));
-    lines.collect::<Vec<_>>().join("\n")
+    join_untrusted_lines(&lines)
 }
 
 fn build_row(status: &Status, traffic: Option<&TrafficSample>) -> Vec<String> {
@@ -136,7 +149,14 @@ fn build_row(status: &Status, traffic: Option<&TrafficSample>) -> Vec<String> {
         .count();
     let cells = [
         Some(node.name.clone()),
-        Some(if node.ready { "ready" } else { "not ready" }.to_owned()),
+        Some(
+            match (node.ready, node.faults.is_empty()) {
+                (false, _) => "not ready",
+                (true, false) => "degraded",
+                (true, true) => "ready",
+            }
+            .to_owned(),
+        ),
         Some(node.manifest_version.to_string()),
         Some(format!("{voting_count}/{} voting", node.aggregators.len())),
         (node.store.as_ref()).map(|store| {
@@ -236,6 +256,7 @@ fn list_faults(status: &Status) -> impl Iterator<Item = String> {
         .not_ready_reasons
         .iter()
         .cloned()
+        .chain(status.node.faults.iter().map(|fault| fault.detail.clone()))
         .chain(status.node.required_approval.clone())
         .chain(scoring_fault)
         .chain(scorer_faults)

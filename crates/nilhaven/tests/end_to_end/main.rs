@@ -10,6 +10,7 @@ mod consortium;
 mod curve_backend;
 mod data_management;
 mod data_owner;
+mod diagnosis;
 mod disk_faults;
 mod harness;
 mod http_settings;

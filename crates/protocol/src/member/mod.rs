@@ -18,4 +18,4 @@ pub use node::{GatewayLoad, MemberEvent, MemberNode};
 pub use responder::{DeclineCause, LevelSource};
 pub use submission::Outcome;
 pub use tokenizer::{Identifier, TokenizerOutput};
-pub use trace::{QueryTrace, Stage};
+pub use trace::{QueryTrace, Stage, TracedOutcome};

@@ -3,6 +3,8 @@
 use nilhaven_manifest::NodeId;
 
 use super::links::AggregatorAddress;
+use super::submission::Outcome;
+use crate::message::Rejection;
 use crate::query::QueryId;
 use crate::time::Micros;
 
@@ -21,6 +23,22 @@ pub enum Stage {
     Opening,
 }
 
+/// A query's [`Outcome`], without its sums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TracedOutcome {
+    /// The sums were opened.
+    Verdict {
+        /// The number of members that the sums omit.
+        omitted_count: u16,
+    },
+    /// A final or provisional refusal. A conflict is [`Rejection::NotDecided`].
+    Refused(Rejection),
+    /// See [`Outcome::FutureId`].
+    FutureId,
+    /// See [`Outcome::InvalidValue`].
+    InvalidValue,
+}
+
 /// The path and the times of one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct QueryTrace {
@@ -28,6 +46,8 @@ pub struct QueryTrace {
     pub query_id: QueryId,
     /// The sibling to which the query was last forwarded.
     pub forwarded_to: Option<NodeId>,
+    /// The sibling that forwarded the query to this node.
+    pub forwarded_by: Option<NodeId>,
     /// The last coordinator to which the query was submitted.
     pub coordinator: Option<AggregatorAddress>,
     /// The number of coordinators to which the query was submitted.
@@ -38,14 +58,21 @@ pub struct QueryTrace {
     pub collection_time: Option<Micros>,
     /// From that proposal to the t-th share: hops 6 and 7, with the acceptors' syncs.
     pub opening_time: Option<Micros>,
+    /// The part of `opening_time` that the links' delays explain.
+    pub opening_link_time: Micros,
     /// From the request to the outcome.
     pub total_time: Micros,
     /// The stage in which the query timed out, if it did.
     pub timed_out_in: Option<Stage>,
+    /// When the query ended.
+    pub ended_at: Micros,
+    /// How it ended.
+    pub outcome: TracedOutcome,
 }
 
 impl QueryTrace {
-    pub(super) fn new(query_id: QueryId) -> Self {
+    /// Creates the trace of a query that has not been routed.
+    pub fn new(query_id: QueryId) -> Self {
         Self {
             query_id,
             forwarded_to: None,
@@ -56,6 +83,45 @@ impl QueryTrace {
             opening_time: None,
             total_time: 0,
             timed_out_in: None,
+            forwarded_by: None,
+            opening_link_time: 0,
+            ended_at: 0,
+            outcome: TracedOutcome::Refused(Rejection::Unavailable),
         }
+    }
+
+    pub(super) fn record_outcome(
+        &mut self,
+        outcome: &Outcome,
+        forwarded_by: Option<NodeId>,
+        now: Micros,
+    ) {
+        (self.forwarded_by, self.ended_at) = (forwarded_by, now);
+        self.outcome = match *outcome {
+            Outcome::Verdict {
+                counts,
+                member_count,
+                ..
+            } => TracedOutcome::Verdict {
+                omitted_count: member_count.saturating_sub(counts.counted),
+            },
+            Outcome::TooFewResponders { .. } => TracedOutcome::Refused(Rejection::TooFewResponders),
+            Outcome::Conflict => TracedOutcome::Refused(Rejection::NotDecided),
+            Outcome::FutureId => TracedOutcome::FutureId,
+            Outcome::InvalidValue => TracedOutcome::InvalidValue,
+            Outcome::Rejected(rejection) => TracedOutcome::Refused(rejection),
+        };
+    }
+
+    /// Returns whether the query ended at a sibling, and was not taken back.
+    pub fn is_forwarded(&self) -> bool {
+        self.forwarded_to.is_some()
+            && self.evaluation_time.is_none()
+            && matches!(self.timed_out_in, None | Some(Stage::Forwarded))
+    }
+
+    /// Returns how long the acceptors took to vote, which includes their syncs.
+    pub fn get_vote_time(&self) -> Option<Micros> {
+        Some(self.opening_time?.saturating_sub(self.opening_link_time))
     }
 }

@@ -196,6 +196,7 @@ impl NodeBackend for Node {
         let organization =
             &consortium.manifest.aggregators[usize::from(self.position.aggregator)].name;
         let endpoints = [self.driver.network.get_endpoint(), &self.standby.endpoint];
+        let faults = self.faults.lock().list_faults(read_monotonic());
         NodeStatus {
             name: match self.position.committee {
                 0 => organization.clone(),
@@ -203,6 +204,7 @@ impl NodeBackend for Node {
             },
             aggregators: self.list_peer_links(consortium),
             members: self.list_member_health(consortium),
+            faults,
             ..self
                 .manifests
                 .create_status(endpoints, self.list_not_ready_reasons())
@@ -231,7 +233,11 @@ impl NodeBackend for Node {
     }
 
     fn set_injection(&self, injection: Injection) -> Result<(), InjectionDisabled> {
-        self.driver.network.set_injection(&injection)
+        self.driver.network.set_injection(&injection)?;
+        let delay_ms = injection.sync_delay_ms.unwrap_or_default();
+        self.sync_delay_ms
+            .store(delay_ms, std::sync::atomic::Ordering::Relaxed);
+        Ok(())
     }
 }
 

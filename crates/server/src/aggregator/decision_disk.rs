@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use nilhaven_decisions::{DecisionReader, DiskOptions, DiskStore};
@@ -35,12 +36,21 @@ impl Node {
             let (sender, mut sync_results) = tokio::sync::mpsc::unbounded_channel();
             let directory = node.decision_directory.clone();
             let runtime_directory = node.runtime_directory.clone();
+            let sync_delay_ms = Arc::clone(&node.sync_delay_ms);
+            let handle_sync = move |result| {
+                // This runs on the sync thread, which counts it as part of the sync.
+                let delay_ms = sync_delay_ms.load(Ordering::Relaxed);
+                if delay_ms > 0 {
+                    std::thread::sleep(Duration::from_millis(delay_ms.into()));
+                }
+                drop(sender.send(result));
+            };
             let open = move || {
                 DiskStore::open_with_marker(
                     &directory,
                     runtime_directory.as_deref(),
                     DiskOptions::default(),
-                    move |result| drop(sender.send(result)),
+                    handle_sync,
                 )
             };
             let store = match tokio::task::spawn_blocking(open)

@@ -5,6 +5,7 @@ mod availability;
 mod backend;
 mod budget_file;
 mod decision_disk;
+mod faults;
 mod key_share;
 mod node;
 

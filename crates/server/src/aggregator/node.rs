@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use nilhaven_config::{AggregatorConfig, ManifestDirectory};
 use nilhaven_decisions::DiskStore;
 use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
-use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, Position};
+use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, AggregatorStage, Position};
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use super::key_share::load_key_share;
 use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
+use crate::faults::FaultDetector;
 use crate::query_metrics::{AggregatorMetrics, export_coordinator_load};
 use crate::standby::AggregatorStandby;
 use crate::{Manifests, Network, claim_data_directory};
@@ -37,6 +38,11 @@ pub struct Node {
     pub decision_directory: PathBuf,
     pub runtime_directory: Option<PathBuf>,
     pub disk: Mutex<DecisionDisk>,
+    /// The injected extra time of each sync, in a local cluster.
+    pub sync_delay_ms: Arc<AtomicU32>,
+    pub faults: Mutex<FaultDetector>,
+    /// Whether a batch has finished since the members were last sampled.
+    pub has_finished_batch: AtomicBool,
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
     /// for themselves, and do not use a server whose share is wrong.
     pub is_key_share_correct: AtomicBool,
@@ -108,6 +114,9 @@ impl Node {
             decision_directory: config.data_dir.join("decisions"),
             runtime_directory,
             disk: Mutex::default(),
+            sync_delay_ms: Arc::default(),
+            faults: Mutex::default(),
+            has_finished_batch: AtomicBool::default(),
             is_key_share_correct: is_key_share_correct.into(),
             metrics: AggregatorMetrics::register(),
             next_mismatch_log_at: Mutex::default(),
@@ -140,6 +149,7 @@ impl Node {
         tokio::spawn(export_coordinator_load(move || {
             driver.lock_node().get_coordinator().get_load()
         }));
+        tokio::spawn(Arc::clone(&node).detect_faults());
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         if config.committee == nilhaven_publishing::RELAY_COMMITTEE {
@@ -178,7 +188,12 @@ impl Node {
                     tracing::info!("handover from older committees");
                 }
             }
-            AggregatorEvent::StageTimed(stage, time) => self.metrics.record_stage(stage, time),
+            AggregatorEvent::StageTimed(stage, time) => {
+                if matches!(stage, AggregatorStage::Collection) {
+                    self.has_finished_batch.store(true, Ordering::Relaxed);
+                }
+                self.metrics.record_stage(stage, time)
+            }
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
             AggregatorEvent::HoldersDisagree { owner, suspects } => {
                 self.report_mismatch(owner, &suspects)

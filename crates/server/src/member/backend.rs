@@ -7,8 +7,9 @@ use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
     AggregatorLink, Caller, Credential, FieldError, Injection, ManifestReceipt, NodeStatus,
-    NormalizedIdentifier, RefusalCause, ReportOutcome, StoreState, TokenBackup, TokenError,
-    TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret, ValidReport,
+    NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, StoreState, TokenBackup,
+    TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret,
+    ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
@@ -18,8 +19,10 @@ use nilhaven_http::{
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::member::{AggregatorAddress, KeyState, MemberNode};
 use nilhaven_protocol::message::Allowance;
+use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::MILLISECOND;
 use nilhaven_store::StoreError;
+use uuid::Uuid;
 
 use crate::attestation::describe_wait;
 use crate::member::history::WritePath;
@@ -146,6 +149,7 @@ impl NodeBackend for Node {
             decline_cause: self.declines.lock().get_recent_cause(read_monotonic()),
             coverage: Some(self.standby.get_coverage()),
             store: Some(self.get_store_state()),
+            faults: self.faults.list_faults(),
             ..self
                 .manifests
                 .create_status(endpoints, self.list_not_ready_reasons())
@@ -205,9 +209,19 @@ impl MemberBackend for Node {
         result.map_err(|error| ReportError::NotSaved(format!("{error:#}")))
     }
 
-    fn check_admission(&self) -> Option<QueryOutcome> {
-        let is_admitted = self.queries.filter.pass_query(read_monotonic());
-        (!is_admitted).then(|| self.create_refusal(RefusalCause::Overloaded))
+    fn check_admission(&self, query_id: Uuid) -> Option<QueryOutcome> {
+        let now = read_monotonic();
+        if self.queries.filter.pass_query(now) {
+            return None;
+        }
+        self.queries
+            .log
+            .record_shed_query(QueryId(query_id.into_bytes()), now);
+        Some(self.create_refusal(RefusalCause::Overloaded))
+    }
+
+    async fn explain_query(&self, query_id: Uuid) -> QueryExplanation {
+        self.gather_attempts(query_id).await
     }
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {

@@ -30,6 +30,7 @@ pub struct StoredLevels {
     pub store: Store,
     pub delay_sampler: Option<DelaySampler>,
     pub controls: Arc<ResponderControls>,
+    pub faults: Arc<super::faults::MemberFaults>,
 }
 
 impl LevelSource for StoredLevels {
@@ -53,8 +54,13 @@ impl LevelSource for StoredLevels {
             .is_ok()
     }
 
-    fn sample_reply_delay(&mut self, _now: Micros) -> Micros {
+    fn sample_reply_delay(&mut self, now: Micros) -> Micros {
         let sampled = self.delay_sampler.as_ref().map(DelaySampler::sample_delay);
-        sampled.unwrap_or_default().as_micros() as Micros + self.controls.extra_delay.load(Relaxed)
+        let delay = sampled.unwrap_or_default().as_micros() as Micros
+            + self.controls.extra_delay.load(Relaxed);
+        // The reply is complete, and `now` is when its batch was read.
+        let work_time = crate::clock::read_monotonic().saturating_sub(now);
+        self.faults.record_answer(work_time + delay);
+        delay
     }
 }

@@ -9,6 +9,7 @@ use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{MemberEvent, MemberNode};
 use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::DelaySampler;
@@ -17,6 +18,7 @@ use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
 use super::declines::Declines;
+use super::faults::MemberFaults;
 use super::levels::{ResponderControls, StoredLevels};
 use super::query::Queries;
 use super::token_backup::TokenBackups;
@@ -49,6 +51,7 @@ pub struct Node {
     pub responder: Arc<ResponderControls>,
     metrics: GatewayMetrics,
     pub declines: Mutex<Declines>,
+    pub faults: Arc<MemberFaults>,
     pub store: Store,
     pub token_backups: Arc<TokenBackups>,
     pub standby: MemberStandby,
@@ -116,10 +119,12 @@ impl Node {
                 .collect(),
         );
         let responder = Arc::<ResponderControls>::default();
+        let faults = Arc::<MemberFaults>::default();
         let levels = Box::new(StoredLevels {
             store: store.clone(),
             delay_sampler,
             controls: Arc::clone(&responder),
+            faults: Arc::clone(&faults),
         });
         let fingerprint_key = identity.fingerprint_key;
         let state = MemberNode::new(
@@ -143,6 +148,7 @@ impl Node {
             responder,
             metrics: GatewayMetrics::register(),
             declines: Mutex::default(),
+            faults,
             manifests,
             store,
             token_backups,
@@ -185,6 +191,12 @@ impl Node {
         ));
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
+        tokio::spawn(Arc::clone(&node).detect_faults());
+        let explainer = Arc::clone(&node);
+        node.store.set_trace_source(Arc::new(move |query_id| {
+            let attempts = explainer.list_local_attempts(QueryId(query_id));
+            serde_json::to_vec(&attempts).expect("API types have only string keys")
+        }));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
         let waiter = Arc::clone(&node);
@@ -197,7 +209,11 @@ impl Node {
             MemberEvent::QueryFinished(ticket, outcome) => {
                 self.queries.waiters.complete_ticket(ticket, outcome)
             }
-            MemberEvent::QueryTraced(trace, _) => self.metrics.record_trace(&trace),
+            MemberEvent::QueryTraced(trace) => {
+                self.metrics.record_trace(&trace);
+                self.faults.record_trace(&trace);
+                self.queries.log.record_trace(trace);
+            }
             MemberEvent::TokenizationFinished(ticket, tokens) => {
                 self.tokenizations.complete_ticket(ticket, tokens)
             }

@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::clock::convert_to_micros;
 use crate::member::admission::AdmissionFilter;
 use crate::member::node::Node;
+use crate::member::query_log::QueryLog;
 use crate::member::waiters::Waiters;
 
 /// Counts opened values that no honest members could have produced.
@@ -30,6 +31,7 @@ static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
 pub struct Queries {
     pub filter: AdmissionFilter,
     pub waiters: Waiters<Outcome>,
+    pub log: QueryLog,
 }
 
 impl Node {
@@ -98,6 +100,9 @@ impl Node {
                 let ticket = state.start_query(request, received_at, now);
                 queries.waiters.register_sender(ticket, sender);
             } else {
+                queries
+                    .log
+                    .record_shed_query(request.query_id, now.monotonic);
                 drop(sender.send(Outcome::Rejected(Rejection::Overloaded)));
             }
         });

@@ -180,12 +180,15 @@ impl Links {
 
     /// Returns whether every configured peer is connected with [`PROTOCOL_3`].
     pub(crate) fn are_all_peers_upgraded(&self) -> bool {
+        (self.router.peers.iter()).all(|&node| self.is_peer_upgraded(node))
+    }
+
+    /// Returns whether `node` is connected with [`PROTOCOL_3`].
+    pub(crate) fn is_peer_upgraded(&self, node: u8) -> bool {
         let member = self.router.member;
-        (self.router.peers.iter()).all(|&node| {
-            self.endpoint
-                .get_peer_protocol(NodeId::Member { member, node })
-                == Some(PROTOCOL_3)
-        })
+        self.endpoint
+            .get_peer_protocol(NodeId::Member { member, node })
+            == Some(PROTOCOL_3)
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.

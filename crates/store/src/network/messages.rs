@@ -68,6 +68,8 @@ pub(crate) enum Request {
     },
     /// Asks for the API tokens and revocations that the receiver knows of.
     ApiTokens,
+    /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
+    QueryTraces([u8; 16]),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -112,6 +112,14 @@ impl TestCluster {
 
     /// Like [`Self::start`], with the parameters changed by `configure`.
     pub fn start_with(configure: impl FnOnce(&mut ClusterSpec)) -> Self {
+        Self::start_selected(configure, |_| true)
+    }
+
+    /// Like [`Self::start_with`], for only the nodes with a name that `is_selected`.
+    pub fn start_selected(
+        configure: impl FnOnce(&mut ClusterSpec),
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Self {
         let slot = ClusterSlot::acquire();
         let directory = TestDirectory::create();
         let mut spec = ClusterSpec {
@@ -129,7 +137,7 @@ impl TestCluster {
         };
         configure(&mut spec);
         let processes = nilhaven_cluster::prepare(&spec)
-            .and_then(|prepared| prepared.start())
+            .and_then(|prepared| prepared.start_selected(|node| is_selected(&node.name)))
             .and_then(|cluster| cluster.wait_until_ready(TIMEOUT).map(|()| cluster))
             .unwrap_or_else(|error| panic!("{error}"));
         Self {

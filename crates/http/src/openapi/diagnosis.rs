@@ -1,0 +1,53 @@
+//! The operation that explains a query, and the schemas of explanations and faults.
+
+use nilhaven_api::FaultCause;
+use nilhaven_api::ProblemCode::{InvalidRequest, NotFound};
+use serde_json::{Value, json};
+
+use super::paths::Operation;
+use super::schemas::{
+    allow_null, describe_array, describe_count, describe_enum, describe_object, describe_type,
+};
+
+pub(super) fn build_paths() -> Value {
+    let explain = Operation::new(
+        "explainQuery",
+        "Read the path, times and cause of a recent query",
+    )
+    .with_json(200, "What the member's nodes remember.", "QueryExplanation")
+    .with_problems(&[InvalidRequest, NotFound]);
+    let parameter = json!({"name": "query_id", "in": "path", "required": true, "schema": {"type": "string", "format": "uuid"}});
+    json!({"/v1/queries/{query_id}": {"parameters": [parameter], "get": explain.build()}})
+}
+
+pub(super) fn build_schemas() -> Value {
+    let fault = json!({
+        "cause": describe_enum(&FaultCause::ALL),
+        "member": describe_type("string", "The member that causes the fault; aggregators only."),
+        "detail": describe_type("string", "The measurement and its probable cause."),
+    });
+    let attempt = json!({
+        "node": describe_type("string", "The node that received the request."),
+        "gateway": describe_type("string", "The node that ran the query."),
+        "age_ms": describe_count("Time since the request ended."),
+        "outcome": describe_type("string", "`verdict`, the cause of the refusal, or the code of the problem."),
+        "detail": describe_type("string", "Why it had this outcome, or which stage made it slow."),
+        "coordinator": allow_null(describe_type("string", "The last aggregator node that was given the query.")),
+        "coordinator_count": describe_count("The aggregator nodes that were given the query."),
+        "evaluation_ms": allow_null(describe_type("number", "Hops 1 and 2.")),
+        "collection_ms": allow_null(describe_type("number", "Hops 3 to 5, or 3 to 7 if `opening_ms` is null.")),
+        "opening_ms": allow_null(describe_type("number", "Hops 6 and 7.")),
+        "total_ms": describe_type("number", "From the request to its outcome."),
+        "faults": {"type": "array", "items": describe_enum(&FaultCause::ALL)},
+    });
+    let explanation = json!({
+        "query_id": {"type": "string", "format": "uuid"},
+        "attempts": describe_array("QueryAttempt"),
+        "unreachable_nodes": {"type": "array", "items": describe_type("string", "A node that could not be asked.")},
+    });
+    json!({
+        "Fault": describe_object(fault, &["member"]),
+        "QueryAttempt": describe_object(attempt, &[]),
+        "QueryExplanation": describe_object(explanation, &[]),
+    })
+}
