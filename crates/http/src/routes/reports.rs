@@ -173,10 +173,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
         report_id: String,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
+        let is_restore = parse_restore_parameter(uri)?;
         // Logged first, because a write that fails or is cancelled may still take effect.
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
-        let mut parameters = uri.query().unwrap_or_default().split('&');
-        let outcome = if parameters.any(|parameter| parameter == "restore=true") {
+        let outcome = if is_restore {
             self.backend.restore_retraction(&report_id).await?
         } else {
             self.backend.retract_report(&report_id).await?
@@ -330,5 +330,16 @@ impl From<ReportError> for Rejection {
             ReportError::QuotaExceeded => ProblemCode::QuotaExceeded,
         };
         Self::new(code, error.to_string())
+    }
+}
+
+/// Ignores other parameters, as release 0.3.0 does.
+fn parse_restore_parameter(uri: &Uri) -> Result<bool, FieldError> {
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let mut values = parameters.filter_map(|(name, value)| (name == "restore").then_some(value));
+    match (values.next().as_deref(), values.next()) {
+        (None | Some("false"), None) => Ok(false),
+        (Some("true"), None) => Ok(true),
+        _ => Err(FieldError::new("restore", "expected true or false, once")),
     }
 }
