@@ -1,10 +1,11 @@
-"""The history file, the scorer configuration and the scan for leaked identifiers."""
+"""The history file, heartbeat logs, the scorer configuration and the scan for leaked identifiers."""
 
 import gzip
 from pathlib import Path
 
 import pytest
 from promise_check.cluster import SCORER_TABLE, Cluster, Node, configure_scorers
+from promise_check.heartbeats import load_downtimes
 from promise_check.history import RECORD_TYPES, load_history, save_history
 from promise_check.scan import compute_marker, scan_node
 
@@ -16,15 +17,26 @@ def test_history_file_round_trips(builder, tmp_path):
     assert load_history(tmp_path / "history.jsonl.gz") == builder.history
 
 
-@pytest.mark.parametrize(("version", "covered"), [(1, []), (2, [1])])
-def test_history_fixture_opens(tmp_path, version, covered):
+@pytest.mark.parametrize(
+    ("version", "covered", "is_pause"), [(1, [], False), (2, [1], False), (3, [1], True)]
+)
+def test_history_fixture_opens(tmp_path, version, covered, is_pause):
     fixture = Path(__file__).parent / f"fixtures/history-v{version}.jsonl"
     (tmp_path / "history.jsonl.gz").write_bytes(gzip.compress(fixture.read_bytes()))
     history = load_history(tmp_path / "history.jsonl.gz")
     assert history.setup.member_count == 4
     assert history.exchanges[0].get_outcome() == "created"
     assert history.decisions[0].covered == covered
+    assert history.downtimes[0].is_pause == is_pause
     assert all(len(getattr(history, name)) == 1 for name in RECORD_TYPES)
+
+
+def test_only_long_heartbeat_gaps_are_downtimes(tmp_path):
+    path = tmp_path / "heartbeat.log"
+    path.write_text('["a0", "m00-0"]\n10.00\n10.01\n10.40\n13.00\n13.01\n')
+    downtimes = load_downtimes(path)
+    assert [downtime.node for downtime in downtimes] == ["a0", "m00-0"]
+    assert (downtimes[0].start_s, downtimes[0].end_s) == pytest.approx((10.3, 13.1))
 
 
 def test_configure_replaces_scorer_and_its_subtables(tmp_path):

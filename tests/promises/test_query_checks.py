@@ -2,7 +2,14 @@
 
 import pytest
 from promise_check.check_sets import find_isolated_members
-from promise_check.history import NO_RESPONSE, NOT_CONNECTED, Downtime, Phase, Stall
+from promise_check.history import (
+    NO_RESPONSE,
+    NOT_CONNECTED,
+    SKEWED_ID_SUFFIX,
+    Downtime,
+    Phase,
+    Stall,
+)
 
 REFUSAL = {"status": "not_enough_members", "final": True, "cause": "too_few_responders"}
 
@@ -94,8 +101,17 @@ def test_late_answer_needs_downtime_or_client_stall(builder, downtimes, stalls, 
     assert builder.list_broken_rules() == expected
 
 
-def test_closed_connection_at_running_node_fails(builder):
+@pytest.mark.parametrize(("resumed_s", "expected"), [(20.3, set()), (20.1, {"late_after_pause"})])
+def test_deadline_starts_when_paused_node_resumes(builder, resumed_s, expected):
+    builder.add_verdict(20, 0).received_s = 20.4
+    builder.history.downtimes = [Downtime("node", 20.05, resumed_s, is_pause=True)]
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize("downtimes", [[], [Downtime("node", 19, 19.5, is_pause=True)]])
+def test_closed_connection_at_running_node_fails(builder, downtimes):
     builder.add_query(20, NO_RESPONSE, {})
+    builder.history.downtimes = downtimes
     assert builder.list_broken_rules() == {"late"}
 
 
@@ -105,6 +121,8 @@ def test_closed_connection_at_running_node_fails(builder):
         ([], {"connection_failed"}),
         ([Downtime("node", 10, 19)], set()),
         ([Downtime("node", 10, 14)], {"connection_failed"}),
+        ([Downtime("node", 10, 19.5, is_pause=True)], set()),
+        ([Downtime("node", 10, 18, is_pause=True)], {"connection_failed"}),
     ],
 )
 def test_running_node_must_accept_connections(builder, downtimes, expected):
@@ -120,6 +138,28 @@ def test_query_may_get_503_only_while_node_starts(builder, started_s, expected):
     builder.add_query(20, 503, {"code": "not_ready"})
     builder.history.downtimes = [Downtime("node", 10, started_s)]
     assert builder.list_broken_rules() == expected
+
+
+def test_503_after_pause_fails(builder):
+    builder.add_query(20, 503, {"code": "not_ready"})
+    builder.history.downtimes = [Downtime("node", 19, 20, is_pause=True)]
+    assert builder.list_broken_rules() == {"neither_verdict_nor_refusal"}
+
+
+def test_503_after_first_answer_fails(builder):
+    builder.add_verdict(19, 0)
+    builder.add_query(20, 503, {"code": "not_ready"})
+    builder.history.downtimes = [Downtime("node", 11, 18)]
+    assert builder.list_broken_rules() == {"neither_verdict_nor_refusal"}
+
+
+def test_skewed_id_may_be_rejected_but_has_one_answer(builder):
+    key = f"id-{SKEWED_ID_SUFFIX}"
+    builder.add_verdict(20, 0, key=key)
+    builder.add_query(30, 422, {"code": "query_id_in_future"}, key=key)
+    assert builder.list_broken_rules() == set()
+    builder.add_verdict(40, 0, key=key, covered=[2])
+    assert builder.list_broken_rules() == {"answer_changed"}
 
 
 @pytest.mark.parametrize(

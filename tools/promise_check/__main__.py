@@ -9,11 +9,12 @@ from pathlib import Path
 from .checker import check_history, print_findings
 from .client import Client
 from .cluster import configure_scorers, load_cluster
+from .heartbeats import load_downtimes, write_heartbeats
 from .history import Downtime, History, Phase, load_history, save_history
 from .padding import pad_log
 from .runs import run_local, run_remote
 from .scan import scan_node
-from .scenarios import SCENARIO_NAMES
+from .scenarios import SCENARIO_NAMES, SINGLE_RELEASE_SCENARIO_NAMES
 
 
 def parse_options() -> argparse.Namespace:
@@ -24,9 +25,11 @@ def parse_options() -> argparse.Namespace:
     record = commands.add_parser("record", help="record a history from a running cluster")
     check = commands.add_parser("check", help="check a recorded history")
     scan = commands.add_parser("scan", help="search one host's files for leaked identifiers")
+    heartbeat = commands.add_parser("heartbeat", help="log the times at which a host runs")
+    heartbeat.add_argument("--log", type=Path, required=True, help="the file to append to")
     pad = commands.add_parser("pad", help="make a member's store purge its Raft log")
     pad.add_argument("--member", type=int, required=True, help="the member's index")
-    for command in (local, configure, record, scan, pad):
+    for command in (local, configure, record, scan, heartbeat, pad):
         command.add_argument("--dir", type=Path, required=True, help="the cluster directory")
     for command in (local, record, check):
         command.add_argument("--history", type=Path, required=True, help="a .jsonl.gz file")
@@ -38,12 +41,19 @@ def parse_options() -> argparse.Namespace:
         )
         command.add_argument("--audit-concurrency", type=int, default=8)
     local.add_argument("--binary", required=True, help="the nilhaven executable")
-    local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES, default=SCENARIO_NAMES)
+    local.add_argument("--previous-binary", help="an earlier release, which half of the nodes run")
+    local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES)
     local.add_argument("cluster_options", nargs="*", help="options of `cluster up`, after --")
     record.add_argument("--duration-s", type=float, required=True)
     check.add_argument("--faults", type=Path, help="a JSON list; see docs/promise-check.md")
-    scan.add_argument("--host", required=True)
-    return parser.parse_args()
+    check.add_argument("--heartbeats", type=Path, nargs="+", default=[], help="the hosts' logs")
+    for command in (scan, heartbeat):
+        command.add_argument("--host", required=True)
+    options = parser.parse_args()
+    if options.command == "local" and not options.scenarios:
+        excluded = SINGLE_RELEASE_SCENARIO_NAMES if options.previous_binary else ()
+        options.scenarios = [name for name in SCENARIO_NAMES if name not in excluded]
+    return options
 
 
 def add_faults(history: History, path: Path) -> None:
@@ -55,6 +65,10 @@ def add_faults(history: History, path: Path) -> None:
             history.phases.append(Phase(fault["name"], fault["start_s"], **flags))
         for node in fault.get("stopped", []):
             history.downtimes.append(Downtime(node, fault["start_s"], fault["end_s"]))
+        for node in fault.get("paused", []):
+            history.downtimes.append(
+                Downtime(node, fault["start_s"], fault["end_s"], is_pause=True)
+            )
 
 
 def main() -> int:
@@ -66,16 +80,22 @@ def main() -> int:
         cluster = load_cluster(options.dir)
         asyncio.run(pad_log(Client(cluster.ca_file), cluster.members[options.member]))
         return 0
-    if options.command == "scan":
+    if options.command in ("scan", "heartbeat"):
         cluster = load_cluster(options.dir)
         nodes = [node for node in cluster.list_nodes() if node.host == options.host]
+        if not nodes:
+            sys.exit(f"{options.dir} has no node on the host {options.host}")
+        if options.command == "heartbeat":
+            write_heartbeats(options.log, [node.name for node in nodes])
         messages = [message for node in nodes for message in scan_node(cluster, node)]
         print(*messages, f"nodes: {len(nodes)}, violations: {len(messages)}", sep="\n")
-        return int(bool(messages) or not nodes)
+        return int(bool(messages))
     if options.command == "check":
         history = load_history(options.history)
         if options.faults:
             add_faults(history, options.faults)
+        for path in options.heartbeats:
+            history.downtimes += load_downtimes(path)
     else:
         run_cluster = run_local if options.command == "local" else run_remote
         history = asyncio.run(run_cluster(options))

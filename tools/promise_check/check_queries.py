@@ -4,10 +4,18 @@ from bisect import bisect_left
 from dataclasses import dataclass
 from typing import Any
 
-from .client import IDLE_TIMEOUT_S
+from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
 from .cluster import MAX_LEVEL
 from .findings import Findings
-from .history import NO_RESPONSE, NOT_CONNECTED, PAYMENT_PREFIX, Exchange, History, Setup
+from .history import (
+    NO_RESPONSE,
+    NOT_CONNECTED,
+    PAYMENT_PREFIX,
+    SKEWED_ID_SUFFIX,
+    Exchange,
+    History,
+    Setup,
+)
 
 DEADLINE_S = 0.2
 # A client stall counts only from here on, where it can delay reading a timely response.
@@ -92,10 +100,15 @@ def check_latencies(history: History, findings: Findings) -> None:
         if exchange.operation != "query" or (latency_s <= DEADLINE_S and not is_lost):
             continue
         start_s = exchange.sent_s - (IDLE_TIMEOUT_S if is_lost else 0)
-        if history.is_stopped(exchange.node, start_s, exchange.received_s):
+        # At a paused node, the deadline starts when it resumes.
+        pauses = history.list_downtimes(exchange.node, exchange.sent_s, exchange.received_s)
+        running_since_s = max([exchange.sent_s, *(pause.end_s for pause in pauses)])
+        latency_s = exchange.received_s - running_since_s
+        is_restarted = history.list_restarts(exchange.node, start_s, exchange.received_s)
+        if is_restarted or (pauses and latency_s <= DEADLINE_S):
             findings.counts["late_at_stopped_node"] += 1
             continue
-        excused_from_s = exchange.sent_s + EARLIEST_EXCUSED_S
+        excused_from_s = running_since_s + EARLIEST_EXCUSED_S
         for index in range(bisect_left(stall_ends_s, excused_from_s), len(stall_ends_s)):
             stall = history.stalls[index]
             if stall.start_s > exchange.received_s:
@@ -103,26 +116,46 @@ def check_latencies(history: History, findings: Findings) -> None:
             latency_s -= min(stall.end_s, exchange.received_s) - max(stall.start_s, excused_from_s)
         if is_lost or latency_s > DEADLINE_S:
             evidence = f"{latency_s * 1000:.0f} ms at {exchange.node}: {exchange.get_outcome()}"
-            findings.add_violation("P1", "late", exchange.sent_s, evidence)
+            rule = "late_after_pause" if pauses else "late"
+            findings.add_violation("P1", rule, exchange.sent_s, evidence)
         else:
             findings.counts["late_by_client_stall"] += 1
 
 
 def check_connections(history: History, findings: Findings) -> None:
+    """A process may reject connections and queries only until it first answers a query."""
+    answers: dict[str, list[Exchange]] = {}
     for exchange in history.exchanges:
-        is_rejected = (exchange.operation, exchange.status) == ("query", 503)
-        if (is_rejected or exchange.status == NOT_CONNECTED) and not history.is_stopped(
-            exchange.node, exchange.sent_s - START_TIMEOUT_S, exchange.sent_s
-        ):
-            rule = "neither_verdict_nor_refusal" if is_rejected else "connection_failed"
-            findings.add_violation("P1", rule, exchange.sent_s, exchange.node)
+        if (exchange.operation, exchange.status) == ("query", 200):
+            answers.setdefault(exchange.node, []).append(exchange)
+    for exchange in history.exchanges:
+        node, sent_s = exchange.node, exchange.sent_s
+        if exchange.status == NOT_CONNECTED:
+            # `sent_s` is the end of the attempt, and a paused node completes no TLS handshake.
+            if history.list_downtimes(node, sent_s - CONNECT_TIMEOUT_S, sent_s):
+                continue
+            rule = "connection_failed"
+        elif (exchange.operation, exchange.status) == ("query", 503):
+            rule = "neither_verdict_nor_refusal"
+        else:
+            continue
+        restarts = history.list_restarts(node, sent_s - START_TIMEOUT_S, exchange.received_s)
+        is_starting = restarts and not any(
+            answer.sent_s > max(restart.end_s for restart in restarts)
+            and answer.received_s < sent_s
+            for answer in answers.get(node, [])
+        )
+        if is_starting:
+            findings.counts["rejected_at_starting_node"] += 1
+        else:
+            findings.add_violation("P1", rule, sent_s, f"{node}: {exchange.body}")
 
 
 def check_rejected_ids(history: History, findings: Findings) -> None:
     """With right clocks, no query ID is in the future, and none expires before the retention."""
     created_s: dict[str, float] = {}
     for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent_s):
-        if exchange.operation != "query":
+        if exchange.operation != "query" or exchange.key.endswith(SKEWED_ID_SUFFIX):
             continue
         age_s = exchange.received_s - created_s.setdefault(exchange.key, exchange.sent_s)
         is_retained = age_s < history.setup.retention_s - CLOCK_TOLERANCE_S

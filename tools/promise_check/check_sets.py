@@ -5,7 +5,7 @@ from fractions import Fraction
 
 from .check_queries import Answer
 from .findings import Findings
-from .history import Decision, History, Setup
+from .history import SKEWED_ID_SUFFIX, Decision, History, Setup
 
 
 def apply_cohort_rule(setup: Setup, querier: int, answered: Iterable[int]) -> frozenset[int]:
@@ -64,6 +64,9 @@ def find_chosen_decisions(
     chosen = {}
     for answer in answers:
         query_id = answer.document["query_id"]
+        if query_id.endswith(SKEWED_ID_SUFFIX):  # The audit lists only the run's timestamps.
+            findings.counts["final_skewed_ids"] += 1
+            continue
         decisions = listed.get(query_id, [])
         was_retained = audit_s and 0 < audit_s - answer.start_s < history.setup.retention_s - 1
         if was_retained and len({decision.aggregator for decision in decisions}) < majority:

@@ -9,10 +9,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 NO_RESPONSE = 0
 NOT_CONNECTED = -1
 PAYMENT_PREFIX = "payment@"
+# Ends every query ID whose timestamp comes from a wrong clock.
+SKEWED_ID_SUFFIX = "000000000000"
 
 
 @dataclass
@@ -98,6 +100,7 @@ class Downtime:
     node: str
     start_s: float
     end_s: float
+    is_pause: bool = False  # the same process continues afterwards
 
 
 @dataclass
@@ -153,12 +156,16 @@ class History:
         started = (phase for phase in self.phases if phase.start_s <= time_s)
         return max(started, key=lambda phase: phase.start_s, default=Phase("whole run", 0))
 
-    def is_stopped(self, node: str, start_s: float, end_s: float) -> bool:
-        """Whether `node` was not running at some time between `start_s` and `end_s`."""
-        return any(
-            downtime.node == node and downtime.start_s <= end_s and start_s <= downtime.end_s
+    def list_downtimes(self, node: str, start_s: float, end_s: float) -> list[Downtime]:
+        """Returns the downtimes of `node` that overlap the time from `start_s` to `end_s`."""
+        return [
+            downtime
             for downtime in self.downtimes
-        )
+            if downtime.node == node and downtime.start_s <= end_s and start_s <= downtime.end_s
+        ]
+
+    def list_restarts(self, node: str, start_s: float, end_s: float) -> list[Downtime]:
+        return [item for item in self.list_downtimes(node, start_s, end_s) if not item.is_pause]
 
     def group_exchanges(self, *operations: str) -> list[list[Exchange]]:
         """Groups the exchanges of `operations` that reached a node by member and key."""

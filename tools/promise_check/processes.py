@@ -11,6 +11,7 @@ from pathlib import Path
 from .client import read_clock
 from .cluster import Cluster, Node
 from .history import Downtime
+from .wall_clocks import WallClocks
 
 
 def get_backup_directory(node: Node) -> Path:
@@ -29,16 +30,19 @@ def copy_directory(source: Path, destination: Path) -> None:
 
 
 class Processes:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, binary: str) -> None:
         self._cluster = cluster
+        self.binaries = dict.fromkeys(cluster.list_nodes(), binary)
+        self.clocks = WallClocks(cluster.directory / "clocks")
         self._children: dict[Node, subprocess.Popen[bytes]] = {}
         self._open_downtimes: dict[Node, Downtime] = {}
         self.downtimes: list[Downtime] = []
 
-    def _begin_downtime(self, node: Node) -> None:
+    def _begin_downtime(self, node: Node, is_pause: bool) -> None:
         if node not in self._open_downtimes:
             self._open_downtimes[node] = Downtime(node.name, read_clock(), inf)
             self.downtimes.append(self._open_downtimes[node])
+        self._open_downtimes[node].is_pause = is_pause
 
     def _end_downtime(self, node: Node) -> None:
         if downtime := self._open_downtimes.pop(node, None):
@@ -46,14 +50,18 @@ class Processes:
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
+            command = [self.binaries[node], *node.command[1:]]
+            environment = self.clocks.create_environment(node.name)
             with self._cluster.get_log_path(node).open("ab") as log:
-                self._children[node] = subprocess.Popen(node.command, stdout=log, stderr=log)
+                self._children[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, env=environment
+                )
             self._end_downtime(node)
 
     async def kill_nodes(self, nodes: Sequence[Node], number: int = signal.SIGKILL) -> None:
         """Sends the signal `number`, and waits for the processes to exit."""
         for node in nodes:
-            self._begin_downtime(node)
+            self._begin_downtime(node, is_pause=False)
             self._children[node].send_signal(number)
         for node in nodes:
             await asyncio.to_thread(self._children[node].wait)
@@ -61,7 +69,7 @@ class Processes:
 
     def pause_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
-            self._begin_downtime(node)
+            self._begin_downtime(node, is_pause=True)
             self._children[node].send_signal(signal.SIGSTOP)
 
     def resume_nodes(self, nodes: Sequence[Node]) -> None:
@@ -82,6 +90,17 @@ class Processes:
 
     async def erase_disk(self, node: Node) -> None:
         await asyncio.to_thread(shutil.rmtree, node.data_directory)
+
+    def swap_disk(self, node: Node) -> None:
+        """Exchanges the data directory of the stopped `node` with its backup, or an empty one."""
+        data, backup = node.data_directory, get_backup_directory(node)
+        backup.mkdir(mode=0o700, exist_ok=True)
+        temporary = data.rename(data.with_name("swapped-data"))
+        backup.rename(data)
+        temporary.rename(backup)
+
+    def delete_backup(self, node: Node) -> None:
+        shutil.rmtree(get_backup_directory(node), ignore_errors=True)
 
     def list_crashes(self) -> list[str]:
         return [

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import secrets
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from .client import Client, Response, read_clock
@@ -12,6 +13,8 @@ from .history import PAYMENT_PREFIX, Exchange, Failure, History, Phase, Setup, S
 
 QUERY_TIMEOUT_S = 2.0
 STALL_TICK_S = 0.002
+# Outlasts a run, but not the largest injected clock error.
+EXPIRES_AT = (datetime.now(UTC) + timedelta(days=2)).isoformat(timespec="seconds")
 
 
 def encode_identifiers(identifiers: list[str]) -> list[dict[str, str]]:
@@ -24,6 +27,7 @@ def encode_report(report_id: str, identifiers: list[str]) -> dict[str, Any]:
         "identifiers": encode_identifiers(identifiers),
         "category": "mule_account",
         "confirmed_at": "2020-01-01T00:00:00Z",
+        "expires_at": EXPIRES_AT,
     }
 
 
@@ -48,6 +52,8 @@ class Recorder:
         self.cluster = cluster
         self.client = client
         self.history = history
+        # An error of the whole consortium's clocks, which half of the new query IDs share.
+        self.clock_offset_s = 0
 
     def _record_exchange(
         self, operation: str, node: Node, key: str, identifiers: list[str], response: Response
@@ -57,8 +63,10 @@ class Recorder:
         self.history.exchanges.append(exchange)
         return exchange
 
-    def record_phase(self, name: str, expects_consistency: bool = False) -> None:
-        phase = Phase(name, read_clock(), expects_consistency=expects_consistency)
+    def record_phase(
+        self, name: str, has_wrong_clocks: bool = False, expects_consistency: bool = False
+    ) -> None:
+        phase = Phase(name, read_clock(), has_wrong_clocks, expects_consistency)
         self.history.phases.append(phase)
         print(f"{phase.start_s:.1f} {name} (load average {os.getloadavg()[0]:.0f})", flush=True)
 

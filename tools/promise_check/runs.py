@@ -3,17 +3,20 @@
 import argparse
 import asyncio
 import gc
+import random
+import signal
 import subprocess
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
+from functools import partial
 
 from .audit import audit_cluster, wait_until_covered
-from .cluster import Cluster, configure_scorers, load_cluster
+from .cluster import Cluster, Node, configure_scorers, load_cluster
 from .history import History
 from .processes import Processes
 from .recorder import Recorder, create_recorder
 from .scan import scan_node
-from .scenarios import CONSISTENCY_SCENARIO_NAMES, Scenarios
+from .scenarios import CLOCK_SCENARIO_NAMES, CONSISTENCY_SCENARIO_NAMES, Scenarios
 from .workload import Workload
 
 
@@ -46,7 +49,13 @@ async def run_remote(options: argparse.Namespace) -> History:
 async def create_local_cluster(options: argparse.Namespace) -> Cluster:
     """Has `cluster up` create the directory, and stops it so that the nodes can be our children."""
     options.dir.mkdir(parents=True)
-    command = [options.binary, "cluster", "up", f"--dir={options.dir}", *options.cluster_options]
+    command = [
+        options.previous_binary or options.binary,
+        "cluster",
+        "up",
+        f"--dir={options.dir}",
+        *options.cluster_options,
+    ]
     with subprocess.Popen(command) as launcher:
         try:
             while not (options.dir / "cluster.json").exists():
@@ -60,20 +69,40 @@ async def create_local_cluster(options: argparse.Namespace) -> Cluster:
     return cluster
 
 
+async def upgrade_nodes(
+    recorder: Recorder, processes: Processes, nodes: list[Node], binary: str
+) -> None:
+    """Restarts `nodes` one at a time with `binary`, as an operator does."""
+    for node in nodes:
+        await processes.kill_nodes([node], signal.SIGTERM)
+        processes.binaries[node] = binary
+        processes.start_nodes([node])
+        await recorder.client.wait_until_ready([node])
+
+
 async def run_local(options: argparse.Namespace) -> History:
     cluster = await create_local_cluster(options)
-    processes = Processes(cluster)
+    processes = Processes(cluster, options.previous_binary or options.binary)
     try:
         processes.start_nodes(cluster.list_nodes())
         recorder = await create_recorder(cluster)
         scenarios = Scenarios(recorder, processes, options.seed)
 
+        phases = [(name, getattr(scenarios, name)) for name in options.scenarios]
+        if options.previous_binary:
+            nodes = cluster.list_nodes()
+            random.Random(options.seed).shuffle(nodes)
+            upgrade = partial(upgrade_nodes, recorder, processes, binary=options.binary)
+            phases.insert(0, ("upgrade_first_half", partial(upgrade, nodes[::2])))
+            phases.append(("upgrade_second_half", partial(upgrade, nodes[1::2])))
+
         async def run_faults() -> None:
-            for name in options.scenarios:
+            for name, run_phase in phases:
                 await asyncio.sleep(3)
                 await wait_until_covered(recorder)
-                recorder.record_phase(name, name in CONSISTENCY_SCENARIO_NAMES)
-                await getattr(scenarios, name)()
+                is_consistent = name in CONSISTENCY_SCENARIO_NAMES or name.startswith("upgrade_")
+                recorder.record_phase(name, name in CLOCK_SCENARIO_NAMES, is_consistent)
+                await run_phase()
                 await recorder.client.wait_until_ready(cluster.list_nodes())
 
         await record_run(recorder, options, run_faults)

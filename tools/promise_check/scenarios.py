@@ -7,6 +7,7 @@ import re
 import signal
 from collections.abc import Awaitable, Callable, Sequence
 
+from .audit import wait_until_covered
 from .cluster import Node
 from .padding import pad_log
 from .processes import Processes
@@ -18,7 +19,28 @@ SNAPSHOT_PATTERN = re.compile(r"^nilhaven_store_snapshots_received_total [1-9]",
 OUTAGE_S = VISIBILITY_S + 3
 DIRECTIONS = ("partition_inbound", "partition_outbound")
 # Scenarios that leave every member enough holders, so that no verdict may change.
-CONSISTENCY_SCENARIO_NAMES = ("stall_members", "stop_members", "partition_member_links")
+CONSISTENCY_SCENARIO_NAMES = (
+    "stall_members",
+    "stop_members",
+    "partition_member_links",
+    "pause_uplinks",
+    "kill_uplinks",
+)
+CLOCK_SCENARIO_NAMES = ("skew_single_clocks", "skew_all_clocks", "restart_with_wrong_clocks")
+# Faults that a node of release 0.3.0 is documented not to survive.
+SINGLE_RELEASE_SCENARIO_NAMES = (
+    "skew_single_clocks",
+    "empty_member_disks",
+    "roll_back_member_disks",
+)
+# Longer than the 10 s for which siblings avoid an uplink node that has fallen silent.
+UPLINK_CYCLE_S = 12
+# Moves a clock past the retention period, but not past the reports' expiry.
+SMALL_OFFSET_S = 2 * 3600
+LARGE_OFFSET_S = 30 * 86_400
+TAKEOVER_PATTERN = re.compile(
+    r'^nilhaven_coordinated_queries_total\{origin="takeover"\} (\d+)', re.MULTILINE
+)
 
 
 class Scenarios:
@@ -107,13 +129,49 @@ class Scenarios:
         injection: dict[str, object] = dict.fromkeys(directions, True)
         await self._set_injection(nodes, injection | {"partition_members": [member]})
 
+    async def _pause_nodes(self, nodes: list[Node], pause_s: float) -> None:
+        self._processes.pause_nodes(nodes)
+        await asyncio.sleep(pause_s)
+        self._processes.resume_nodes(nodes)
+
+    async def _count_takeovers(self) -> int:
+        client = self._recorder.client
+        texts = [await client.get_text(node, "/metrics") for node in self._aggregators]
+        return sum(int(count) for text in texts for count in TAKEOVER_PATTERN.findall(text))
+
+    def _set_clocks(self, nodes: list[Node], offset_s: int) -> None:
+        for node in nodes:
+            self._processes.clocks.set_offset(node.name, offset_s)
+
+    def _set_all_clocks(self, offset_s: int) -> None:
+        self._set_clocks(self._recorder.cluster.list_nodes(), offset_s)
+        self._recorder.clock_offset_s = offset_s
+
+    async def _run_member_on_backups(self, member: int) -> None:
+        """Runs every node of `member` on its backup, then returns the leader's real directory.
+
+        Meanwhile the committee restarts, and later the holders, which then cover it no longer.
+        """
+        nodes = self._members[member]
+        leader = (await self._shuffle_groups())[1 + member][0]
+        await self._processes.kill_nodes(nodes)
+        for node in nodes:
+            self._processes.swap_disk(node)
+        self._processes.start_nodes(nodes)
+        await asyncio.sleep(OUTAGE_S)
+        await self._restart_nodes(self._aggregators + nodes, 0)
+        await asyncio.sleep(OUTAGE_S)
+        others = [node for group in self._members for node in group if node not in nodes]
+        await self._restart_nodes(others, 0)
+        await asyncio.sleep(OUTAGE_S)
+        await self._processes.kill_nodes([leader])
+        self._processes.swap_disk(leader)
+        self._processes.start_nodes([leader])
+
     async def stall_members(self) -> None:
         """Pauses all nodes of one member at a time, for less and more than the deadline."""
         for pause_s in (0.03, 0.08, 0.15, 0.3, 1, 2.5) * 2:
-            nodes = self._random.choice(self._members)
-            self._processes.pause_nodes(nodes)
-            await asyncio.sleep(pause_s)
-            self._processes.resume_nodes(nodes)
+            await self._pause_nodes(self._random.choice(self._members), pause_s)
             await asyncio.sleep(0.7)
 
     async def stop_members(self) -> None:
@@ -154,20 +212,89 @@ class Scenarios:
         await self._restart_nodes(await self._select_minorities(), 4)
 
     async def pause_minorities(self) -> None:
-        nodes = await self._select_minorities()
-        self._processes.pause_nodes(nodes)
-        await asyncio.sleep(8)
-        self._processes.resume_nodes(nodes)
+        await self._pause_nodes(await self._select_minorities(), 8)
 
     async def pause_coordinators(self) -> None:
         """Resumes coordinators before, during and after the takeover of their queries."""
         for pause_s in (0.02, 0.04, 0.06, 0.09, 0.13, 0.25) * 4:
             count = self._random.randint(1, len(self._aggregators) // 2)
-            nodes = self._random.sample(self._aggregators, count)
-            self._processes.pause_nodes(nodes)
-            await asyncio.sleep(pause_s)
-            self._processes.resume_nodes(nodes)
+            await self._pause_nodes(self._random.sample(self._aggregators, count), pause_s)
             await asyncio.sleep(0.5)
+
+    async def provoke_false_takeovers(self) -> None:
+        """Pauses any number of aggregators for 10 to 60 ms, several times a second."""
+        initial_count = await self._count_takeovers()
+        for _ in range(150):
+            count = self._random.choice(
+                [1, 1, 1, 2, self._random.randint(1, len(self._aggregators))]
+            )
+            nodes = self._random.sample(self._aggregators, count)
+            await self._pause_nodes(nodes, self._random.uniform(0.01, 0.06))
+            await asyncio.sleep(self._random.uniform(0, 0.3))
+        takeover_count = await self._count_takeovers() - initial_count
+        print(f"queries taken over: {takeover_count}", flush=True)
+        if not takeover_count:
+            self._recorder.record_failure("P2", "inconclusive: no query was taken over")
+
+    async def pause_uplinks(self) -> None:
+        """Pauses the node that sends its siblings' queries, in one member at a time."""
+        for nodes in self._members * 3:
+            pause_s = self._random.choice([0.02, 0.04, 0.08, 0.15, 0.4, 1])
+            await self._pause_nodes(nodes[:1], pause_s)
+            await asyncio.sleep(UPLINK_CYCLE_S / len(self._members))
+
+    async def kill_uplinks(self) -> None:
+        for nodes in self._members * 2:
+            number = self._random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
+            await self._processes.kill_nodes(nodes[:1], number)
+            await asyncio.sleep(UPLINK_CYCLE_S / len(self._members))
+            self._processes.start_nodes(nodes[:1])
+
+    async def skew_single_clocks(self) -> None:
+        """Moves each store leader's clock, then one aggregator's, past the reports' expiry."""
+        aggregator, *leaders = [group[0] for group in await self._shuffle_groups()]
+        for nodes in (leaders, [aggregator]):
+            for offset_s in (LARGE_OFFSET_S, -LARGE_OFFSET_S):
+                self._set_clocks(nodes, offset_s)
+                await asyncio.sleep(OUTAGE_S)
+            self._set_clocks(nodes, 0)
+            await asyncio.sleep(2)
+
+    async def skew_all_clocks(self) -> None:
+        """Makes all clocks jump together, twice to each time, and then independently."""
+        for offset_s in (SMALL_OFFSET_S, -SMALL_OFFSET_S) * 2:
+            self._set_all_clocks(offset_s)
+            await asyncio.sleep(5)
+        self._set_all_clocks(0)
+        for _ in range(30):
+            for node in self._recorder.cluster.list_nodes():
+                offsets_s = [0, 0, 0, 3, -3, 25, -25, 45, SMALL_OFFSET_S, -SMALL_OFFSET_S]
+                self._set_clocks([node], self._random.choice(offsets_s))
+            await asyncio.sleep(0.5)
+        self._set_all_clocks(0)
+
+    async def restart_with_wrong_clocks(self) -> None:
+        """Restarts every node from bad disks while all clocks are ahead, and in an outage."""
+        self._set_all_clocks(SMALL_OFFSET_S)
+        await self._restart_with_bad_disks(restarts_whole_groups=True)
+        await self._recorder.client.wait_until_ready(self._recorder.cluster.list_nodes())
+        await wait_until_covered(self._recorder)
+
+        async def correct_clocks() -> None:
+            self._set_all_clocks(0)
+            await self._restart_nodes(self._aggregators, 1)
+
+        await self._stop_member_during(correct_clocks)
+
+    async def empty_member_disks(self) -> None:
+        for node in self._members[2]:
+            self._processes.delete_backup(node)
+        await self._run_member_on_backups(2)
+
+    async def roll_back_member_disks(self) -> None:
+        await self._processes.back_up_disks(self._members[3])
+        await asyncio.sleep(4)
+        await self._run_member_on_backups(3)
 
     async def install_snapshots(self) -> None:
         """Replaces two disks of member 0 after its log was purged, so both need a snapshot."""

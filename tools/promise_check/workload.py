@@ -17,7 +17,7 @@ from typing import Any
 
 from .client import read_clock
 from .cluster import Node
-from .history import NO_RESPONSE, PAYMENT_PREFIX, Exchange
+from .history import NO_RESPONSE, PAYMENT_PREFIX, SKEWED_ID_SUFFIX, Exchange
 from .probes import MEMBERS_PER_PROBE, get_probe_level, list_probes
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
@@ -53,7 +53,10 @@ class Workload:
     def create_query_id(self) -> str:
         # Unseeded, so that clients with equal seeds can share a cluster.
         random_bits = uuid.uuid4().int & ((1 << 76) - 1)
-        return str(uuid.UUID(int=int(read_clock() * 1000) << 80 | 7 << 76 | random_bits))
+        offset_s = self._recorder.clock_offset_s * (random_bits & 1)
+        timestamp_ms = int((read_clock() + offset_s) * 1000)
+        query_id = str(uuid.UUID(int=timestamp_ms << 80 | 7 << 76 | random_bits))
+        return query_id[: -len(SKEWED_ID_SUFFIX)] + SKEWED_ID_SUFFIX if offset_s else query_id
 
     def _create_name(self, kind: str) -> str:
         return f"{self._setup.run_id}-{kind}-{next(self._serial_numbers)}"
