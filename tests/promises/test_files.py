@@ -1,4 +1,4 @@
-"""The history file, heartbeat logs, the scorer configuration and the scan for leaked identifiers."""
+"""The history file, heartbeat logs, the scorer configuration and the scan for leaks."""
 
 import gzip
 from pathlib import Path
