@@ -22,7 +22,7 @@ An operator who followed the manual could leave its member uncovered, or get ano
 
 A relay now pushes a status when it learns of a withdrawal, before it syncs it, so the status changes before the write is acknowledged.
 
-A stopping leader ends the wait for further imports, starts no withdrawal, and waits up to 10 s for a version. It flushes again after its HTTP
+A stopping leader ends the wait for further imports, starts no withdrawal, and waits up to 8 s for a version. It flushes again after its HTTP
 server has drained, because a request in flight may write after the first flush.
 
 ## Advice

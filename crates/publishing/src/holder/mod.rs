@@ -88,16 +88,19 @@ impl Holder {
     }
 
     /// Declines tables until the others fit in `limit_bytes`, and accepts again one that has room.
-    pub fn set_memory_limit(&mut self, limit_bytes: usize, now: Micros) {
+    pub fn set_memory_limit(&mut self, limit_bytes: usize, context: &Context, now: Micros) {
         self.memory_limit_bytes = limit_bytes;
         self.enforce_memory_limit(now);
         let mut free_bytes = limit_bytes.saturating_sub(self.count_bytes());
-        for state in self.owners.values_mut() {
+        for (&owner, state) in &mut self.owners {
+            // A key holder has declined a table of its former kind, and needs no room for it.
+            let is_key_holder =
+                context.topology.get_kind(owner, context.member) == Some(HolderKind::Key);
             let can_retry = |decline: &mut Decline| {
-                now >= decline.retry_at && decline.required_bytes <= free_bytes
+                now >= decline.retry_at && (is_key_holder || decline.required_bytes <= free_bytes)
             };
             if let Some(decline) = state.decline.take_if(can_retry) {
-                free_bytes -= decline.required_bytes;
+                free_bytes = free_bytes.saturating_sub(decline.required_bytes);
                 self.has_changed = true;
             }
         }

@@ -16,7 +16,7 @@ const MIN_HOLDERS_FOR_BATCHES: usize = 3;
 impl StandbyMember {
     /// Sets the most memory for other members' tables. The node declines those that exceed it.
     pub fn set_memory_limit(&mut self, limit_bytes: usize, now: Micros) {
-        self.holder.set_memory_limit(limit_bytes, now);
+        (self.holder).set_memory_limit(limit_bytes, &self.context, now);
     }
 
     /// Returns the owners whose tables this node has no memory for.

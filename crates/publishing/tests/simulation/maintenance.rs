@@ -130,3 +130,28 @@ fn absent_owner_stays_covered_when_its_holders_swap_kinds() {
         assert_eq!(cluster.count_planned_nodes(aggregator), Some(4));
     }
 }
+
+#[test]
+fn holder_that_declined_its_former_table_accepts_keys() {
+    let mut cluster = Cluster::start(6);
+    name_holders(&mut cluster, &["m01"], &["m02"]);
+    cluster.run_for(10 * SECOND);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    name_holders(&mut cluster, &["m02"], &["m01"]);
+    cluster.run_for(5 * SECOND);
+    let limit_memory = |cluster: &mut Cluster, duration| {
+        for node in list_nodes(MemberId(1)) {
+            cluster.set_memory_limit(node, 0);
+        }
+        cluster.run_for(duration);
+    };
+    limit_memory(&mut cluster, 5 * SECOND);
+    let holder = cluster.get_member(list_nodes(MemberId(1))[0]);
+    assert_eq!(holder.list_declined_owners(), [OWNER]);
+
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    cluster.run_for(60 * SECOND);
+    limit_memory(&mut cluster, 10 * SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(4));
+}
