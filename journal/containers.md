@@ -28,6 +28,10 @@ The bulk pool had as many threads as the quota has cores. Niceness does not help
 | A child control group for the pool | the hierarchy is read-only in a container |
 | A timer on each thread's CPU clock, whose signal handler sleeps (chosen) | works inside any job; queries read the index without a lock, so a paused scan blocks none |
 
+A paused thread keeps its locks. At first it could also pause in the pool's own queue and in the driver's list of job outputs, which the
+query thread locks, so it now pauses only in a job's computation. There, queries share only the pool of blinds with it, and stop waiting for that
+after 0.2 ms. The allocator's rare internal locks remain, and a paused scan delays the store's writes to the index.
+
 Measured with the real pool in a version 1 control group, on a busy machine, three runs of 5 s each. The pool ran synthetic jobs of 250 ms.
 Another thread woke every 2 ms and used a quarter of the quota; the table has its lateness.
 

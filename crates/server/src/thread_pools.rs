@@ -47,9 +47,15 @@ pub fn spawn_live_work(work: impl FnOnce() + Send + 'static) {
     LIVE_POOL.spawn_blocking(work);
 }
 
-/// Runs `work` on a thread that yields to queries.
-pub fn spawn_bulk_work(work: impl FnOnce() + Send + 'static) {
-    BULK_POOL.spawn_blocking(work);
+/// Runs `compute` on a thread that yields to queries, and passes its output to `deliver`.
+///
+/// Under a CPU quota the thread pauses anywhere in `compute`, which must therefore take no lock that a
+/// query waits for. It never pauses in `deliver`, or while it has the pool's queue locked.
+pub fn spawn_bulk_work<T>(
+    compute: impl FnOnce() -> T + Send + 'static,
+    deliver: impl FnOnce(T) + Send + 'static,
+) {
+    BULK_POOL.spawn_blocking(|| deliver(quota_pacing::run_pausable(compute)));
 }
 
 #[cfg(test)]
@@ -60,18 +66,45 @@ mod tests {
 
     use super::*;
 
+    const QUOTA_CORES: f64 = 0.25;
+    const JOB_CPU_TIME: Duration = Duration::from_millis(100);
+
+    fn run_on_paced_thread<T: Send + 'static>(job: fn() -> T) -> T {
+        let pool = create_pool("paced", BULK_NICENESS, Some(QUOTA_CORES));
+        pool.block_on(pool.spawn_blocking(job)).unwrap()
+    }
+
+    /// Spins until the thread has used [`JOB_CPU_TIME`], and returns the elapsed wall time.
+    fn consume_cpu_time() -> Duration {
+        let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        let started_at = Instant::now();
+        while read_cpu_time().unwrap() < JOB_CPU_TIME {}
+        started_at.elapsed()
+    }
+
+    /// Returns how often the calling thread has slept or blocked. Preemptions do not count.
+    fn count_voluntary_switches() -> u64 {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let mut lines = status.lines();
+        let count = lines.find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
+    }
+
     #[test]
     fn a_long_job_stays_within_the_cpu_quota() {
-        const QUOTA_CORES: f64 = 0.25;
-        const JOB_CPU_TIME: Duration = Duration::from_millis(100);
-        let pool = create_pool("paced", BULK_NICENESS, Some(QUOTA_CORES));
-        let job = pool.spawn_blocking(|| {
-            let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-            let started_at = Instant::now();
-            while read_cpu_time().unwrap() < JOB_CPU_TIME {}
-            started_at.elapsed()
-        });
-        let elapsed = pool.block_on(job).unwrap();
+        let elapsed = run_on_paced_thread(|| quota_pacing::run_pausable(consume_cpu_time));
         assert!(elapsed > JOB_CPU_TIME.div_f64(QUOTA_CORES), "{elapsed:?}");
+    }
+
+    #[test]
+    fn a_paced_thread_does_not_pause_after_its_computation() {
+        let switch_count = run_on_paced_thread(|| {
+            quota_pacing::run_pausable(|| ());
+            let initial_count = count_voluntary_switches();
+            consume_cpu_time();
+            count_voluntary_switches() - initial_count
+        });
+        // Pacing would pause at least 10 times, even with a 100 Hz tick. A page fault can block too.
+        assert!(switch_count < 5, "{switch_count} voluntary switches");
     }
 }

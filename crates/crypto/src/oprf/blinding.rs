@@ -1,6 +1,7 @@
 //! Blinds, and their computation in bulk.
 
 use std::fmt;
+use std::time::Duration;
 
 use curve25519_dalek::Scalar;
 use nilhaven_curve::{Backend, Point};
@@ -14,6 +15,9 @@ use super::{Client, Element};
 /// The number of blinds that a pool computes at once. Each refill reads 153 KiB of tables, which
 /// have left the cache since the last one.
 const REFILL_COUNT: usize = 64;
+/// How long a request waits for the pool before it computes its own blinds. A thread that has the
+/// lock for longer has been preempted or paused.
+const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 
 /// Whether a request verifies its own result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,17 +136,17 @@ impl BlindPool {
     ) -> (Blinds, Vec<Element>) {
         let count = verification.count_elements(points.len());
         let mut entries = Vec::with_capacity(count);
-        let mut pooled = self.entries.lock();
-        entries.extend(std::iter::from_fn(|| pooled.pop()).take(count));
-        drop(pooled);
+        if let Some(mut pooled) = self.entries.try_lock_for(LOCK_TIMEOUT) {
+            entries.extend(std::iter::from_fn(|| pooled.pop()).take(count));
+        }
         if entries.len() < count {
             let missing_count = count - entries.len();
             let refill_count = missing_count.next_multiple_of(REFILL_COUNT);
             let generated = Zeroizing::new(self.client.generate_blinds(refill_count, rng));
             entries.extend_from_slice(&generated[..missing_count]);
-            self.entries
-                .lock()
-                .extend_from_slice(&generated[missing_count..]);
+            if let Some(mut pooled) = self.entries.try_lock_for(LOCK_TIMEOUT) {
+                pooled.extend_from_slice(&generated[missing_count..]);
+            }
         }
         Blinds::apply(entries, points, verification, rng)
     }
@@ -157,5 +161,24 @@ impl fmt::Debug for Blinds {
 impl fmt::Debug for BlindPool {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("BlindPool(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::dkg::run_local_ceremony;
+
+    #[test]
+    fn request_does_not_wait_for_a_paused_thread_that_has_the_pool() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let (public_keys, _) = run_local_ceremony(3, &mut rng).unwrap();
+        let pool = BlindPool::new(Client::new(&public_keys));
+        let _guard = pool.entries.lock();
+        let (_, elements) = pool.blind(&[b"a", b"a"], Verification::Unchecked, &mut rng);
+        assert!(elements.len() == 2 && elements[0] != elements[1]);
     }
 }

@@ -135,7 +135,7 @@ async fn build_shard(
         let levels = scan.read_levels().context("the scan was cancelled")?;
         Ok((build.build_shard(&levels)?, scan))
     };
-    spawn_bulk_work(move || drop(sender.send(scan_and_build())));
+    spawn_bulk_work(scan_and_build, move |result| drop(sender.send(result)));
     metrics::counter!("nilhaven_standby_shard_builds_total").increment(1);
     receiver.await?
 }

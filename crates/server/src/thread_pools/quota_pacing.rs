@@ -3,9 +3,12 @@
 //! A control group that exceeds its quota is stopped whole for the rest of a 100 ms period, whatever
 //! its threads' priorities. One job can last several periods, so pausing between jobs is not enough:
 //! a timer on the thread's CPU clock interrupts it, and the signal handler sleeps.
+//!
+//! A paused thread keeps its locks, so it pauses only inside [`run_pausable`].
 
 use std::cell::{Cell, OnceCell};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -33,8 +36,9 @@ struct Pacer {
 struct Timer(libc::timer_t);
 
 thread_local! {
-    /// It has no destructor and no lazy initialization, so a signal handler may use it.
+    // These two have no destructor and no lazy initialization, so a signal handler may use them.
     static PACER: Cell<Option<Pacer>> = const { Cell::new(None) };
+    static IS_PAUSABLE: AtomicBool = const { AtomicBool::new(false) };
     static TIMER: OnceCell<Timer> = const { OnceCell::new() };
 }
 
@@ -51,6 +55,14 @@ pub(super) fn pace_thread(quota_cores: f64, thread_count: usize) -> io::Result<(
     Ok(())
 }
 
+/// Runs `compute`, in which a paced thread may pause at any instruction.
+pub(super) fn run_pausable<T>(compute: impl FnOnce() -> T) -> T {
+    IS_PAUSABLE.with(|flag| flag.store(true, SeqCst));
+    let output = compute();
+    IS_PAUSABLE.with(|flag| flag.store(false, SeqCst));
+    output
+}
+
 fn read_clocks() -> Clocks {
     let read_clock = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
     Clocks {
@@ -61,7 +73,8 @@ fn read_clocks() -> Clocks {
 
 /// A signal handler. It allocates nothing and takes no lock, and rustix leaves `errno` unchanged.
 extern "C" fn pause_while_over_share(_signal: libc::c_int) {
-    let Some(mut pacer) = PACER.get() else {
+    let is_pausable = IS_PAUSABLE.with(|flag| flag.load(SeqCst));
+    let Some(mut pacer) = PACER.get().filter(|_| is_pausable) else {
         return;
     };
     let mut now = read_clocks();
