@@ -21,8 +21,12 @@ earlier, so one slow aggregator revives reports at every member. The choices bel
 A threshold of aggregators plus the node is at least three clocks, so the median tolerates one error in either direction. Four of
 five aggregators could outvote a right node and a right aggregator, so the node's clock, clamped to the range of the readings, must
 be within 30 s of the median. A unit test enumerates every combination of behind, right and ahead for committees of 3, 5 and 7.
-The price: if every aggregator that a node hears is ahead, reports are hidden until the correction, which 0.3.0 prevented. No rule
-on these clocks can tell that from the node being behind.
+
+The wall clocks alone cannot tell a node that is behind from aggregators that are all ahead, so that rule hid reports which 0.3.0 kept.
+The monotonic clock shows which side jumped. A time is therefore used only if it matches the node's wall clock or continues the last
+time that was used. Otherwise it is unknown: following the node's own clock instead would revive reports after a pause of its virtual machine.
+A process that starts during the error has no earlier time and follows the aggregators. That is undone by the correction, except for
+a purge, which a node therefore refuses while its clock is behind theirs.
 
 Only the leader's choice of the time changed, and an entry could always have none, so 0.3.0 replicas apply the same log.
 

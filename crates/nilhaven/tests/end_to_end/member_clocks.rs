@@ -141,3 +141,33 @@ fn clock_that_is_behind_neither_revives_reports_nor_stops_expiry_and_decay() {
     cluster.processes.start_node("a1").unwrap();
     assert_levels_follow_the_real_time("under-the-aggregator-error");
 }
+
+#[test]
+fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    save_dated_report(&cluster, "expires-tomorrow", "expires_at", DAY);
+    save_dated_report(&cluster, "expired", "expires_at", -DAY);
+    assert_eq!(get_report_state(&cluster, "expired"), "expired");
+    for name in ["a0", "a1", "a2"] {
+        restart_with_clock_error(&cluster, name, DAY * 2);
+    }
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
+
+    // A new process cannot tell the aggregators' error from one of its own clock.
+    restart_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
+    let purge = json!({"expired_before": Timestamp::now() + DAY * 2}).to_string();
+    wait_until("the refusal of a purge", || {
+        let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
+        assert_eq!(response.status, 503, "{response:?}");
+        let has_cause = response.text.contains("behind the aggregators' clocks");
+        has_cause.then_some(()).ok_or(response)
+    });
+    for name in ["a0", "a1", "a2"] {
+        restart_with_clock_error(&cluster, name, SignedDuration::ZERO);
+    }
+    wait_until("the report is live", || {
+        let state = get_report_state(&cluster, "expires-tomorrow");
+        (state == "live").then_some(()).ok_or(state)
+    });
+}

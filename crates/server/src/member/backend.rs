@@ -90,7 +90,7 @@ impl Node {
             kept_quarantines: (self.store.list_kept_quarantines().iter())
                 .map(|path| path.display().to_string())
                 .collect(),
-            clock_error: self.describe_clock_error(),
+            clock_error: self.agreed_clock.describe_error(),
         }
     }
 }
@@ -299,6 +299,7 @@ impl MemberBackend for Node {
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
         self.select_write_path(false)?;
+        (self.agreed_clock.check_for_purge()).map_err(ReportError::NotSaved)?;
         self.store
             .purge_reports(before_ms, after)
             .await

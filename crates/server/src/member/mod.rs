@@ -1,8 +1,8 @@
 //! The member node: connects its state machine to sockets and the store.
 
 mod admission;
+mod agreed_clock;
 mod backend;
-mod clock_error;
 mod declines;
 mod explanation;
 mod faults;

@@ -17,6 +17,7 @@ use nilhaven_store::{Store, StoreConfig};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
+use super::agreed_clock::AgreedClock;
 use super::declines::Declines;
 use super::faults::MemberFaults;
 use super::levels::{ResponderControls, StoredLevels};
@@ -44,6 +45,7 @@ pub struct Node {
     /// The number of the member's nodes.
     pub replica_count: usize,
     pub driver: Arc<Driver<MemberNode>>,
+    pub agreed_clock: Arc<AgreedClock>,
     pub manifests: Arc<Manifests<MemberSecrets>>,
     pub queries: Arc<Queries>,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
@@ -137,11 +139,13 @@ impl Node {
             rand::random(),
         );
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
+        let driver = Driver::new(state, network);
         let node = Arc::new(Self {
             name: format!("{organization}-{}", config.node),
             member,
             replica_count: config.store.peers.len(),
-            driver: Driver::new(state, network),
+            agreed_clock: Arc::new(AgreedClock::new(Arc::clone(&driver))),
+            driver,
             queries: Arc::default(),
             tokenizations: Arc::default(),
             query_runtime: tokio::runtime::Handle::current(),
@@ -157,10 +161,9 @@ impl Node {
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 
-        let driver = Arc::clone(&node.driver);
-        node.store.set_unix_clock(Arc::new(move || {
-            driver.lock_node().get_agreed_unix_ms(read_clocks())
-        }));
+        let clock = Arc::clone(&node.agreed_clock);
+        node.store
+            .set_unix_clock(Arc::new(move || clock.read_unix_ms()));
         let driver = Arc::clone(&node.driver);
         let network = &node.driver.network;
         network.start(identity.tls, None, move |event| {
