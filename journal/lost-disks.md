@@ -52,6 +52,9 @@ A replicated "restoring" state would have let the bank's live writes be acknowle
 requests that are marked as a restore pass, and `restore` accepts the loss as its last step. That raises the upper half of the epoch, with a
 command that 0.3.0 decodes. Its own automatic raise changes only the lower half, and so does not count as consent.
 
+A member without a backup first had to accept the loss and then import its files, and counted with a partial store meanwhile. `import --rebuild`
+marks its requests as a restore. Marking every import would let a scheduled one succeed on the wrong disks, and be lost when the real ones return.
+
 Keeping every quarantine would break the promise to erase within a day after each corrupt disk. A directory therefore names its history, and
 a compaction deletes only a quarantine of the same one. A diverged store with reports is kept unless the node knew it to be behind.
 

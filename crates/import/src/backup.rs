@@ -159,8 +159,7 @@ pub async fn restore_backup(
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<RestoreSummary, ImportError> {
     let entry_count = verify_backup(path)?;
-    let mut uploader = Uploader::connect(client).await?;
-    uploader.is_restore = true;
+    let uploader = Uploader::connect(client, true).await?;
     let mut reader = BackupReader::open(path)?;
     let token_line = reader.token_line.take();
     if let Some(token_line) = &token_line {

@@ -61,6 +61,10 @@ fn compute_fingerprint(job: &ImportJob, options: &ReadOptions) -> Result<String,
     let mut hasher = blake3::Hasher::new_derive_key("nilhaven import checkpoint v1");
     // If a release changes the Debug output, the import starts over, which is safe.
     hasher.update(format!("{:?}", (&job.destination, &job.rejected_path, options)).as_bytes());
+    if job.is_rebuild {
+        // The rows before an ordinary import's checkpoint were in the lost store.
+        hasher.update(b"rebuild");
+    }
     fs::File::open(&job.input_path)
         .and_then(|file| hasher.update_reader(file).map(drop))
         .map_err(ImportError::for_file(&job.input_path))?;

@@ -44,6 +44,8 @@ pub struct ImportJob {
     pub destination: String,
     /// Number of batches in flight.
     pub concurrency: usize,
+    /// Whether a store that is behind takes the reports. They count once its loss is accepted.
+    pub is_rebuild: bool,
 }
 
 impl ImportJob {
@@ -56,6 +58,7 @@ impl ImportJob {
             checkpoint_path: input_path.with_added_extension("checkpoint"),
             destination,
             concurrency: DEFAULT_CONCURRENCY,
+            is_rebuild: false,
         }
     }
 
@@ -126,7 +129,7 @@ pub async fn import_file(
     mut on_progress: impl FnMut(&ImportSummary, u64, u64),
 ) -> Result<ImportSummary, ImportError> {
     let input_length = job.check_paths()?;
-    let uploader = Uploader::connect(client).await?;
+    let uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
     let mut checkpoint = Checkpoint::load(job, &options)?;
     let resume_line = checkpoint.last_line;

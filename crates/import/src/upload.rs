@@ -66,20 +66,20 @@ pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Statu
 /// use the quota up on its first parts and be refused for the rest, so none would ever succeed.
 pub(crate) struct Uploader {
     pub client: Client,
-    /// Whether the reports come from a backup.
-    pub is_restore: bool,
+    /// Whether the reports refill a store, which may be behind.
+    is_restore: bool,
     identifiers_per_s: u32,
     next_request_at: Mutex<Instant>,
 }
 
 impl Uploader {
-    pub async fn connect(client: &Client) -> Result<Self, ImportError> {
+    pub async fn connect(client: &Client, is_restore: bool) -> Result<Self, ImportError> {
         let (client, status) = create_bulk_client(client).await?;
         match status.node.import_per_s {
             None | Some(0) => Err(ImportError::NoImportQuota),
             Some(identifiers_per_s) => Ok(Self {
                 client,
-                is_restore: false,
+                is_restore,
                 identifiers_per_s,
                 next_request_at: Mutex::new(Instant::now()),
             }),

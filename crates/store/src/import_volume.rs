@@ -33,7 +33,7 @@ impl ImportVolume {
         now: Instant,
     ) -> bool {
         let counts = operations.map(|operation| match operation {
-            Operation::Save(report) | Operation::Retokenize(report) => report.tokens.len(),
+            Operation::Save(report) => report.tokens.len(),
             _ => 0,
         });
         let added_count = counts.sum::<usize>() as f64;

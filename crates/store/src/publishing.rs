@@ -7,7 +7,6 @@ use futures::future::BoxFuture;
 use nilhaven_crypto::TokenHash;
 
 use crate::error::{StoreError, Unavailability};
-use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation};
 use crate::recovery::history::confirm_history;
 use crate::storage::shards::{
@@ -90,9 +89,8 @@ impl Store {
     /// Makes every later position greater than `position`, which is from a term that the group has
     /// lost. Fails if the group also lacks the newest witness.
     pub async fn advance_past(&self, position: LogPosition) -> Result<(), StoreError> {
-        let confirm =
-            |node: Arc<Node>| async move { confirm_history(&node, &*node.get_replica()?).await };
-        self.run_on_store_thread(confirm).await?;
+        self.run_on_store_thread(|node| async move { confirm_history(&node).await })
+            .await?;
         let operation = Operation::RaiseEpoch(position.epoch.saturating_add(1));
         self.commit_as_leader(operation).await.map(drop)
     }

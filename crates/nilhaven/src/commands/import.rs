@@ -27,6 +27,10 @@ pub struct ImportArgs {
     /// Print the parsed reports as JSON Lines and the rejected rows, and send nothing.
     #[arg(long)]
     dry_run: bool,
+    /// Refill a store that has lost its data directories. The member counts again after
+    /// `nilhaven accept-loss`, so import every file first.
+    #[arg(long)]
+    rebuild: bool,
     /// Where to write rejected rows. [default: FILE.rejected.csv]
     #[arg(long, value_name = "FILE")]
     rejected: Option<PathBuf>,
@@ -160,6 +164,7 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
     job.dropped_path = args.dropped.unwrap_or(job.dropped_path);
     job.checkpoint_path = args.checkpoint.unwrap_or(job.checkpoint_path);
     job.concurrency = args.upload.concurrency.into();
+    job.is_rebuild = args.rebuild;
     let client = Client::new(config)?;
 
     let start = Instant::now();
@@ -189,6 +194,11 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
         elapsed_s: start.elapsed().as_secs_f64(),
     };
     print_result(args.upload.json, &output, &format_output(&output))?;
+    if args.rebuild {
+        eprintln!(
+            "after the last file, run `nilhaven accept-loss` so that the member counts again"
+        );
+    }
     let (count, path) = (summary.rejected_rows, job.rejected_path.display());
     ensure!(
         count == 0,

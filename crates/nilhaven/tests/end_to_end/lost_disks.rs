@@ -212,6 +212,34 @@ fn restored_member_counts_only_once_its_restore_has_finished() {
 }
 
 #[test]
+fn member_rebuilt_from_files_counts_only_once_it_accepts_the_loss() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let node = NODES[0];
+    cluster.wait_for_coverage(node);
+    cluster.save_report(node, "case-2", &["second"]);
+    replace_directories(&cluster);
+    wait_for_cause(&cluster, "nilhaven import --rebuild");
+
+    let path = (cluster.file.find_node(node).unwrap().data_dir).with_extension("csv");
+    for row in ["case-1,first", "case-2,second"] {
+        assert_covered_with_flag(&cluster, "second");
+        let text = format!("report_id,device,category,confirmed_at\n{row},other,2024-01-05\n");
+        fs::write(&path, text).unwrap();
+        let arguments = ["import", "--rebuild", path.to_str().unwrap()];
+        let output = run_command(&cluster, &arguments).unwrap();
+        assert!(
+            output.contains("1 saved") && output.contains("nilhaven accept-loss"),
+            "{output}"
+        );
+        assert_eq!(get_store_status(&cluster, node)["history"], "behind");
+    }
+    run_command(&cluster, &["accept-loss"]).unwrap();
+    for device in ["first", "second"] {
+        cluster.wait_for_flags("m00-0", device, 6, 1);
+    }
+}
+
+#[test]
 fn member_without_holders_waits_for_the_aggregators_and_is_never_counted() {
     let cluster = TestCluster::start_with(|spec| {
         (spec.members, spec.nodes_per_member, spec.min_responders) = (2, 1, 2);

@@ -110,7 +110,8 @@ pub enum HistoryError {
     #[error(
         "the report store is behind: the aggregators have a record of this member's data that its \
          nodes lack, so their data directories are empty or old; restart the nodes on the real \
-         directories, or if those are lost, run `nilhaven restore BACKUP` or `nilhaven accept-loss`"
+         directories, or if those are lost, run `nilhaven restore BACKUP`, or else \
+         `nilhaven import --rebuild FILE` for each source file and then `nilhaven accept-loss`"
     )]
     Behind,
     /// The group lacks the witness, and has refused this node, which also lacks it.
@@ -288,8 +289,10 @@ async fn is_in_applied_state(replica: &Replica, witness: Witness) -> io::Result<
 }
 
 /// Fails unless the group has the newest witness.
-pub(crate) async fn confirm_history(node: &Node, replica: &Replica) -> Result<(), Unavailability> {
+pub(crate) async fn confirm_history(node: &Node) -> Result<(), Unavailability> {
     let witness = node.history.read_witness().await;
+    // The read has no timeout, and a replica that is held would keep failed storage from reopening.
+    let replica = &*node.get_replica()?;
     read_current_state(node, replica, true).await?;
     if !is_in_applied_state(replica, witness).await? {
         node.history.recheck_requests.notify_one();

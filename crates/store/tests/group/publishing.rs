@@ -178,15 +178,17 @@ async fn level_decays_by_the_day_of_its_shard_or_else_by_the_current_day() {
     let clock = time_ms.clone();
     store.set_unix_clock(Arc::new(move || Some(clock.load(Ordering::Relaxed))));
     save_with_retries(store, vec![report]).await;
-    for expected in [4, 3] {
+    // The second day ends after the commit, because the leader discards a shard that is two days old.
+    for (expected, ms_before_commit) in [(4, DAY_MS), (3, 0)] {
         let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
         assert_eq!(
             scan.read_levels().unwrap(),
             [(create_token(1).to_hash(), expected)]
         );
         assert_eq!(look_up_level(store, 1), Some(4));
+        time_ms.fetch_add(ms_before_commit, Ordering::Relaxed);
         assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
-        time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
+        time_ms.fetch_add(DAY_MS - ms_before_commit, Ordering::Relaxed);
         // Any command logs the new day.
         store.request_rescoring().await.unwrap();
         assert_eq!(look_up_level(store, 1), Some(expected));
