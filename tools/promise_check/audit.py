@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from .client import read_clock
 from .cluster import Node
-from .history import SKEWED_ID_SUFFIX, Decision, Exchange, Export
+from .history import Decision, Exchange, Export
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
 from .workload import Workload
@@ -46,11 +46,8 @@ async def repeat_query(recorder: Recorder, workload: Workload, first: Exchange) 
     while read_clock() < deadline_s:
         node = workload.select_node(first.member)
         exchange = await recorder.send_query(node, first.key, first.identifiers)
-        # One second covers the difference between the client's and the committee's clocks.
-        may_have_expired = read_clock() - first.sent_s > recorder.history.setup.retention_s - 1
-        if exchange.is_final() or (exchange.status == 410 and may_have_expired):
-            return
-        if exchange.status in (410, 422) and first.key.endswith(SKEWED_ID_SUFFIX):
+        # check_rejected_ids judges 410 and 422.
+        if exchange.is_final() or exchange.status in (410, 422):
             return
         await asyncio.sleep(0.1)
     raise TimeoutError(f"query {first.key} no longer gets its final answer: {exchange.body}")

@@ -27,9 +27,10 @@ CONSISTENCY_SCENARIO_NAMES = (
     "kill_uplinks",
 )
 CLOCK_SCENARIO_NAMES = ("skew_single_clocks", "skew_all_clocks", "restart_with_wrong_clocks")
-# Faults that a node of release 0.3.0 is documented not to survive.
+# Faults that release 0.3.0 fails by itself.
 SINGLE_RELEASE_SCENARIO_NAMES = (
     "skew_single_clocks",
+    "restart_with_wrong_clocks",
     "empty_member_disks",
     "roll_back_member_disks",
 )
@@ -256,7 +257,11 @@ class Scenarios:
         for nodes in (leaders, [aggregator]):
             for offset_s in (LARGE_OFFSET_S, -LARGE_OFFSET_S):
                 self._set_clocks(nodes, offset_s)
-                await asyncio.sleep(OUTAGE_S)
+                await asyncio.sleep(4)
+            # Without aggregators, a member node has no other clock than its own.
+            self._set_clocks(nodes, LARGE_OFFSET_S)
+            await self._restart_nodes(self._aggregators, OUTAGE_S)
+            await asyncio.sleep(5)
             self._set_clocks(nodes, 0)
             await asyncio.sleep(2)
 
