@@ -132,3 +132,29 @@ nothing beyond noise. It stayed, because such a step has one query at any scale.
 What remains: near capacity, the prototype's recall is 0.981 at scale 16, 0.994 at 4 and 0.998 unscaled. The likely causes are the coarser
 work and estimators that get fewer samples; they were not separated. The machines collapse further under overload than the model. With short
 pauses on one machine, 0.3.0 has 0.9999 here and 0.988 in a local cluster, so that load shows little without noisy machines.
+
+### Tests
+
+The limits in `tests/timing.rs` are the targets for separate machines. Release 0.3.0 fails all ten tests.
+
+| test | limit | 0.3.0 |
+|---|---|---|
+| herding at 45,000 queries/s | the busiest coordinator of each 200 ms has under half, and under 0.05 more than that of the run | 0.57, against 0.52 |
+| congestion at 45,000 | verdicts 0.999, recall 0.995 | 0.925, 0.979 |
+| noise at 17,000 | 0.9999, 0.998; 0.001 rejected accepts per query; no `overloaded` | 0.9986, 0.9971; 0.0042 |
+| with short pauses | 0.999, 0.99; no `overloaded` | 0.9961, 0.993; 0.0002 refused |
+| with packet loss | 0.9999, 0.998; no `overloaded` | 0.9973, 0.9964 |
+| the busiest coordinator isolated | under 100 lost | 672 |
+| 0.5 s after a burst | 0.999, 0.995; no `overloaded` | 0.979, 0.998; 0.020 refused |
+| overload | 90% of the best verdict rate; under 0.001 late | 103%; 0.0031 |
+| with retries | the same | 13%; 0.0024 |
+| at one gateway | the same | 0%; 1.0 |
+
+The test of two silent coordinators allowed a mean of 2 lost queries over 3 seeds, and flipped with any change. Over 96 seeds, 0.3.0
+loses 1.48: nothing in 65 of them, and 25 and 28 in two. The test now has the same load and limit on those 96 seeds. Resampling them,
+multiplied to other means, gives the probability of passing:
+
+| true mean | 1 | 1.48 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| 3 seeds | 0.86 | 0.76 | 0.73 | 0.61 | 0.61 |
+| 96 seeds | 1.00 | 0.88 | 0.54 | 0.12 | 0.03 |

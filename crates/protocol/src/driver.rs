@@ -73,12 +73,10 @@ impl WakePacer {
         self.woke_at
     }
 
-    /// Returns until when the thread ignores inputs, given the node's wake `interval` and its `timeout`.
-    pub fn get_sleep_end(&self, interval: Micros, timeout: Micros) -> Micros {
+    /// Returns until when the thread ignores inputs and timers, given the node's wake `interval`.
+    pub fn get_sleep_end(&self, interval: Micros) -> Micros {
         if self.mean_wait < interval {
-            timeout
-                .max(self.woke_at + interval * crate::knob!("X_TIMER", 0) / 4)
-                .min(self.woke_at + interval)
+            self.woke_at + interval
         } else {
             0
         }

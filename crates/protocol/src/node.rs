@@ -4,6 +4,7 @@ use nilhaven_manifest::NodeId;
 
 use crate::message::{Frame, ManifestMessage, MessageError};
 use crate::time::{Micros, Now};
+use crate::timing::ThreadWaits;
 
 /// One node's whole protocol state.
 ///
@@ -28,9 +29,8 @@ pub trait Node {
     /// Takes the result of a job. Every job's result must be returned, in any order.
     fn handle_job_output(&mut self, output: Self::JobOutput, now: Now);
 
-    /// Takes, for each step, the longest that one of its inputs has waited for the node's thread. A
-    /// wait for the wake interval does not count.
-    fn observe_input_wait(&mut self, _wait: Micros) {}
+    /// Takes the waits of each step's thread.
+    fn observe_waits(&mut self, waits: ThreadWaits);
 
     /// Does the work that inputs or time have made due. It may be called at any time.
     fn handle_timeout(&mut self, now: Now);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Tuning {
     /// The time between two batches of a busy coordinator. The intervals of steps and frames are fractions of it.
     pub batch_interval_ms: u32,
-    /// The standing delay of a query's seven hops above which gateways refuse part of their queries as `overloaded`.
+    /// The standing delay of a query's seven hops above which, if queries time out, gateways refuse part of their queries as `overloaded`.
     pub max_standing_delay_ms: u32,
     /// The queries per second below which a member node passes its queries to its member's uplink node.
     pub max_forwarding_rate: u32,
@@ -23,9 +23,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            batch_interval_ms: crate::knob!("X_BASE", 8) as u32,
-            max_standing_delay_ms: crate::knob!("X_TARGET", 30) as u32,
-            max_forwarding_rate: crate::knob!("X_FORWARD", 1000) as u32,
+            batch_interval_ms: 8,
+            max_standing_delay_ms: 25,
+            max_forwarding_rate: 1_000,
             coordinator_query_limit: 16_384,
             token_cache_capacity: 65_536,
         }

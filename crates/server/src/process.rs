@@ -25,24 +25,6 @@ pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
     runtime.context("cannot start the runtime")
 }
 
-/// Runs `task` on a new thread with a runtime of its own, which wakes as rarely as that of [`build_runtime`].
-pub fn spawn_paced_thread(
-    name: &str,
-    task: impl Future<Output = ()> + Send + 'static,
-) -> anyhow::Result<()> {
-    let mut builder = Builder::new_current_thread();
-    crate::wake_pacing::pace_wakes(&mut builder);
-    let runtime = builder
-        .enable_all()
-        .build()
-        .context("cannot start a runtime")?;
-    let thread = std::thread::Builder::new().name(name.to_owned());
-    thread
-        .spawn(move || runtime.block_on(task))
-        .context("cannot start a thread")?;
-    Ok(())
-}
-
 /// Parses and checks a configuration's `[tuning]` table.
 pub fn parse_tuning(table: &toml::Table) -> anyhow::Result<Tuning> {
     let tuning: Tuning = table.clone().try_into().context("invalid [tuning] table")?;

@@ -1,9 +1,12 @@
 //! Tells the kernel's scheduler what each thread is for. None of it needs a privilege, and a refusal
 //! only costs speed (journal/timing-model.md).
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use nilhaven_protocol::time::Micros;
+use nilhaven_protocol::timing::REFRESH_INTERVAL;
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -25,6 +28,33 @@ pub fn join_compute_pool(set_count: usize) {
     let number = STARTED_COUNT.fetch_add(1, Relaxed) + std::process::id() as usize;
     log_refusal(set_policy(libc::SCHED_BATCH, 0));
     log_refusal(restrict_cores(number % set_count, set_count));
+}
+
+/// Returns how long the calling thread has lately waited in a run queue each time before it ran, or 0 if
+/// the kernel does not say.
+pub fn measure_core_wait(now: Micros) -> Micros {
+    thread_local! {
+        /// When the counters were last read, their values then, and the result.
+        static LAST: Cell<(Micros, [u64; 2], Micros)> = const { Cell::new((0, [0; 2], 0)) };
+    }
+    let (read_at, previous, mean_wait) = LAST.get();
+    if now < read_at + REFRESH_INTERVAL {
+        return mean_wait;
+    }
+    // The running time and the waiting time in nanoseconds, and the number of time slices.
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let mut fields = text.split_whitespace().skip(1);
+    let counters = previous.map(|value| {
+        fields
+            .next()
+            .and_then(|field| field.parse().ok())
+            .unwrap_or(value)
+    });
+    let [wait_ns, slice_count] =
+        [0, 1].map(|index| counters[index].saturating_sub(previous[index]));
+    let mean_wait = wait_ns / 1000 / slice_count.max(1);
+    LAST.set((now, counters, mean_wait));
+    mean_wait
 }
 
 /// Keeps the calling thread to every `step`-th core of the process, from the one at `first_index`.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nilhaven_protocol::driver::WakePacer;
 use nilhaven_protocol::time::Micros;
+use nilhaven_protocol::timing::ThreadWaits;
 use tokio::runtime::Builder;
 
 use crate::clock::read_monotonic;
@@ -15,7 +16,7 @@ static WAKE_INTERVAL: AtomicU64 = AtomicU64::new(0);
 /// When the node's next timer is due.
 static WAKE_DEADLINE: AtomicU64 = AtomicU64::new(Micros::MAX);
 
-/// Notified when a sleep ends at that time. Tokio's timer would fire up to 2 ms later.
+/// Notified when a sleep ends after that time. Tokio's timer would fire up to 2 ms later.
 pub static DEADLINE_REACHED: tokio::sync::Notify = tokio::sync::Notify::const_new();
 
 thread_local! {
@@ -34,7 +35,7 @@ pub fn set_wake_interval(interval: Micros) {
     WAKE_INTERVAL.store(interval, Relaxed);
 }
 
-/// Ends every sleep by `deadline`.
+/// Sets the time from which the end of a sleep starts a step.
 pub fn set_wake_deadline(deadline: Micros) {
     WAKE_DEADLINE.store(deadline, Relaxed);
 }
@@ -44,8 +45,7 @@ pub fn pace_wakes(builder: &mut Builder) {
     builder.on_thread_park(|| {
         let (pacer, now) = (PACER.get(), read_monotonic());
         BUSY_TIME.set(now.saturating_sub(pacer.get_wake_time()));
-        let sleep_end =
-            pacer.get_sleep_end(WAKE_INTERVAL.load(Relaxed), WAKE_DEADLINE.load(Relaxed));
+        let sleep_end = pacer.get_sleep_end(WAKE_INTERVAL.load(Relaxed));
         let wake_at = sleep_end.max(now);
         if sleep_end > now {
             std::thread::sleep(Duration::from_micros(sleep_end - now));
@@ -68,11 +68,13 @@ pub fn pace_wakes(builder: &mut Builder) {
     });
 }
 
-/// Returns how long an input may have waited since the previous call, at `last_call_at`, while the calling
-/// runtime thread worked or waited for a core.
-pub fn take_busy_time(last_call_at: Micros, now: Micros) -> Micros {
+/// Returns the calling runtime thread's waits since the previous call, at `last_call_at`.
+pub fn take_waits(last_call_at: Micros, now: Micros) -> ThreadWaits {
     let busy_time = BUSY_TIME
         .take()
         .max(now.saturating_sub(PACER.get().get_wake_time()));
-    busy_time.min(now - last_call_at)
+    ThreadWaits {
+        input: busy_time.min(now - last_call_at),
+        core: crate::scheduling::measure_core_wait(now),
+    }
 }

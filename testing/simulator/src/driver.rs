@@ -8,6 +8,7 @@ use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{self, MessageError};
 use nilhaven_protocol::node::{Job, Node};
 use nilhaven_protocol::time::{Micros, Now};
+use nilhaven_protocol::timing::ThreadWaits;
 
 use crate::costs::Costs;
 use crate::{Frame, Request};
@@ -62,11 +63,11 @@ impl<N: Node> Driver<N> {
         self.job_outputs.push((job.run)(started_at));
     }
 
-    /// Runs one step. `busy_time` is how long the previous one took, with its wait for a core.
+    /// Runs one step.
     pub fn run_step(
         &mut self,
         inputs: Vec<Input>,
-        busy_time: Micros,
+        waits: ThreadWaits,
         now: Now,
         output: &mut StepOutput,
     ) -> Result<(), MessageError> {
@@ -98,7 +99,7 @@ impl<N: Node> Driver<N> {
         self.events
             .extend(std::iter::from_fn(|| self.node.poll_event()));
         output.cpu_time += self.costs.get_wake_up_cost();
-        self.node.observe_input_wait(busy_time);
+        self.node.observe_waits(waits);
         (output.timeout, output.wake_interval) =
             (self.node.get_timeout(), self.node.get_wake_interval());
         Ok(())
@@ -139,8 +140,8 @@ pub(crate) struct Thread {
     pub is_awake: bool,
     /// When the thread has finished its step and any sleep.
     pub ready_at: Micros,
-    /// How long the last step took, with its wait for a core.
-    pub busy_time: Micros,
+    /// An input waits as long as the last step took, with its wait for a core.
+    pub waits: ThreadWaits,
     pacer: WakePacer,
     wake_interval: Micros,
 }
@@ -152,9 +153,14 @@ impl Thread {
             .observe_wake(now.saturating_sub(self.ready_at), self.wake_interval, now);
     }
 
-    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros, timeout_at: Micros) {
+    /// Takes the time at which the step is given a core.
+    pub fn observe_core(&mut self, now: Micros) {
+        self.waits.core = now.saturating_sub(self.pacer.get_wake_time());
+    }
+
+    pub fn finish_step(&mut self, finished_at: Micros, wake_interval: Micros) {
         (self.is_awake, self.wake_interval) = (false, wake_interval);
-        self.busy_time = finished_at - self.pacer.get_wake_time();
-        self.ready_at = finished_at.max(self.pacer.get_sleep_end(wake_interval, timeout_at));
+        self.waits.input = finished_at - self.pacer.get_wake_time();
+        self.ready_at = finished_at.max(self.pacer.get_sleep_end(wake_interval));
     }
 }

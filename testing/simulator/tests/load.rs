@@ -2,7 +2,7 @@
 
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_simulator::{Cores, Failure, Load, LoadResult, run_load};
+use nilhaven_simulator::{Cores, Failure, Load, LoadResult, Summary, run_load, run_seeds};
 
 const SEED_COUNT: u64 = 3;
 
@@ -26,10 +26,11 @@ fn count_lost_queries(load: &Load) -> f64 {
     measure_mean(load, |result| result.list_losses().count() as f64)
 }
 
+/// Most topologies lose nothing and a few lose over 20 queries, so the mean needs many seeds.
 #[test]
-fn successors_finish_the_queries_of_two_silent_coordinators() {
+fn successors_finish_the_queries_of_two_silent_coordinators_on_many_topologies() {
     let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
-    let lost_count = count_lost_queries(&load);
+    let lost_count = Summary::new(&load, &run_seeds(&load, 0..96).unwrap()).lost_count;
     assert!(lost_count <= 2.0, "{lost_count}");
 }
 

@@ -180,7 +180,6 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 .pop_front_if(|job| job.0 <= self.synced_sequence)
             {
                 let time = now.saturating_sub(queued_at);
-                crate::debug_sample("vote", time / 1000, 25, 0); // DBG
                 events.push_back(AggregatorEvent::StageTimed(AggregatorStage::Vote, time));
             }
         }

@@ -9,7 +9,15 @@ const UPDATE_INTERVAL: Micros = QUERY_DEADLINE / 8;
 /// The queries per second that a gateway admits in any case. They keep its measurements current.
 const MIN_RATE: f64 = 20.0;
 /// How long a lower rate takes to show in the delay. The limit falls at most once in this time.
-const RECOVERY_TIME: Micros = QUERY_DEADLINE;
+const RECOVERY_TIME: Micros = QUERY_DEADLINE * 5 / 4;
+/// How far the admitted rate must exceed the one that was just served for a delay to count at once.
+const SURGE_FACTOR: f64 = 1.5;
+/// The fraction of queries that may time out without being evidence of an overload.
+const MAX_TIMEOUT_FRACTION: f64 = 0.02;
+/// The multiple of the target delay that no query survives.
+const FATAL_LOAD: f64 = 2.4;
+/// The most of the admitted rate that a congestion event leaves.
+const MAX_CUT_FACTOR: f64 = 0.85;
 /// How long after its last refusal a gateway drops its rate limit.
 const LIMIT_LIFETIME: Micros = SECOND / 2;
 
@@ -78,18 +86,24 @@ struct RateLimit {
     earned_at: Micros,
     expires_at: Micros,
     recovery_end: Micros,
+    /// The highest load since the last cut.
+    peak_load: f64,
 }
 
-/// Limits a gateway's rate of new queries, so that their standing delay stays at a target.
+/// Limits a gateway's rate of new queries while they meet a standing delay, wherever its queue is.
 ///
-/// There is no limit until queries time out with the delay above the target, or the delay is so long that
-/// they must. Each such congestion event cuts the admitted rate, and the limit grows again the faster the
-/// shorter the delay is. It is a rate and not a fraction, so retries and surges do not raise it.
+/// A *congestion event* is a delay above the target together with timeouts. In a surge, a delay at which
+/// queries must time out suffices. Each event cuts the admitted rate, and the limit then grows as in CUBIC.
+/// It is a rate and not a fraction, so retries and surges do not raise it.
 pub(crate) struct CongestionController {
     target: Micros,
     limit: Option<RateLimit>,
-    /// Until when the last timeout is evidence of an overload.
-    timeout_until: Micros,
+    /// The queries that have timed out since the last update, and their smoothed rate.
+    timeouts: (u32, f64),
+    /// When the current run of congested updates began.
+    congested_since: Option<Micros>,
+    /// The admitted rate over about half a second without congestion.
+    served_rate: f64,
     /// The delay at the last update.
     delay: Micros,
     updated_at: Micros,
@@ -104,7 +118,9 @@ impl CongestionController {
         Self {
             target: Micros::from(tuning.max_standing_delay_ms) * MILLISECOND,
             limit: None,
-            timeout_until: 0,
+            timeouts: (0, 0.0),
+            congested_since: None,
+            served_rate: 0.0,
             delay: 0,
             updated_at: 0,
             admitted_count: 0,
@@ -138,8 +154,8 @@ impl CongestionController {
     }
 
     /// Takes a query that has missed its deadline.
-    pub fn observe_timeout(&mut self, now: Micros) {
-        self.timeout_until = now + QUERY_DEADLINE / 4;
+    pub fn observe_timeout(&mut self) {
+        self.timeouts.0 += 1;
     }
 
     /// Adjusts the limit if that is due. `measure_delay` returns the standing delay of a whole query.
@@ -153,31 +169,68 @@ impl CongestionController {
         self.admitted_rate += (rate - self.admitted_rate) / 3.0;
         (self.delay, self.updated_at) = (measure_delay(), now);
         let load = self.delay as f64 / self.target as f64;
-        let is_congested = load > 2.0 || (load > 1.0 && now < self.timeout_until);
-        if !is_congested {
-            self.limit.take_if(|limit| now >= limit.expires_at);
-            if let Some(limit) = &mut self.limit {
-                let growth = crate::knob!("X_GROWTH", 20) as f64 / 10.0
-                    * (1.0 - load / 2.0).powi(2)
-                    * convert_to_seconds(UPDATE_INTERVAL);
-                limit.rate *= 1.0 + growth;
-            }
+        let timeout_rate = f64::from(self.timeouts.0) / convert_to_seconds(elapsed);
+        self.timeouts = (0, (self.timeouts.1 + timeout_rate) / 2.0);
+        let is_surge = self.admitted_rate > SURGE_FACTOR * self.served_rate + MIN_RATE;
+        let has_timeouts = self.timeouts.1 > self.admitted_rate * MAX_TIMEOUT_FRACTION;
+        let must_time_out = load > FATAL_LOAD && (is_surge || self.limit.is_some());
+        let is_congested = load > 1.0 && (has_timeouts || must_time_out);
+        if is_congested {
+            self.lower_limit(load, must_time_out, now);
         } else {
-            let limit = self.limit.get_or_insert(RateLimit {
-                rate: self.admitted_rate,
-                bucket: TokenBucket::default(),
-                earned_at: now,
-                expires_at: now + LIMIT_LIFETIME,
-                recovery_end: now,
-            });
-            if now >= limit.recovery_end {
-                let factor = load
-                    .powf(-(crate::knob!("X_CUT", 10) as f64) / 10.0)
-                    .clamp(crate::knob!("X_MIN_CUT", 50) as f64 / 100.0, 0.9);
-                limit.rate = (limit.rate.min(self.admitted_rate) * factor).max(MIN_RATE);
-                limit.recovery_end = now + RECOVERY_TIME * crate::knob!("X_RECOVERY", 10) / 8;
-            }
+            self.raise_limit(load, now);
         }
+    }
+
+    fn lower_limit(&mut self, load: f64, must_time_out: bool, now: Micros) {
+        let since = *self.congested_since.get_or_insert(now);
+        // Until the delay lasts, its cause is more likely a pause, whose queue drains by itself.
+        if self.limit.is_none() && !must_time_out && now < since + RECOVERY_TIME {
+            return;
+        }
+        if self.limit.is_none() || now == since {
+            self.served_rate = self.served_rate.min(MAX_CUT_FACTOR * self.admitted_rate);
+        }
+        let limit = self.limit.get_or_insert(RateLimit {
+            rate: self.admitted_rate,
+            bucket: TokenBucket::default(),
+            earned_at: now,
+            expires_at: now,
+            recovery_end: now,
+            peak_load: 0.0,
+        });
+        limit.peak_load = if now == since {
+            load
+        } else {
+            limit.peak_load.max(load)
+        };
+        // A queue that drains needs no further cut.
+        if now >= limit.recovery_end
+            && (load >= 0.8 * limit.peak_load || now >= limit.recovery_end + RECOVERY_TIME)
+        {
+            limit.peak_load = load;
+            let factor = load.powf(-0.7).clamp(0.5, MAX_CUT_FACTOR);
+            limit.rate = (limit.rate.min(self.admitted_rate) * factor).max(MIN_RATE);
+            limit.recovery_end = now + RECOVERY_TIME;
+            limit.expires_at = now + LIMIT_LIFETIME;
+        }
+    }
+
+    fn raise_limit(&mut self, load: f64, now: Micros) {
+        let interval = convert_to_seconds(UPDATE_INTERVAL);
+        self.congested_since = None;
+        self.limit.take_if(|limit| now >= limit.expires_at);
+        let Some(limit) = &mut self.limit else {
+            self.served_rate += (self.admitted_rate - self.served_rate) * 2.0 * interval;
+            return;
+        };
+        // Per second. The limit returns quickly to a rate that is known to work, and then probes ever faster.
+        let growth = if limit.rate < self.served_rate {
+            8.0
+        } else {
+            (1.0 + 2.0 * convert_to_seconds(now.saturating_sub(limit.recovery_end))).min(3.0)
+        };
+        limit.rate *= 1.0 + growth * (1.0 - load / FATAL_LOAD).max(0.25).powi(2) * interval;
     }
 }
 
@@ -228,6 +281,9 @@ mod tests {
                 longest = delay.max(longest);
                 self.delays.push_back(delay);
                 let seen = self.delays.pop_front().unwrap();
+                if seen > 50 * MILLISECOND {
+                    (0..CAPACITY_PER_MS as u32).for_each(|_| self.controller.observe_timeout());
+                }
                 self.controller.update_limit(|| seen, self.now);
             }
             (
@@ -242,19 +298,27 @@ mod tests {
         for count_per_ms in [12, 20, 80] {
             let mut model = Model::new();
             model.offer_queries(count_per_ms, 2_000);
-            let (fraction, longest) = model.offer_queries(count_per_ms, 3_000);
+            let (fraction, longest) = model.offer_queries(count_per_ms, 6_000);
             assert!(
-                (0.95..1.05).contains(&fraction),
+                (0.85..1.05).contains(&fraction),
                 "{count_per_ms}: {fraction}"
             );
             assert!(
-                longest < 2 * model.controller.target,
+                longest < QUERY_DEADLINE * 3 / 4,
                 "{count_per_ms}: {longest}"
             );
-            model.offer_queries(9, 500);
+            model.offer_queries(9, 1_500);
             assert_eq!(model.offer_queries(9, 1_000).0, 0.9);
             assert_eq!(model.controller.get_rate_limit(), None);
         }
+    }
+
+    #[test]
+    fn a_pause_at_a_usual_rate_refuses_nothing() {
+        let mut model = Model::new();
+        model.offer_queries(5, 3_000);
+        model.queued_count = 120.0 * CAPACITY_PER_MS;
+        assert_eq!(model.offer_queries(5, 1_000).0, 0.5);
     }
 
     #[test]

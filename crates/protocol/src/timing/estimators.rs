@@ -44,7 +44,7 @@ impl<const WINDOW: Micros, T: Copy + Ord> WindowedMinimum<WINDOW, T> {
 /// A round trip without queues.
 pub(crate) type RoundTrip = WindowedMinimum<BASELINE_WINDOW>;
 
-/// How much longer than its baseline an operation has taken every time of late, as in CoDel. A queue
+/// The delay that every recent sample has had, as in CoDel, less the least of a much longer time. A queue
 /// that never drains shows in it. A pause, a slow minority and a lasting change of the baseline do not.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StandingDelay {
@@ -128,16 +128,16 @@ mod tests {
     #[test]
     fn a_pause_is_no_standing_delay() {
         let delay = &mut StandingDelay::default();
-        add_samples(delay, 0..1_000, 25);
+        add_samples(delay, 0..1_000, 0);
         assert_eq!(add_samples(delay, 3_000..3_001, 2_000), 0);
-        assert_eq!(add_samples(delay, 3_040..3_200, 25), 0);
+        assert_eq!(add_samples(delay, 3_030..3_200, 0), 0);
     }
 
     #[test]
     fn a_queue_is_a_standing_delay_until_it_becomes_the_baseline() {
         let delay = &mut StandingDelay::default();
-        add_samples(delay, 0..1_000, 25);
-        assert_eq!(add_samples(delay, 1_000..1_101, 65), 40);
+        add_samples(delay, 0..1_000, 0);
+        assert_eq!(add_samples(delay, 1_000..1_101, 65), 65);
         assert_eq!(delay.get(2 * SECOND), 0, "the samples are too old");
         add_samples(delay, 1_101..17_000, 65);
         assert_eq!(add_samples(delay, 17_000..17_100, 65), 0);

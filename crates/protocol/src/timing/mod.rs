@@ -2,7 +2,7 @@
 //!
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the three ways in which a node measures time.
-//! - [`Pacing`] fixes the intervals of steps, frames and batches. Load does not change them.
+//! - [`Pacing`] sets the intervals of steps, frames and batches. Queues do not change them.
 //! - [`congestion`] has the one controller that refuses queries, and the budget of speculative work.
 //!
 //! `journal/timing-model.md` has the measurements behind the model.
@@ -11,7 +11,7 @@ pub(crate) mod congestion;
 pub(crate) mod estimators;
 mod pacing;
 
-pub use pacing::{Pacing, PathTimes};
+pub use pacing::{Pacing, PathTimes, ThreadWaits};
 
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -31,8 +31,7 @@ pub const MIN_MARGIN: Micros = QUERY_DEADLINE / 25;
 pub const MAX_MARGIN: Micros = QUERY_DEADLINE / 4;
 /// How late a node must be to count as stalled, so that nothing waits for it.
 pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
-/// The longest that a message waits for another on its link, while its query waits for a farther node
-/// or does not need it unless a node fails.
+/// A delay that a query can absorb once, and that is no sign of a failure.
 pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
 
 /// How often a request and its reply wait at an aggregator node: for its interface and its thread, each way.

@@ -1,11 +1,18 @@
 //! The intervals at which nodes step, and send frames and batches.
 
-use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MIN_MARGIN};
+use super::{GATEWAY_TIMEOUT, HEARTBEAT_INTERVAL, MAX_SLACK, MIN_MARGIN};
 use crate::time::{MILLISECOND, Micros};
 use crate::tuning::Tuning;
 
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
+
+/// The mean wait for a core from which cores are scarce.
+const SCARCE_CORE_WAIT: Micros = 100;
+/// The wait from which steps are longest.
+const MAX_CORE_WAIT: Micros = 300;
+/// The spare time that no interval may use.
+const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
 /// The round trips from which each hop's time follows. They exclude queues: otherwise load would
 /// shorten the intervals, and shorter intervals would add load.
@@ -51,6 +58,16 @@ const _: () = {
     assert!(MIN_MARGIN < continental.get_spare_time());
 };
 
+/// What one step has waited for. The wake interval does not count.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadWaits {
+    /// The longest that one of the step's inputs has waited while the thread worked or lacked a core.
+    pub input: Micros,
+    /// How long the thread has waited behind other threads for a core. Its own work would grow with its
+    /// interval, and time that a hypervisor takes does not shrink with it, so neither counts.
+    pub core: Micros,
+}
+
 /// A node's intervals. A packet or a wake-up costs far more than the queries in it, so each interval
 /// buys CPU time with latency. An idle node or link waits for none of them.
 #[derive(Clone, Debug)]
@@ -58,6 +75,8 @@ pub struct Pacing {
     /// The node's current path times.
     pub path: PathTimes,
     configured_interval: Micros,
+    /// Smoothed.
+    waits: ThreadWaits,
 }
 
 impl Pacing {
@@ -65,42 +84,79 @@ impl Pacing {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             path: PathTimes::default(),
+            waits: ThreadWaits::default(),
             configured_interval: Micros::from(tuning.batch_interval_ms) * MILLISECOND,
         }
     }
 
-    /// Returns the configured batch interval, or down to a quarter of it where the links leave little spare time.
+    /// Takes the waits of one step.
+    pub fn observe_waits(&mut self, waits: ThreadWaits) {
+        self.waits.input = (7 * self.waits.input + waits.input.min(2 * MIN_MARGIN)) / 8;
+        self.waits.core = (31 * self.waits.core + waits.core.min(MIN_MARGIN / 2)) / 32;
+    }
+
+    /// Returns how long a gateway may work on a query that has passed through `node_count` nodes of its
+    /// member. At each, the request may have waited for a step, and both it and the answer for the thread.
+    pub fn get_gateway_timeout(&self, node_count: Micros) -> Micros {
+        GATEWAY_TIMEOUT
+            - (node_count * (self.get_member_interval() + 4 * self.waits.input)).min(MAX_SLACK)
+    }
+
+    /// Returns the configured batch interval, or down to an eighth of it where the links leave little spare time.
     fn get_base_interval(&self) -> Micros {
-        let configured = self.configured_interval;
-        (self.path.get_spare_time() / 6).clamp(configured / 4, configured)
+        let affordable = self.path.get_spare_time().saturating_sub(RESERVED_TIME) / 6;
+        affordable.clamp(self.configured_interval / 8, self.configured_interval)
+    }
+
+    /// Returns the base interval, or a multiple of it while cores are scarce. Fewer steps then shorten
+    /// every wait for a core by more than they add.
+    fn get_scaled_interval(&self) -> Micros {
+        self.get_base_interval() * self.waits.core.clamp(SCARCE_CORE_WAIT, MAX_CORE_WAIT)
+            / SCARCE_CORE_WAIT
+    }
+
+    /// Returns the detour that a query may take so that fewer coordinators send batches. It is 0 unless cores are scarce.
+    pub fn get_concentration_time(&self) -> Micros {
+        (self.get_scaled_interval() - self.get_base_interval()) / 2
     }
 
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
-        self.get_base_interval() * crate::knob!("X_MEMBER", 4) / 16
+        self.get_scaled_interval() / 8
     }
 
     /// Returns the time between two steps of a busy aggregator node.
     pub fn get_aggregator_interval(&self) -> Micros {
-        self.get_base_interval() * crate::knob!("X_AGGREGATOR", 2) / 16
+        self.get_scaled_interval() / 16
     }
 
-    /// Returns the least time between two frames of a link, unless one of them is urgent.
+    /// Returns the mean time between two frames of a busy link, unless they are urgent.
     pub fn get_frame_interval(&self) -> Micros {
-        self.get_base_interval() * crate::knob!("X_FRAME", 4) / 16
+        self.get_base_interval() / 2
     }
 
     /// Returns the time between two batches of a busy coordinator.
     pub fn get_batch_interval(&self, member_count: usize) -> Micros {
+        let interval = (2 * self.get_base_interval() + self.get_scaled_interval()) / 3;
         let member_count = (member_count as Micros).max(LARGE_CONSORTIUM_SIZE);
-        self.get_base_interval() * crate::knob!("X_BATCH", 16) / 16 * member_count
-            / LARGE_CONSORTIUM_SIZE
+        interval.max(self.configured_interval / 2) * member_count / LARGE_CONSORTIUM_SIZE
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn steps_grow_with_the_wait_for_a_core_and_not_with_their_own_work() {
+        let get_interval = |input, core| {
+            let mut pacing = Pacing::new(&Tuning::default());
+            (0..500).for_each(|_| pacing.observe_waits(ThreadWaits { input, core }));
+            pacing.get_member_interval()
+        };
+        assert_eq!([get_interval(0, 0), get_interval(5_000, 0)], [1_000; 2]);
+        assert!((2_900..=3_000).contains(&get_interval(5_000, 5_000)));
+    }
 
     #[test]
     fn intervals_shrink_only_where_the_links_leave_little_spare_time() {
@@ -112,7 +168,7 @@ mod tests {
             };
             pacing.get_batch_interval(40)
         };
-        assert_eq!(get_interval(0, 0), get_interval(35, 40));
-        assert_eq!(get_interval(60, 60), get_interval(0, 0) / 4);
+        assert_eq!(get_interval(0, 0), get_interval(30, 40));
+        assert_eq!(get_interval(60, 60), get_interval(0, 0) / 2);
     }
 }

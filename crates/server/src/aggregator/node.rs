@@ -156,16 +156,11 @@ impl Node {
             tokio::spawn(Arc::clone(&node).assess_maintenance_repeatedly());
         }
         let handler = Arc::clone(&node);
-        let steps = Arc::clone(&node.driver).run(
+        tokio::spawn(Arc::clone(&node.driver).run(
             node.standby.cover_plan.clone(),
             |state, plan| state.set_cover_plan(plan),
             move |event| handler.handle_event(event),
-        );
-        if nilhaven_protocol::knob!("X_STEP_THREAD", 0) == 1 {
-            crate::process::spawn_paced_thread("step", steps)?;
-        } else {
-            tokio::spawn(steps);
-        }
+        ));
         Ok(node)
     }
 

@@ -76,6 +76,13 @@ impl Cluster {
         while let Some((task, core, delay)) =
             processors.assign_core(self.network.now, &mut self.network.rng)
         {
+            if let Some(machine) = self
+                .machines
+                .get_mut(&task.node)
+                .filter(|_| task.job.is_none())
+            {
+                machine.thread.observe_core(self.network.now);
+            }
             self.network
                 .schedule_event(task.node, None, delay, Event::TaskStarted { task, core });
         }
@@ -111,11 +118,9 @@ impl Cluster {
             duration = std::mem::take(&mut machine.receive_time)
                 + output.cpu_time
                 + send_times.sum::<Micros>();
-            machine.thread.finish_step(
-                now + duration,
-                output.wake_interval,
-                machine.started_at + output.timeout,
-            );
+            machine
+                .thread
+                .finish_step(now + duration, output.wake_interval);
         }
         self.request_step(
             node,
@@ -147,16 +152,13 @@ impl Cluster {
             .machines
             .get_mut(&node)
             .expect("node is in the scenario");
-        let (inputs, busy_time) = (
-            std::mem::take(&mut machine.inputs),
-            machine.thread.busy_time,
-        );
+        let (inputs, waits) = (std::mem::take(&mut machine.inputs), machine.thread.waits);
         match &mut machine.process {
             Some(Process::Member(process)) => {
                 process.start_queries(now, output);
                 process
                     .driver
-                    .run_step(inputs, busy_time, now, output)
+                    .run_step(inputs, waits, now, output)
                     .map_err(Violation::from_error)?;
                 let may_be_late =
                     !self.processors.is_empty() || self.network.now <= machine.paused_until;
@@ -170,7 +172,7 @@ impl Cluster {
                 );
                 let takeover_count = driver.node.get_coordinator().takeover_count;
                 driver
-                    .run_step(inputs, busy_time, now, output)
+                    .run_step(inputs, waits, now, output)
                     .map_err(Violation::from_error)?;
                 self.checker.statistics.takeover_count +=
                     driver.node.get_coordinator().takeover_count - takeover_count;

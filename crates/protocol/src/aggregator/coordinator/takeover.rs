@@ -7,7 +7,10 @@ use crate::message::{
     Accept, AcceptorMessage, CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes,
 };
 use crate::time::{Micros, Now};
-use crate::timing::MIN_MARGIN;
+use crate::timing::{HEARTBEAT_INTERVAL, MIN_MARGIN};
+
+/// Most pauses are over by then. A longer wait would delay the queries of a coordinator that has failed.
+const MAX_PREPARE_DELAY: Micros = 4 * HEARTBEAT_INTERVAL;
 
 impl Coordinator {
     /// Queues a copy of `query` for each of its successors.
@@ -38,8 +41,18 @@ impl Coordinator {
         }
     }
 
+    /// Returns when to prepare a query of another coordinator. A prepare voids that coordinator's accept, so it
+    /// waits as long as the promises still arrive by the query's `cut_off`, or with the scores of k members.
+    pub(super) fn get_prepare_time(&self, cut_off: Micros, now: Micros) -> Micros {
+        let needed_at = cut_off.max(now + self.scoring_times.quorum);
+        let phase_1_time = self.peers.get_quorum_round_trip(now) + MIN_MARGIN;
+        needed_at
+            .saturating_sub(phase_1_time)
+            .min(now + MAX_PREPARE_DELAY)
+    }
+
     /// Starts a second attempt at the queries of suspected peers that can still finish in time. It only
-    /// scores them at first: the proposer overrides a peer once its silence has lasted.
+    /// scores them at first; see [`Self::get_prepare_time`].
     pub(super) fn take_over_queries(&mut self, now: Now, outbox: &mut Outbox) {
         let time = now.monotonic;
         self.received_handoffs.remove_expired(time);
@@ -63,13 +76,11 @@ impl Coordinator {
                     AcceptorMessage::Accept(accept.into()),
                 );
             }
-            for mut query in self.received_handoffs.take_orphans(peer, failed) {
+            for query in self.received_handoffs.take_orphans(peer, failed) {
                 // Preempting a query that cannot be saved would only lose it if the peer resumes.
                 let is_in_time = time + self.scoring_times.quorum
                     < query.submit.cut_off.saturating_add(4 * MIN_MARGIN);
                 if is_in_time || self.peers.is_disconnected(peer) {
-                    // The gateway's cut-off is for an opening through the failed coordinator and its acceptor.
-                    query.submit.cut_off = query.submit.cut_off.saturating_sub(2 * MIN_MARGIN);
                     // If the query is refused, its gateway's hedge remains.
                     let result = self.admit_query(query, Origin::Takeover, now);
                     self.takeover_count += u64::from(result.is_ok());

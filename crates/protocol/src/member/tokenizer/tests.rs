@@ -91,7 +91,6 @@ impl Fixture {
                 links: Links::new(3),
                 siblings: crate::member::siblings::Siblings::new(LOCAL_NODE, 0),
                 pacing: Pacing::new(&tuning),
-                input_wait: 0,
                 congestion: crate::timing::congestion::CongestionController::new(&tuning),
                 rng,
                 outbox: Default::default(),

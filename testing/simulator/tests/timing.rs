@@ -1,0 +1,179 @@
+//! The query path on separate, noisy machines, in virtual time. Release 0.3.0 fails every test.
+//!
+//! A limit is the product's target where the simulated machines meet that, and otherwise guards what is
+//! reached; journal/timing-model.md lists both.
+
+use std::sync::LazyLock;
+
+use nilhaven_protocol::time::{MILLISECOND, SECOND};
+use nilhaven_simulator::{Load, LoadResult, Summary, list_named_loads, run_seeds};
+
+/// With coarser queries, a gateway has too few samples for its estimators (journal/simulator.md).
+const SCALE: f64 = 4.0;
+const SEED_COUNT: u64 = 8;
+/// Each seed of an overload has many more queries, and its limits are coarser.
+const OVERLOAD_SEED_COUNT: u64 = 2;
+
+/// The runs at 45,000 queries/s, which one committee must serve.
+static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| {
+    let mut load = get_load("near-capacity", SCALE);
+    load.measured.duration = 800 * MILLISECOND;
+    measure_load(&load, 6)
+});
+
+/// The committee's best verdict rate: its target, or more if it serves more when offered a third more.
+static BEST_VERDICT_RATE: LazyLock<f64> = LazyLock::new(|| {
+    let load = get_load("near-capacity", SCALE);
+    let target = load.measured.rate;
+    measure_verdict_rate(load, target * 4.0 / 3.0).max(target)
+});
+
+fn get_load(name: &str, scale: f64) -> Load {
+    let mut loads = list_named_loads(scale).into_iter();
+    loads.find(|load| load.0 == name).unwrap().1
+}
+
+fn measure_load(load: &Load, seed_count: u64) -> Summary {
+    Summary::new(load, &run_seeds(load, 0..seed_count).unwrap())
+}
+
+fn measure_verdict_rate(mut load: Load, rate: f64) -> f64 {
+    load.measured.duration = SECOND;
+    measure_load(&load.with_rate(rate), OVERLOAD_SEED_COUNT).verdict_rate
+}
+
+#[track_caller]
+fn check_summary(summary: &Summary, condition: bool, expectation: &str) {
+    assert!(
+        condition,
+        "expected {expectation}\n{}\n{summary}",
+        Summary::HEADER
+    );
+}
+
+/// A verdict that drops members is no gain, so each limit on verdicts comes with one on recall.
+#[track_caller]
+fn check_service(summary: &Summary, min_verdict_fraction: f64, min_recall: f64) {
+    check_summary(
+        summary,
+        summary.verdict_fraction >= min_verdict_fraction && summary.recall >= min_recall,
+        &format!("a verdict fraction of {min_verdict_fraction} and a recall of {min_recall}"),
+    );
+}
+
+#[track_caller]
+fn check_overloaded_refusals(summary: &Summary) {
+    let fraction = summary.refusal_fractions.get("Overloaded");
+    check_summary(
+        summary,
+        fraction.is_none_or(|fraction| *fraction < 1e-4),
+        "under 0.0001 Overloaded refusals below capacity",
+    );
+}
+
+/// Checks that under 2% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
+/// a real overload, so only its last second counts towards the rate.
+#[track_caller]
+fn check_overload(load: &Load, best_rate: f64) {
+    let results = run_seeds(load, 0..OVERLOAD_SEED_COUNT).unwrap();
+    let summary = Summary::new(load, &results);
+    let count_final_verdicts = |result: &LoadResult| {
+        let since = result.started_at + load.measured.duration - SECOND;
+        let queries = result.queries.iter();
+        queries
+            .filter(|query| query.started_at >= since && !query.is_lost())
+            .count()
+    };
+    let verdict_count: usize = results.iter().map(count_final_verdicts).sum();
+    let rate = load.hardware.scale * verdict_count as f64 / results.len() as f64;
+    check_summary(
+        &summary,
+        rate >= 0.9 * best_rate && summary.late_fraction < 0.02,
+        &format!(
+            "under 0.02 late, and 90% of {best_rate:.0} verdicts in the last second, which had {rate:.0}"
+        ),
+    );
+}
+
+#[test]
+fn gateways_spread_a_high_load_and_do_not_move_together() {
+    let summary = &*NEAR_CAPACITY;
+    let share = summary.momentary_busiest_share;
+    check_summary(
+        summary,
+        share < 0.5,
+        "no coordinator with half of the queries",
+    );
+    // With constant weights, sampling makes the two shares differ by about 0.01.
+    let drift = share - summary.busiest_share;
+    check_summary(
+        summary,
+        drift < 0.05,
+        "the busiest coordinator to stay the busiest",
+    );
+}
+
+#[test]
+fn a_high_load_does_not_congest_the_network() {
+    check_service(&NEAR_CAPACITY, 0.995, 0.993);
+}
+
+#[test]
+fn noisy_machines_cause_no_harmful_takeover_at_the_peak() {
+    let summary = measure_load(&get_load("noisy", SCALE), SEED_COUNT);
+    // Nothing fails here. A rejected accept puts its query at risk, and pauses may cost one query in 1,000.
+    let is_harmless = summary.rejected_accept_fraction <= 0.001;
+    check_summary(
+        &summary,
+        is_harmless,
+        "at most 0.001 rejected accepts per query",
+    );
+    check_service(&summary, 0.9999, 0.998);
+    check_overloaded_refusals(&summary);
+}
+
+#[test]
+fn short_pauses_of_noisy_coordinators_lose_few_queries() {
+    let load = Load {
+        pauses: get_load("short-pauses", SCALE).pauses,
+        ..get_load("noisy", SCALE)
+    };
+    let summary = measure_load(&load, SEED_COUNT);
+    check_service(&summary, 0.999, 0.99);
+    check_overloaded_refusals(&summary);
+}
+
+/// The two tests above would pass without any takeover.
+#[test]
+fn the_isolation_of_the_busiest_coordinator_loses_under_250_queries() {
+    let summary = measure_load(&get_load("coordinator-isolated", SCALE), SEED_COUNT);
+    check_summary(
+        &summary,
+        summary.lost_count < 250.0,
+        "under 250 lost queries",
+    );
+}
+
+#[test]
+fn packet_loss_loses_few_queries() {
+    let summary = measure_load(&get_load("packet-loss", SCALE), SEED_COUNT);
+    check_service(&summary, 0.9995, 0.998);
+    check_overloaded_refusals(&summary);
+}
+
+#[test]
+fn service_is_normal_half_a_second_after_a_burst() {
+    let summary = measure_load(&get_load("after-burst", SCALE), SEED_COUNT);
+    check_overloaded_refusals(&summary);
+    check_service(&summary, 0.999, 0.995);
+}
+
+#[test]
+fn an_overload_from_the_first_second_leaves_most_verdicts() {
+    check_overload(&get_load("overload", SCALE), *BEST_VERDICT_RATE);
+}
+
+#[test]
+fn an_overload_with_three_immediate_retries_leaves_most_verdicts() {
+    check_overload(&get_load("overload-retries", SCALE), *BEST_VERDICT_RATE);
+}
