@@ -228,7 +228,7 @@ impl CongestionController {
         let growth = if limit.rate < self.served_rate {
             8.0
         } else {
-            (1.0 + 2.0 * convert_to_seconds(now.saturating_sub(limit.recovery_end))).min(3.0)
+            (1.0 + 4.0 * convert_to_seconds(now.saturating_sub(limit.recovery_end))).min(8.0)
         };
         limit.rate *= 1.0 + growth * (1.0 - load / FATAL_LOAD).max(0.25).powi(2) * interval;
     }
