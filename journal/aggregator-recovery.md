@@ -91,8 +91,14 @@ The watermark was the median clock less the retention period, and a committee's 
 | lower the watermark after a correction | rejected on paper: it reopens the IDs that were deleted meanwhile |
 | raise it only to the end of the newest deleted bucket, and keep the clock's position (the *horizon*) in memory | chosen. No format changes, and an idle acceptor no longer syncs every second |
 
-The horizon keeps the rate limit. After a start it begins at the newest stored value less the retention period: starting at the
-clock would delete the last hour's answers in the same 4 s. The watermark also marked a recovered store, so a recovery now writes at least 1.
+The horizon keeps the rate limit. The watermark also marked a recovered store, so a recovery now writes at least 1.
+
+| the horizon after a start | result |
+|---|---|
+| the clock less the retention period | rejected on paper: it deletes the last hour's answers in the same 4 s |
+| the newest value less the retention period | failed `restart_with_wrong_clocks`: one ID from clocks 2 h ahead expired all others at an age of 1 to 2 minutes (1,540 retries) |
+| the oldest value | rejected on paper: a store younger than the retention period starts to delete at once |
+| the watermark, or the oldest value less the retention period if that is later | chosen. In steady state the watermark is the previous horizon. A store that has deleted nothing yet keeps values up to half a retention period longer |
 
 A coordinator reports an ID as expired when the first acceptor says so. An acceptor whose watermark is ahead of the clock therefore
 abstains, so that the others can serve and members see the fault.

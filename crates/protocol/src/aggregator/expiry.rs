@@ -24,11 +24,7 @@ impl Expiry {
         retention_ms: u64,
         elapsed_ms: u64,
     ) -> Option<u64> {
-        // After a start, the newest value is the only record of the time.
-        let previous_ms = self.horizon_ms.or_else(|| {
-            let newest_bucket = store.find_last_bucket_before(u64::MAX)?;
-            Some((newest_bucket * 1000).saturating_sub(retention_ms))
-        });
+        let previous_ms = (self.horizon_ms).or_else(|| find_initial_horizon(store, retention_ms));
         let limit_ms = previous_ms.map_or(u64::MAX, |previous_ms| {
             previous_ms.saturating_add(MAX_HORIZON_SPEED * elapsed_ms)
         });
@@ -39,12 +35,22 @@ impl Expiry {
     }
 }
 
+/// Returns a lower bound of the horizon before a restart, or `None` if `store` has no values.
+///
+/// The newest bucket is no such bound: its IDs may have their timestamps from a clock that is ahead.
+/// Nor is the oldest bucket itself, which may be younger than `retention_ms`.
+fn find_initial_horizon(store: &impl DecisionStore, retention_ms: u64) -> Option<u64> {
+    let oldest_ms = store.get_bucket_digests().first()?.bucket * 1000;
+    let watermark_ms = store.get_marks().watermark_ms;
+    Some(oldest_ms.saturating_sub(retention_ms).max(watermark_ms))
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::decision_store::MemoryStore;
+    use crate::decision_store::{Marks, MemoryStore};
     use crate::query::{Fingerprint, QueryKey};
     use crate::value::{Ballot, Basis, Entry, Proposal};
 
@@ -104,6 +110,33 @@ mod tests {
             assert_eq!(
                 run_clock(&mut expiry, &store, NOW_MS + HOUR_MS / 2..NOW_MS + HOUR_MS),
                 None
+            );
+        }
+    }
+
+    #[test]
+    fn restart_with_a_wrong_clock_ignores_a_value_with_that_timestamp() {
+        let wrong_ms = NOW_MS + 2 * HOUR_MS;
+        let store = create_store(&[NOW_MS, NOW_MS + 60_000, wrong_ms]);
+        let clock_ms = wrong_ms..wrong_ms + HOUR_MS / 2;
+        assert_eq!(run_clock(&mut Expiry::default(), &store, clock_ms), None);
+    }
+
+    #[test]
+    fn restart_resumes_deletion_at_the_watermark_with_the_speed_limit() {
+        let timestamps_ms = (NOW_MS - HOUR_MS..NOW_MS).step_by(1000);
+        let wrong_ms = NOW_MS + 2 * HOUR_MS;
+        let mut store = create_store(&Vec::from_iter(timestamps_ms.chain([wrong_ms])));
+        let watermark_ms = NOW_MS - HOUR_MS;
+        let marks = Marks {
+            epoch: 0,
+            watermark_ms,
+        };
+        store.write_marks(marks).unwrap();
+        for (start_ms, expected_rise_ms) in [(NOW_MS, 9000), (wrong_ms, 20_000)] {
+            assert_eq!(
+                run_clock(&mut Expiry::default(), &store, start_ms..start_ms + 10_000),
+                Some(watermark_ms + expected_rise_ms)
             );
         }
     }
