@@ -35,9 +35,26 @@ could bring back a token that its own history revoked later. A node no longer te
 
 The costs:
 
-- When a majority restarts while a node is missing, queries get 503 until the store has a leader: about 4 s after a process
+- When a majority restarts while a node is missing, queries are refused until the store has a leader: about 4 s after a process
   restart (`attestation.md`), and until the attestation after a reboot. 0.3.0 answered at once.
 - A starting node refuses status requests for up to 2 s if a sibling is missing.
 
-What remains: if every node directory is old or lost, only the backup is left, and it lacks later revocations. A node that is cut off
+## Queries at a node whose table is unconfirmed
+
+They got 503, which is neither a verdict nor a refusal (P1). With five nodes per member, the promise check's `restart_stale_majorities`
+counted 893 such responses more than 5 s after a node's start; they lasted until the missing nodes returned.
+
+| option | result |
+|---|---|
+| run the query | rejected: a revoked token would get verdicts |
+| refuse every well-formed token | rejected: anyone could make the node read a body, and learn k |
+| refuse provisionally if the node's own table grants the scope `query` | chosen. The identifiers are not read, and the connection stays unauthenticated |
+
+The refusal carries the nil UUID for a `payment_id`. The derived ID is a keyed hash, with which a revoked token could link a payment to
+what aggregators see; a random ID would let a retry open the payment under a second ID. The cost is that clients retry a refusal
+once by default, whereas they retried a 503 until their timeout. They try that node last in later calls.
+
+## Limits
+
+If every node directory is old or lost, only the backup is left, and it lacks later revocations. A node that is cut off
 from all its siblings uses its own table for status, manifests and attestation.

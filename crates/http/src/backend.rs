@@ -97,6 +97,12 @@ pub trait MemberBackend: NodeBackend {
         None
     }
 
+    /// Returns the provisional refusal for a query whose `credential` [`NodeBackend::find_caller`]
+    /// could not confirm, if the node's own table grants it the scope query.
+    fn refuse_unconfirmed_query(&self, _credential: Credential<'_>) -> Option<QueryOutcome> {
+        None
+    }
+
     /// Runs a query. The future must complete by the query's deadline.
     fn query(
         &self,

@@ -72,6 +72,10 @@ impl Rejection {
         Self(Box::new(Problem::new(code, detail)))
     }
 
+    pub(crate) fn get_code(&self) -> ProblemCode {
+        self.0.code
+    }
+
     pub(crate) fn into_response(self) -> Response {
         let Problem { code, status, .. } = *self.0;
         metrics::counter!("nilhaven_http_problems_total", "code" => code.as_str()).increment(1);

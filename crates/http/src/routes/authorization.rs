@@ -8,7 +8,7 @@ use subtle::ConstantTimeEq;
 
 use super::Request;
 use crate::response::Rejection;
-use crate::{NodeBackend, ServerOptions};
+use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
 
 /// What a route requires of a token.
 #[derive(Clone, Copy)]
@@ -56,17 +56,21 @@ impl<B: NodeBackend> Authorizer<B> {
         Ok(caller)
     }
 
+    fn classify_token<'a>(&self, token: &'a [u8]) -> Credential<'a> {
+        if token.ct_eq(self.api_token.as_bytes()).into() {
+            Credential::Config
+        } else {
+            Credential::Secret(token)
+        }
+    }
+
     async fn check_token(&self, headers: &HeaderMap, access: Access) -> Result<Caller, Rejection> {
         let token = parse_bearer_token(headers)?;
         let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
         if self.recovery_token.as_deref().is_some_and(is_equal) {
             return Ok(Caller::from_reserved_name(RECOVERY_TOKEN_NAME));
         }
-        let credential = if is_equal(&self.api_token) {
-            Credential::Config
-        } else {
-            Credential::Secret(token)
-        };
+        let credential = self.classify_token(token);
         let (scope, freshness) = match access {
             Access::Status => (None, TokenFreshness::Local),
             Access::Operation => (Some(Scope::Admin), TokenFreshness::Local),
@@ -97,6 +101,22 @@ impl<B: NodeBackend> Authorizer<B> {
                 Err(Rejection::new(code, cause.0))
             }
         }
+    }
+}
+
+impl<B: MemberBackend> Authorizer<B> {
+    /// Replaces the `not_ready` rejection of a query with a provisional refusal, if the node's own
+    /// table has the token. The connection stays unauthenticated, because the token may be revoked.
+    pub(super) fn convert_to_refusal(
+        &self,
+        request: &Request,
+        rejection: Rejection,
+    ) -> Result<QueryOutcome, Rejection> {
+        if rejection.get_code() != ProblemCode::NotReady {
+            return Err(rejection);
+        }
+        let credential = self.classify_token(parse_bearer_token(request.headers())?);
+        (self.backend.refuse_unconfirmed_query(credential)).ok_or(rejection)
     }
 }
 

@@ -153,7 +153,11 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let access = Access::WithoutStore(Scope::Query);
-            self.node.authorizer.authorize(&request, access).await?;
+            let authorizer = &self.node.authorizer;
+            if let Err(rejection) = authorizer.authorize(&request, access).await {
+                let refusal = authorizer.convert_to_refusal(&request, rejection)?;
+                return Box::pin(self.verdicts.refuse_query(request.into_body(), refusal)).await;
+            }
             self.verdicts.answer_query(request.into_body()).await
         } else {
             // Boxed, so that the other handlers' state does not enlarge each query's future.

@@ -61,12 +61,35 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 answer.ok_or(rejection)?
             }
         };
-        let now = Instant::now();
-        let latency = now - received_at;
-        self.metrics.record_query(&outcome, latency);
-        self.traffic.record_query(&outcome, latency, now);
+        self.record_outcome(&outcome, received_at);
         let response = build_response(query_id, outcome, skipped);
         Ok(create_json_response(&response))
+    }
+
+    /// Answers a caller whose token may be revoked with `refusal`, without reading the identifiers.
+    pub(super) async fn refuse_query(
+        &self,
+        body: RequestBody,
+        refusal: QueryOutcome,
+    ) -> Result<Response, Rejection> {
+        let received_at = Instant::now();
+        let body = body.read_all(MAX_BODY_BYTES).await?;
+        let request: QueryRequest<&RawValue> = parse_json(&body)?;
+        let query_id = match request.payment_id {
+            // The derived ID would link `payment_id` to the query that the aggregators see.
+            Some(_) => Uuid::nil(),
+            None => (self.resolver).resolve_query_id(&request, || self.backend.get_unix_ms())?,
+        };
+        self.record_outcome(&refusal, received_at);
+        let response = build_response(query_id, refusal, Vec::new());
+        Ok(create_json_response(&response))
+    }
+
+    fn record_outcome(&self, outcome: &QueryOutcome, received_at: Instant) {
+        let now = Instant::now();
+        let latency = now - received_at;
+        self.metrics.record_query(outcome, latency);
+        self.traffic.record_query(outcome, latency, now);
     }
 
     async fn run_query(

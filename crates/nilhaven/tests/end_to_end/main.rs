@@ -27,5 +27,6 @@ mod retokenization;
 mod scoring_service;
 mod status;
 mod store_growth;
+mod unconfirmed_tokens;
 mod upgrade;
 mod verdicts;
