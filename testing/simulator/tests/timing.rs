@@ -1,7 +1,17 @@
-//! The query path on separate, noisy machines, in virtual time. Release 0.3.0 fails every test.
+//! The query path on separate, noisy machines, in virtual time. The query protocol of release 0.3.0 fails every
+//! test except `an_overload_from_the_first_second_leaves_most_verdicts`.
 //!
-//! A limit is the product's target where the simulated machines meet that, and otherwise guards what is
-//! reached; journal/timing-model.md lists both.
+//! A limit is the product's target where the simulated machines meet that. These are regression limits:
+//!
+//! | test | target | limit |
+//! |---|---|---|
+//! | high load | verdict fraction 0.999, recall 0.995 | 0.995, 0.993 |
+//! | isolation of a coordinator | under 100 lost queries | 250 |
+//! | packet loss | verdict fraction 0.9999 | 0.9995 |
+//! | below capacity | no `Overloaded` refusal | under 0.0001 |
+//! | overload | under 0.001 late | 0.02 |
+//!
+//! The load `gateway-overload` has no test: the simulated gateway gives no verdict in time under it.
 
 use std::sync::LazyLock;
 

@@ -295,12 +295,13 @@ mod tests {
 
     #[test]
     fn any_overload_is_cut_to_the_capacity_and_ends_with_its_cause() {
-        for count_per_ms in [12, 20, 80] {
+        // The product's target is 0.9. At twice the capacity the controller reaches 0.88, which the limit guards.
+        for (count_per_ms, min_fraction) in [(12, 0.95), (20, 0.85), (80, 0.95)] {
             let mut model = Model::new();
             model.offer_queries(count_per_ms, 2_000);
             let (fraction, longest) = model.offer_queries(count_per_ms, 6_000);
             assert!(
-                (0.85..1.05).contains(&fraction),
+                (min_fraction..1.05).contains(&fraction),
                 "{count_per_ms}: {fraction}"
             );
             assert!(
@@ -319,6 +320,16 @@ mod tests {
         model.offer_queries(5, 3_000);
         model.queued_count = 120.0 * CAPACITY_PER_MS;
         assert_eq!(model.offer_queries(5, 1_000).0, 0.5);
+    }
+
+    #[test]
+    fn a_standing_delay_refuses_nothing_while_queries_finish_in_time() {
+        let mut model = Model::new();
+        model.offer_queries(10, 3_000);
+        // At exactly the capacity, this queue neither grows nor drains.
+        model.queued_count = 45.0 * CAPACITY_PER_MS;
+        assert_eq!(model.offer_queries(10, 3_000), (1.0, 45 * MILLISECOND));
+        assert!(model.controller.get_delay() > model.controller.target);
     }
 
     #[test]

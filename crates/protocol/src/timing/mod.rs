@@ -2,7 +2,7 @@
 //!
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the three ways in which a node measures time.
-//! - [`Pacing`] sets the intervals of steps, frames and batches. Queues do not change them.
+//! - [`Pacing`] sets the intervals of steps, frames and batches. Only a wait for a core lengthens them.
 //! - [`congestion`] has the one controller that refuses queries, and the budget of speculative work.
 //!
 //! `journal/timing-model.md` has the measurements behind the model.
