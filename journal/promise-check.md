@@ -265,3 +265,60 @@ invalid. The result was the same with six SIGKILLs during the first start. 0.2.0
 
 The changelog had omitted the new protocol version, standby answers, the removed `[tuning]` keys, the slower saves, and how a
 declaration reaches nodes that 0.2.0 cannot pass it to.
+
+## Release 0.4.0
+
+Eight scenarios were added, and `--previous-binary` runs the others beside 0.3.0.
+
+| question | options | choice |
+|---|---|---|
+| How does a node get a wrong clock? | `clock_offset_ms` needs a restart, and reaches only the product's own clock module. `date -s` needs a machine per node. | A preloaded `clock_gettime` that reads a mapped offset, so clocks jump in running processes and in every library. |
+| Which query IDs do clients send meanwhile? | With right IDs only, a common error of 2 h rejects every query, and nothing is checked. | Half follow the error. That found finding 11. |
+| How are outside faults dated? | A handwritten file of times, or a process on each host. | Gaps of 0.5 s in a heartbeat log. It was rehearsed with five loopback hosts, HTTPS and SIGKILL. |
+
+As controls, the real 0.3.0 ran the new scenarios alone, with 6 members of 3 nodes:
+
+| scenario | violations of 0.3.0 |
+|---|---|
+| `empty_member_disks` | 3,552 |
+| `roll_back_member_disks` | 92 |
+| `restart_with_wrong_clocks` | 121 |
+| `skew_single_clocks`, first version | 0, so it tested nothing new |
+| `skew_single_clocks`, with the committee stopped meanwhile | 37 live reports read as expired |
+
+### Review of the allowance for 503
+
+The allowance of finding 7 was wider than its reason. It counted from the end of any downtime, so a pause of 20 ms excused 503s and refused
+connections for 5 s, and a late answer of any length. With 150 pauses in 30 s, it would have excused everything at the paused nodes.
+Now only a start excuses a 503, and only until that process first answers a query. At a paused node the deadline starts when it
+resumes. The 5 s remain, for the time to listen and for nodes of 0.3.0. Commit 6e65601 answered no query with 503 at all.
+
+### Runs
+
+Development builds of the hour before the release gave findings 11 to 14. The final runs, on 6e65601, are in
+[the page](../docs/promise-check.md). Their clusters had the seeds 1 to 4. The false takeovers are a small sample: 5 queries
+in this release, and 3 at the upgraded aggregators of the mixed run. A development build had 25 at twice the rate. Without injected
+round trips it had none, which the scenario reports as inconclusive.
+
+### 11. A restart with clocks ahead deleted every retained answer (P2 under P7; fixed in 8efd834)
+
+After a start, deletion resumed at the newest stored value less the retention period. One query ID from clocks that were 2 h ahead
+made that value wrong, so after the correction 1,540 retries of minute-old IDs got 410. No ID was opened twice. Deletion now resumes at the watermark.
+
+### 12. A restarted majority answered queries with 503 until its store had a leader (P1; fixed in ea1b078)
+
+In `restart_stale_majorities` with five nodes, 893 queries got 503 more than 5 s after the start, because no sibling could confirm
+the tokens. The allowance was not widened. Such a query now gets a provisional refusal. Nodes of 0.3.0 beside upgraded siblings still
+return 503 there.
+
+### 13. Refusals at the deadline leave about 5 ms (P1; not fixed)
+
+A refusal reaches a loopback client after 194 to 196 ms, so a small scheduling delay makes it late. A node that resumes from a long pause
+refuses its queued requests a full deadline later, so they arrive 200 to 208 ms after it resumed. Earlier rounds excused those. Four of
+them had reached the client's timeout of 2 s by then. No verdict was late.
+
+### 14. Failing links still give incomplete verdicts (consistency; not fixed)
+
+As in finding 8, these queries reach their cut-off: the 11 in `partition_member_links` took 163 to 181 ms. Two in `kill_uplinks` coincided
+with a stall of the client. Two in `stall_members`, and one of 4,135 during rolling upgrades, were not explained; the last was in flight when an
+aggregator of 0.3.0 got SIGTERM. In development builds, a gateway or uplink node that paused during a query sometimes left its own member out.
