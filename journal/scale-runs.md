@@ -349,3 +349,18 @@ kept sending; 1,247 queries were unanswered.
 
 With 2 billion identifiers, some holder nodes were still fetching the largest member's tables 20 s after it was covered, just before the run. Half of the
 run's losses fell in its first 11 s.
+
+## Fourth series: 0.4.0 against 0.3.0
+
+Five 8-core aggregator machines and thirty 4-core member machines, with a small history. Runs took 12 s, and alternated on the same machines.
+[Performance](../docs/performance.md#separate-machines) has the results of the release build; [congestion control](congestion-control.md) has the steps to them.
+
+Three machines were replaced first, because other tenants took 1.5 to 2.8 of their cores. Noise still decides the third digit: the same code
+gave 0.9930 and 0.99998 at 17,000/s within ten minutes, and 0.9973 at 45,000/s just before 0.9990 at 60,000/s. The first of those was from a build with 16 code
+generation units, which also gave 0.9957 at 45,000/s and 0.917 at 75,000/s; the 0.3.0 run before it gave 0.99945 and 0.954.
+
+With a0 partitioned and then without power at 17,000/s, 0.3.0 lost 962 queries in 28 s, far fewer than in the third series. Its losses were spread over the run,
+and the aggregators' steal was twice as high as in 0.4.0's run, so that pair does not isolate the takeover.
+
+With three committees at 150,000/s, 3% of answers were late and almost none were refused as `overloaded`. The six 4-core load machines and the member machines were
+not profiled, so the limit is not known. The history of 2 billion identifiers and an MTU of 1,500 were not run.

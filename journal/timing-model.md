@@ -1,5 +1,7 @@
 # One timing model, and what limits the rate
 
+This is the model of release 0.3.0. [Congestion control](congestion-control.md) says why most of it was replaced.
+
 ## The problem
 
 Release 0.2.0 had about 66 durations and five controllers that reacted to the same load. A query moved between async code and a
