@@ -139,7 +139,9 @@ impl Pacing {
     pub fn get_batch_interval(&self, member_count: usize) -> Micros {
         let interval = (2 * self.get_base_interval() + self.get_scaled_interval()) / 3;
         let member_count = (member_count as Micros).max(LARGE_CONSORTIUM_SIZE);
-        interval.max(self.configured_interval / 2) * member_count / LARGE_CONSORTIUM_SIZE
+        let interval = interval.max(self.configured_interval / 2);
+        let scaled = interval * member_count / LARGE_CONSORTIUM_SIZE;
+        interval.max(scaled.min(self.path.get_spare_time()))
     }
 }
 
@@ -170,5 +172,19 @@ mod tests {
         };
         assert_eq!(get_interval(0, 0), get_interval(30, 40));
         assert_eq!(get_interval(60, 60), get_interval(0, 0) / 2);
+    }
+
+    #[test]
+    fn the_batch_interval_of_a_large_consortium_fits_in_the_spare_time() {
+        let mut pacing = Pacing::new(&Tuning::default());
+        pacing.path = PathTimes {
+            quorum_round_trip: 30 * MILLISECOND,
+            member_round_trip: 40 * MILLISECOND,
+        };
+        assert!(pacing.get_batch_interval(200) > pacing.get_batch_interval(40));
+        assert_eq!(
+            pacing.get_batch_interval(1_024),
+            pacing.path.get_spare_time()
+        );
     }
 }
