@@ -46,6 +46,9 @@ With 125 processes on 32 cores, short steps cost cores, and a wait for a core is
 | 3 ms, and three coordinators | 846 | 142 | 0.99993 |
 | **1 to 3 ms by the scarcity of cores, and then three coordinators** | 902 | 133 | 0.997 |
 
+The final alternating runs show that this does not recover all of the cost: from 30,000 to 40,000/s a query takes 14 to 7% more CPU time than in
+0.3.0, and the highest rate did not rise. The gap is widest at the lowest of these rates, so the steps probably grow too late.
+
 The signal must not include the step's own work, which was 0.3.0's feedback loop. The first one, how late a sleep ends, also counts a
 hypervisor's pauses, and lengthened steps on separate machines that had idle cores. The kernel's run-queue wait does not. The cluster runs could not tell them apart:
 0.996, 0.997 and 0.876 at the three rates with 5.7 cores stolen, against 0.998, 0.956 and 0.878 with 4.8.

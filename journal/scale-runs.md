@@ -360,7 +360,7 @@ gave 0.9930 and 0.99998 at 17,000/s within ten minutes, and 0.9973 at 45,000/s j
 generation units, which also gave 0.9957 at 45,000/s and 0.917 at 75,000/s; the 0.3.0 run before it gave 0.99945 and 0.954.
 
 With a0 partitioned and then without power at 17,000/s, 0.3.0 lost 962 queries in 28 s, far fewer than in the third series. Its losses were spread over the run,
-and the aggregators' steal was twice as high as in 0.4.0's run, so that pair does not isolate the takeover.
+and the aggregators' steal just before it was 3.3 cores, against 2.0 before 0.4.0's run, so that pair does not isolate the takeover.
 
 With three committees at 150,000/s, 3% of answers were late and almost none were refused as `overloaded`. The six 4-core load machines and the member machines were
 not profiled, so the limit is not known. The history of 2 billion identifiers and an MTU of 1,500 were not run.
