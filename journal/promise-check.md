@@ -322,3 +322,10 @@ them had reached the client's timeout of 2 s by then. No verdict was late.
 As in finding 8, these queries reach their cut-off: the 11 in `partition_member_links` took 163 to 181 ms. Two in `kill_uplinks` coincided
 with a stall of the client. Two in `stall_members`, and one of 4,135 during rolling upgrades, were not explained; the last was in flight when an
 aggregator of 0.3.0 got SIGTERM. In development builds, a gateway or uplink node that paused during a query sometimes left its own member out.
+
+### 15. Power loss on separate machines (no violation)
+
+Commit 6e65601 ran on five 4-core machines without injected round trips. Power losses discarded unsynced writes: on two machines at 15, 60 and 85 s, and on
+all five at 35, 105 and 142 s, the last with disks limited to 400 operations a second. After those at 60 and 105 s, one machine started from an old
+disk and one from an empty disk. Four of 31,250 new verdicts were incomplete, and said so. The disk scan must follow the audit, whose compaction erases
+retracted identifiers; an earlier scan reports them all.
