@@ -19,14 +19,10 @@ fn start_with_absent_member(aggregator_count: u8) -> TestCluster {
     cluster
 }
 
-/// Readiness says that the relay has recovered. Its cover plan reaches the coordinator in a later step.
-fn wait_until_covering(cluster: &TestCluster, name: &str) {
+fn assert_covers_when_ready(cluster: &TestCluster, name: &str) {
     (cluster.processes.wait_until_node_ready(name, TIMEOUT)).unwrap();
-    wait_until("the aggregator to cover m02", || {
-        let status = cluster.send(name, "GET", "/v1/status", "").json;
-        let is_covered = status["members"][2]["covered"] == true;
-        is_covered.then_some(()).ok_or(status)
-    });
+    let status = cluster.send(name, "GET", "/v1/status", "").json;
+    assert_eq!(status["members"][2]["covered"], true, "{status}");
 }
 
 #[test]
@@ -36,10 +32,7 @@ fn rolling_restart_keeps_standby_on_while_an_aggregator_is_missing() {
     for name in ["a0", "a1", "a2", "a3"] {
         // Without markers, only the readiness of the previous node keeps a majority recovered.
         reboot_node(&cluster, name);
-        (cluster.processes.wait_until_node_ready(name, TIMEOUT)).unwrap();
-    }
-    for name in ["a0", "a1", "a2", "a3"] {
-        wait_until_covering(&cluster, name);
+        assert_covers_when_ready(&cluster, name);
     }
     cluster.wait_for_flags("m00-0", "mule", 5, 1);
 }
@@ -62,7 +55,7 @@ fn one_attestation_recovers_the_acceptor_and_the_relay() {
     let incarnation = read_incarnation(&cluster, "a0");
     let output = build_attest_command(&cluster, "a0", &incarnation).output();
     assert!(output.as_ref().unwrap().status.success(), "{output:?}");
-    wait_until_covering(&cluster, "a0");
+    assert_covers_when_ready(&cluster, "a0");
     cluster.wait_for_flags("m00-0", "mule", 5, 1);
 }
 
