@@ -7,7 +7,7 @@ amplified every pause: a late member caused covers, covers caused queues, and qu
 `crates/protocol/src/timing/`: `estimators.rs`, `pacing.rs` and `congestion.rs`. The server and the simulator share one step loop,
 `driver.rs`. No message changed. [Protocol](../docs/protocol.md) describes the result, and [performance](../docs/performance.md) has its figures.
 
-Every figure here is **one run of 8 to 15 s** during development. Other tenants took up to 6 of the aggregators' 40 cores, and that moves
+Except for the simulator's, every figure here is **one run of 8 to 15 s** during development. Other tenants took up to 6 of the aggregators' 40 cores, and that moves
 a result more than most changes did. No run had a violation. The variants are environment switches in commits 09c2737 and 5cb9e81.
 
 ## What moved the result on separate machines
@@ -52,6 +52,14 @@ The final alternating runs show that this does not recover all of the cost: from
 The signal must not include the step's own work, which was 0.3.0's feedback loop. The first one, how late a sleep ends, also counts a
 hypervisor's pauses, and lengthened steps on separate machines that had idle cores. The kernel's run-queue wait does not. The cluster runs could not tell them apart:
 0.996, 0.997 and 0.876 at the three rates with 5.7 cores stolen, against 0.998, 0.956 and 0.878 with 4.8.
+
+## Wide links and many members
+
+`wide.toml` gave 0.57 with a margin of 4 ms, and 0.876 with 10 ms. With short steps and batches every 4 ms it gave 0.924, at a recall of 0.68. So the
+intervals shrink where the links leave little spare time.
+
+With 200 members at 6,000/s on separate machines, the intervals for 40 members gave 0.785, and longer batch intervals with more slack gave 0.899. The
+batch interval therefore grows with the number of members above 80. Its cap at the spare time follows from arithmetic at 1,024 members, and was not measured.
 
 ## Admission
 
