@@ -19,6 +19,11 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
+/// Returns `time` in seconds.
+pub fn convert_to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
 /// Returns `time` in milliseconds, modulo 2^16.
 pub(crate) fn wrap_milliseconds(time: Micros) -> u16 {
     (time / MILLISECOND) as u16

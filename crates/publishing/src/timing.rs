@@ -1,12 +1,6 @@
 //! Every duration of the protocol. Only monotonic clocks are used.
 
-/// A monotonic time or a duration, in microseconds.
-pub type Micros = u64;
-
-/// One millisecond.
-pub const MILLISECOND: Micros = 1_000;
-/// One second.
-pub const SECOND: Micros = 1_000 * MILLISECOND;
+pub use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 
 /// How often an owner publishes a version, changed or not.
 pub const VERSION_INTERVAL: Micros = SECOND;
@@ -72,6 +66,9 @@ pub(crate) const RECOVERY_DELAY: Micros = 1_500 * MILLISECOND;
 
 /// The versions that a holder keeps of each owner.
 pub(crate) const HELD_VERSION_COUNT: usize = 5;
+
+/// The time whose bandwidth budget a relay may spend at once: two wake intervals of a busy relay.
+pub(crate) const BURST_DURATION: Micros = 16 * MILLISECOND;
 
 const _: () = {
     assert!(STATUS_INTERVAL + 2 * INVENTORY_INTERVAL < STATUS_TIMEOUT);

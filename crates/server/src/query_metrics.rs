@@ -5,15 +5,11 @@ use std::time::Duration;
 use metrics::{Counter, Histogram, counter, gauge, histogram};
 use nilhaven_protocol::aggregator::{AggregatorStage, CoordinatorLoad};
 use nilhaven_protocol::member::{GatewayLoad, QueryTrace, Stage};
-use nilhaven_protocol::time::{Micros, SECOND};
+use nilhaven_protocol::time::{Micros, convert_to_seconds};
 
 const STAGE_METRIC: &str = "nilhaven_query_stage_seconds";
 const MARGIN_METRIC: &str = "nilhaven_margin_seconds";
 const EXPORT_INTERVAL: Duration = Duration::from_secs(1);
-
-fn convert_to_seconds(time: Micros) -> f64 {
-    time as f64 / SECOND as f64
-}
 
 fn get_timeout_counter(stage: Stage) -> Counter {
     let label = match stage {

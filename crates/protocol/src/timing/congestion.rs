@@ -1,7 +1,7 @@
-//! The two limits on what a node sends: the rate of new queries, and the bytes of speculative requests.
+//! The limit on a gateway's new queries.
 
-use super::QUERY_DEADLINE;
-use crate::time::{MILLISECOND, Micros, SECOND};
+use super::{QUERY_DEADLINE, TokenBucket};
+use crate::time::{MILLISECOND, Micros, SECOND, convert_to_seconds};
 use crate::tuning::Tuning;
 
 /// How often the rate limit changes.
@@ -21,69 +21,11 @@ const MAX_CUT_FACTOR: f64 = 0.85;
 /// How long after its last refusal a gateway drops its rate limit.
 const LIMIT_LIFETIME: Micros = SECOND / 2;
 
-/// A balance that may go below zero once, so that a large expense is not starved by small ones.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct TokenBucket {
-    /// What it takes to fill the bucket.
-    deficit: f64,
-}
-
-impl TokenBucket {
-    pub fn earn(&mut self, amount: f64) {
-        self.deficit = (self.deficit - amount).max(0.0);
-    }
-
-    /// Pays `amount`, unless `capacity` has been spent and not yet earned again.
-    pub fn try_spend(&mut self, amount: f64, capacity: f64) -> bool {
-        let is_allowed = self.deficit < capacity;
-        self.deficit += if is_allowed { amount } else { 0.0 };
-        is_allowed
-    }
-}
-
-/// Limits a coordinator's speculative requests to as many bytes as its necessary ones, plus a fixed rate
-/// that no link notices. Hedges therefore cannot multiply the traffic of a congested network.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct HedgeBudget {
-    bucket: TokenBucket,
-    earned_at: Micros,
-    /// The bytes of necessary requests and their replies so far.
-    pub necessary_bytes: u64,
-    /// The same for speculative ones.
-    pub speculative_bytes: u64,
-}
-
-impl HedgeBudget {
-    /// 100 Mbit/s, which covers five members at the peak rate.
-    const BYTES_PER_MICROSECOND: f64 = 12.5;
-    /// The hedges of a few stalls that begin at once.
-    const BURST_BYTES: f64 = 1e6;
-
-    pub fn advance_time(&mut self, now: Micros) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.earned_at, now));
-        self.bucket
-            .earn(elapsed as f64 * Self::BYTES_PER_MICROSECOND);
-    }
-
-    /// Returns whether a request may be sent, which with its reply takes `byte_count` bytes.
-    pub fn add_request(&mut self, byte_count: usize, is_speculative: bool) -> bool {
-        if !is_speculative {
-            self.bucket.earn(byte_count as f64);
-            self.necessary_bytes += byte_count as u64;
-        } else if self.bucket.try_spend(byte_count as f64, Self::BURST_BYTES) {
-            self.speculative_bytes += byte_count as u64;
-        } else {
-            return false;
-        }
-        true
-    }
-}
-
 struct RateLimit {
     /// In queries per second.
     rate: f64,
     bucket: TokenBucket,
-    earned_at: Micros,
+    capacity: f64,
     expires_at: Micros,
     recovery_end: Micros,
     /// The highest load since the last cut.
@@ -141,10 +83,13 @@ impl CongestionController {
     /// Returns whether a new query is served.
     pub fn admit_query(&mut self, now: Micros) -> bool {
         if let Some(limit) = &mut self.limit {
-            let elapsed = now.saturating_sub(std::mem::replace(&mut limit.earned_at, now));
-            limit.bucket.earn(limit.rate * convert_to_seconds(elapsed));
             let capacity = 4.0 + limit.rate * convert_to_seconds(UPDATE_INTERVAL) / 2.0;
-            if !limit.bucket.try_spend(1.0, capacity) {
+            limit.bucket.set_limits(limit.rate, capacity);
+            limit
+                .bucket
+                .earn(capacity - std::mem::replace(&mut limit.capacity, capacity));
+            limit.bucket.refill(now);
+            if !limit.bucket.try_spend(1.0) {
                 limit.expires_at = now + LIMIT_LIFETIME;
                 return false;
             }
@@ -193,8 +138,8 @@ impl CongestionController {
         }
         let limit = self.limit.get_or_insert(RateLimit {
             rate: self.admitted_rate,
-            bucket: TokenBucket::default(),
-            earned_at: now,
+            bucket: TokenBucket::new(0.0, 0.0),
+            capacity: 0.0,
             expires_at: now,
             recovery_end: now,
             peak_load: 0.0,
@@ -232,10 +177,6 @@ impl CongestionController {
         };
         limit.rate *= 1.0 + growth * (1.0 - load / FATAL_LOAD).max(0.25).powi(2) * interval;
     }
-}
-
-fn convert_to_seconds(time: Micros) -> f64 {
-    time as f64 / SECOND as f64
 }
 
 #[cfg(test)]
@@ -337,20 +278,5 @@ mod tests {
         let mut model = Model::new();
         model.offer_queries(0, 1_000);
         assert_eq!(model.offer_queries(10, 1_000).0, 1.0);
-    }
-
-    #[test]
-    fn a_bucket_allows_its_capacity_and_then_what_it_earns() {
-        let mut bucket = TokenBucket::default();
-        bucket.earn(1_000.0);
-        assert_eq!(
-            (0..100).filter(|_| bucket.try_spend(20.0, 100.0)).count(),
-            5
-        );
-        let expenses = (0..200).filter(|_| {
-            bucket.earn(1.0);
-            bucket.try_spend(20.0, 100.0)
-        });
-        assert_eq!(expenses.count(), 10);
     }
 }

@@ -3,15 +3,19 @@
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the three ways in which a node measures time.
 //! - [`Pacing`] sets the intervals of steps, frames and batches. Only a wait for a core lengthens them.
-//! - [`congestion`] has the one controller that refuses queries, and the budget of speculative work.
+//! - [`congestion`] has the one controller that refuses queries.
+//! - [`hedge_budget`] limits speculative work.
 //!
 //! `journal/timing-model.md` has the measurements behind the model.
 
 pub(crate) mod congestion;
 pub(crate) mod estimators;
+pub(crate) mod hedge_budget;
 mod pacing;
+mod token_bucket;
 
 pub use pacing::{Pacing, PathTimes, ThreadWaits};
+pub use token_bucket::TokenBucket;
 
 use crate::time::{MILLISECOND, Micros, SECOND};
 

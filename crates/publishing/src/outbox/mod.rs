@@ -4,7 +4,6 @@
 //! The budget also covers the shards that a relay receives: it pays for the acknowledgements that
 //! open the senders' windows, and sends them only while it has nothing to forward.
 
-mod bucket;
 pub(crate) mod link;
 #[cfg(test)]
 mod tests;
@@ -14,12 +13,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use nilhaven_manifest::NodeId;
+use nilhaven_protocol::time::convert_to_seconds;
+use nilhaven_protocol::timing::TokenBucket;
 use serde::Serialize;
 
 use crate::message::{FrameError, MemberNodeId, Transmit, WireVersion, decode_value, encode_value};
 use crate::payload::PayloadId;
-use crate::timing::{MAX_SHARD_QUEUE_TIME, MAX_VERSION_QUEUE_TIME, Micros};
-use bucket::TokenBucket;
+use crate::timing::{BURST_DURATION, MAX_SHARD_QUEUE_TIME, MAX_VERSION_QUEUE_TIME, Micros};
 pub(crate) use link::Lane;
 use link::{CHUNK_BYTES, LINK_MESSAGE_TAG, Link, LinkMessage};
 
@@ -93,16 +93,18 @@ impl Outbox {
 
     pub fn set_rate(&mut self, bytes_per_s: u64, now: Micros) {
         self.advance_time(now);
+        let rate = bytes_per_s.max(1) as f64;
+        let capacity = rate * convert_to_seconds(BURST_DURATION);
         (self.bucket)
-            .get_or_insert_with(|| TokenBucket::new(bytes_per_s, now))
-            .set_rate(bytes_per_s);
+            .get_or_insert_with(|| TokenBucket::new_empty(rate, capacity, now))
+            .set_limits(rate, capacity);
     }
 
     /// Refills the budget, and drops the payloads that have waited too long.
     pub fn advance_time(&mut self, now: Micros) {
         self.now = now;
         if let Some(bucket) = &mut self.bucket {
-            bucket.refill_balance(now);
+            bucket.refill(now);
         }
         self.dropped_count += self.remove_transfers(|lane, transfer| {
             let timeout = match lane {
@@ -257,7 +259,7 @@ impl Outbox {
             }
         };
         if let Some(bucket) = &mut self.bucket {
-            bucket.charge_bytes(cost_bytes);
+            bucket.spend(cost_bytes as f64);
         }
         Some(transmit)
     }
