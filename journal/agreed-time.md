@@ -22,13 +22,28 @@ A threshold of aggregators plus the node is at least three clocks, so the median
 five aggregators could outvote a right node and a right aggregator, so the node's clock, clamped to the range of the readings, must
 be within 30 s of the median. A unit test enumerates every combination of behind, right and ahead for committees of 3, 5 and 7.
 
-The wall clocks alone cannot tell a node that is behind from aggregators that are all ahead, so that rule hid reports which 0.3.0 kept.
-The monotonic clock shows which side jumped. A time is therefore used only if it matches the node's wall clock or continues the last
-time that was used. Otherwise it is unknown: following the node's own clock instead would revive reports after a pause of its virtual machine.
-A process that starts during the error has no earlier time and follows the aggregators. That is undone by the correction, except for
-a purge, which a node therefore refuses while its clock is behind theirs.
-
 Only the leader's choice of the time changed, and an entry could always have none, so 0.3.0 replicas apply the same log.
+
+## When most clocks are wrong
+
+Wall clocks cannot tell a node that is behind from aggregators that are all ahead, and nothing at all if every one is ahead. The first
+answer was a filter in memory: a time had to match the node's wall clock or continue the last one. With real processes, a node that restarted
+while the aggregators were two days ahead hid a report of tomorrow, and with its own clock ahead too, a purge erased it.
+
+| option | why not |
+|---|---|
+| replicate the elapsed time in the log | It needs a new command, so every data directory would become unreadable to 0.3.0, and nothing would be protected during an upgrade. |
+| believe a jump after it has lasted a day | A purge would still depend on wall clocks alone. |
+| let the observed time catch up at twice the speed | A report would be purged early by as long as the error had lasted. |
+| the aggregators' monotonic clocks, to bridge an outage of the member | They start with each process. It would only spare a confirmation after all of a member's machines have rebooted. |
+| take the latest of the siblings' times | A node that starts on an empty disk under wrong clocks would mislead the others. |
+| a file on each node, continued by the boot ID and `CLOCK_BOOTTIME`; the longest observation wins (kept) | |
+
+After a gap, an outage of two days and an error of two days look the same. Expiry then follows the wall clocks, because that is
+reversible and the outage is the likelier cause. A purge erases what is proven and then fails, since a short count would look like success.
+
+Clocks that are all behind look like the correction of a wrong first start. The earlier time is used, as it hides no report. The observed time
+does not follow it: otherwise one bad hour would delay expiry for good.
 
 ## Shards
 

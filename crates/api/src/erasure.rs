@@ -1,4 +1,4 @@
-//! Bodies of `POST /v1/report-purges` and `POST /v1/compactions`.
+//! Bodies of `POST /v1/report-purges`, `POST /v1/compactions` and `POST /v1/time-confirmations`.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -34,4 +34,16 @@ pub struct CompactionRequest {}
 pub struct CompactionReceipt {
     /// A node has finished once the `store.compacted_index` of its status is at least this.
     pub log_index: u64,
+}
+
+/// Body of `POST /v1/time-confirmations`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimeConfirmationRequest {}
+
+/// The answer to `POST /v1/time-confirmations`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeConfirmationReceipt {
+    /// The time that the member's nodes now take to be right.
+    pub time: Timestamp,
 }

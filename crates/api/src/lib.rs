@@ -23,7 +23,10 @@ pub use admin::{
     ManifestReceipt,
 };
 pub use coverage::{Coverage, Maintenance, QueryForecast, UncoveredReason};
-pub use erasure::{CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse};
+pub use erasure::{
+    CompactionReceipt, CompactionRequest, PurgeRequest, PurgeResponse, TimeConfirmationReceipt,
+    TimeConfirmationRequest,
+};
 pub use explanation::{QueryAttempt, QueryExplanation};
 pub use fault::{Fault, FaultCause};
 pub use history::{HistoryState, LossAcceptanceReceipt, LossAcceptanceRequest};

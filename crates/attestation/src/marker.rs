@@ -63,8 +63,7 @@ impl<T: Default + Serialize + DeserializeOwned> Marker<T> {
         if let Some(runtime_directory) = runtime_directory {
             let hash = blake3::hash(directory.canonicalize()?.as_os_str().as_bytes());
             let path = runtime_directory.join(format!("{FILE_PREFIX}{}", &hash.to_hex()[..32]));
-            marker.identity.boot_id = fs::read_to_string(BOOT_ID_PATH)
-                .map_err(|error| add_path(&error, BOOT_ID_PATH.as_ref()))?;
+            marker.identity.boot_id = read_boot_id()?;
             let file = marker
                 .load_file(&path)
                 .map_err(|error| add_path(&error, &path))?;
@@ -145,6 +144,11 @@ fn open_private_file(path: &Path) -> io::Result<File> {
     let mut options = File::options();
     options.write(true).create(true).truncate(false).mode(0o600);
     options.open(path)
+}
+
+/// Returns the kernel's random ID of the current boot.
+pub fn read_boot_id() -> io::Result<String> {
+    fs::read_to_string(BOOT_ID_PATH).map_err(|error| add_path(&error, BOOT_ID_PATH.as_ref()))
 }
 
 /// The kind is dropped, so that no caller takes the error for corruption of its own data.

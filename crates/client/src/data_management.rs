@@ -3,8 +3,9 @@
 use nilhaven_api::{
     CompactionReceipt, CompactionRequest, CreatedToken, LossAcceptanceReceipt,
     LossAcceptanceRequest, PurgeRequest, PurgeResponse, ReportPage, ReportReceipt,
-    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TokenBackup, TokenInfo,
-    TokenList, TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
+    ReportSearchRequest, RescoringReceipt, RescoringRequest, Scope, TimeConfirmationReceipt,
+    TimeConfirmationRequest, TokenBackup, TokenInfo, TokenList, TokenRequest, TokenRestoreReceipt,
+    TokenSecret, parse_token_name,
 };
 use reqwest::Method;
 
@@ -30,6 +31,13 @@ impl Client {
     /// Asks every node of the member to remove erased content from its files now.
     pub async fn request_compaction(&self) -> Result<CompactionReceipt, ClientError> {
         self.execute(Request::new(Method::POST, "v1/compactions").with_json(&CompactionRequest {}))
+            .await
+    }
+
+    /// Confirms that the wall clocks are right, although they differ from the time that the member's nodes observed.
+    pub async fn confirm_time(&self) -> Result<TimeConfirmationReceipt, ClientError> {
+        let request = Request::new(Method::POST, "v1/time-confirmations");
+        self.execute(request.with_json(&TimeConfirmationRequest {}))
             .await
     }
 

@@ -184,6 +184,11 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
+    /// Durably takes the operator's word that the wall clocks are right. Returns their Unix time in milliseconds.
+    fn confirm_time(&self) -> impl Future<Output = Result<u64, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Durably retracts one page of the expired reports with an expiry time below `before_ms`.
     /// Returns their number, and the `after` of the next page.
     fn purge_reports(

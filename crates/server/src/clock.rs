@@ -58,7 +58,8 @@ impl BootClock {
     }
 }
 
-fn read_boot_time() -> Micros {
+/// Reads `CLOCK_BOOTTIME`, whose origin is the same for every process until a reboot.
+pub fn read_boot_time() -> Micros {
     let time = clock_gettime(ClockId::Boottime);
     time.tv_sec as Micros * 1_000_000 + time.tv_nsec as Micros / 1_000
 }

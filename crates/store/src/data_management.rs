@@ -28,13 +28,15 @@ impl Store {
     }
 
     /// Retracts up to [`MAX_PURGE_REPORTS`] expired reports with an expiry time below `before_ms`.
-    /// It fails while this node does not know the time.
+    /// It fails while this node does not know the time, and at the first such report that expires
+    /// after `proven_ms`, a time that is known to have passed without trust in wall clocks.
     ///
     /// Returns their number and, if more may follow, the expiry time and the ID of the last one.
     /// Passing that as `after` saves the next call a scan over the deleted rows.
     pub async fn purge_reports(
         &self,
         before_ms: i64,
+        proven_ms: i64,
         after: Option<(i64, String)>,
     ) -> Result<(u64, Option<(i64, String)>), StoreError> {
         after
@@ -47,13 +49,18 @@ impl Store {
         // The state alone is no proof: the leader that expired a report may have had a wrong clock.
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
-        let entries = self
+        let mut entries = self
             .read_records(move |state| {
                 state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)
             })
             .await?;
-        let next_after = entries
-            .get(MAX_PURGE_REPORTS - 1)
+        let proven_count = entries.partition_point(|entry| entry.expires_at_ms <= proven_ms);
+        if proven_count == 0 && !entries.is_empty() {
+            return Err(StoreError::UnprovenExpiry);
+        }
+        let has_more = proven_count < entries.len() || proven_count == MAX_PURGE_REPORTS;
+        entries.truncate(proven_count);
+        let next_after = (entries.last().filter(|_| has_more))
             .map(|last| (last.expires_at_ms, last.report_id.clone()));
         let operations = entries.into_iter().map(|entry| Operation::Retract {
             report_id: entry.report_id,

@@ -26,6 +26,11 @@ pub enum StoreError {
         "the time is unknown, so reports neither expire nor decay and cannot be purged: no majority of aggregators is reachable, or several clocks are wrong"
     )]
     UnknownTime,
+    /// Only wall clocks say that the next report of a purge has expired.
+    #[error(
+        "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed; if the clocks are right, run `nilhaven confirm-time` and purge again"
+    )]
+    UnprovenExpiry,
     /// This node's state gives no levels yet.
     #[error("the member's levels are not known yet")]
     UnknownLevels,

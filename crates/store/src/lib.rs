@@ -30,6 +30,7 @@ mod report;
 mod rescoring;
 mod retokenization;
 mod scorer_agreement;
+mod sibling_clocks;
 mod status;
 mod storage;
 mod store;

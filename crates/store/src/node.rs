@@ -52,6 +52,7 @@ pub(crate) struct Node {
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
     pub unix_clock: RwLock<UnixClock>,
+    pub clock_source: RwLock<Option<crate::sibling_clocks::ClockSource>>,
     pub trace_source: RwLock<Option<crate::query_traces::TraceSource>>,
     /// `None` while storage is closed or frozen.
     pub replica: RwLock<Option<Arc<Replica>>>,

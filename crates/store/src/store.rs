@@ -144,6 +144,7 @@ impl Store {
             scoring_service,
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
+            clock_source: RwLock::default(),
             trace_source: Default::default(),
             unix_clock: RwLock::new(Arc::new(|| None)),
             replica: RwLock::default(),

@@ -70,6 +70,15 @@ pub(super) fn build_paths() -> Value {
     .with_body("LossAcceptanceRequest")
     .with_json(200, "The store is not behind now.", "LossAcceptanceReceipt")
     .with_problems(&[NotSaved]);
+    let confirm_time = Operation::new("confirmTime", "Confirm that the wall clocks are right")
+        .with_scope(Scope::Admin)
+        .with_body("TimeConfirmationRequest")
+        .with_json(
+            200,
+            "The confirmation is stored.",
+            "TimeConfirmationReceipt",
+        )
+        .with_problems(&[NotSaved]);
     let approve = Operation::new(
         "approveManifest",
         "Approve, on this node, a manifest that weakens the member's privacy",
@@ -122,6 +131,7 @@ pub(super) fn build_paths() -> Value {
         "/v1/compactions": {"post": compact.build()},
         "/v1/rescorings": {"post": rescore.build()},
         "/v1/loss-acceptances": {"post": accept_loss.build()},
+        "/v1/time-confirmations": {"post": confirm_time.build()},
         "/v1/manifest-approvals": {"post": approve.build()},
         "/v1/tokens": {"post": create_token.build(), "get": list_tokens.build()},
         "/v1/token-backup": {"get": back_up_tokens.build(), "post": restore_tokens.build()},
@@ -196,6 +206,9 @@ pub(super) fn build_schemas() -> Value {
         "LossAcceptanceRequest": describe_request(json!({}), &[]),
         "LossAcceptanceReceipt":
             describe_object(json!({"new_history": describe_type("boolean", "Whether the store was behind.")}), &[]),
+        "TimeConfirmationRequest": describe_request(json!({}), &[]),
+        "TimeConfirmationReceipt":
+            describe_object(json!({"time": describe_timestamp("The time that was confirmed.")}), &[]),
         "RescoringRequest": describe_request(json!({}), &[]),
         "RescoringReceipt": describe_object(rescoring, &[]),
         "ManifestApproval": describe_request(json!({"hash": hash}), &[]),

@@ -1,10 +1,10 @@
-//! `POST /v1/report-purges` and `POST /v1/compactions`.
+//! `POST /v1/report-purges`, `POST /v1/compactions` and `POST /v1/time-confirmations`.
 
 use hyper::StatusCode;
 use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{
     Caller, CompactionReceipt, CompactionRequest, FieldError, PurgeRequest, PurgeResponse,
-    validate_report_id,
+    TimeConfirmationReceipt, TimeConfirmationRequest, validate_report_id,
 };
 
 use super::AUDIT_TARGET;
@@ -49,4 +49,16 @@ pub(super) async fn request_compaction(
     let mut response = create_json_response(&CompactionReceipt { log_index });
     *response.status_mut() = StatusCode::ACCEPTED;
     Ok(response)
+}
+
+pub(super) async fn confirm_time(
+    backend: &impl MemberBackend,
+    caller: Caller,
+    body: RequestBody,
+) -> Result<Response, Rejection> {
+    let TimeConfirmationRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "time confirmation requested");
+    let unix_ms = backend.confirm_time().await?;
+    let time = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or(jiff::Timestamp::MAX);
+    Ok(create_json_response(&TimeConfirmationReceipt { time }))
 }

@@ -98,6 +98,11 @@ impl<B: MemberBackend> MemberRouter<B> {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 erasure::request_compaction(&*self.backend, caller, request.into_body()).await
             }
+            (&Method::POST, "/v1/time-confirmations", _) => {
+                let caller = authorize(Access::Write(Scope::Admin)).await?;
+                erasure::confirm_time(&*self.backend, caller, request.into_body()).await
+            }
+            (_, "/v1/time-confirmations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/rescorings", _) => {
                 let caller = authorize(Access::Write(Scope::Admin)).await?;
                 rescoring::request_rescoring(&*self.backend, caller, request.into_body()).await

@@ -10,6 +10,7 @@ mod ceremony;
 mod cluster;
 mod compact;
 mod config;
+mod confirm_time;
 #[cfg(feature = "testing")]
 mod demo;
 mod explain;
@@ -68,6 +69,8 @@ pub enum Command {
     Restore(backup::RestoreArgs),
     /// Give up the reports that a member's empty or old data directories lack, so that it counts again.
     AcceptLoss(accept_loss::AcceptLossArgs),
+    /// Confirm that the wall clocks are right, after they jumped or all of a member's machines were down.
+    ConfirmTime(confirm_time::ConfirmTimeArgs),
     /// Create an organization's keys and enrolment, or revise the enrolment.
     #[command(subcommand, name = "org")]
     Organization(organization::OrganizationCommand),
@@ -115,6 +118,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => export::run_export(args),
         Command::Backup(args) => backup::run_backup(args),
         Command::Restore(args) => backup::run_restore(args),
+        Command::ConfirmTime(args) => confirm_time::run_confirm_time(args),
         Command::AcceptLoss(args) => accept_loss::run_accept_loss(args),
         Command::Organization(command) => organization::run_organization(command),
         Command::Ceremony(command) => ceremony::run_ceremony(command),

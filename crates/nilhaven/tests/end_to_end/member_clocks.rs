@@ -1,6 +1,7 @@
-//! Expiry, purges and decay while a member's or one aggregator's wall clock is wrong.
+//! Expiry, purges and decay while wall clocks are wrong.
 
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
@@ -8,21 +9,26 @@ use nilhaven_config::{AggregatorConfig, MemberConfig};
 use nilhaven_scoring::ScorerConfig;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, build_report, wait_until};
+use crate::harness::{TestCluster, build_command, build_report, wait_until};
 
 const DAY: SignedDuration = SignedDuration::from_hours(24);
 const YEAR: SignedDuration = SignedDuration::from_hours(365 * 24);
 /// The only node of the member under test, and so its store's leader.
 const NODE: &str = "m02-0";
+const AGGREGATORS: [&str; 3] = ["a0", "a1", "a2"];
 /// Covers the timeout of the links, and several passes of the leader's expiry check.
 const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 /// Restarts node `name` with a wall clock error of `offset`, and waits until it listens.
 fn restart_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
     cluster.processes.kill_node(name).unwrap();
+    start_with_clock_error(cluster, name, offset);
+}
+
+fn start_with_clock_error(cluster: &TestCluster, name: &str, offset: SignedDuration) {
     let path = &cluster.file.find_node(name).unwrap().config;
     let offset_ms = Some(offset.as_millis() as i64);
-    if name == NODE {
+    if name.starts_with('m') {
         let mut config = MemberConfig::load(path).unwrap();
         config.injection.as_mut().unwrap().clock_offset_ms = offset_ms;
         std::fs::remove_file(path).unwrap();
@@ -142,32 +148,108 @@ fn clock_that_is_behind_neither_revives_reports_nor_stops_expiry_and_decay() {
     assert_levels_follow_the_real_time("under-the-aggregator-error");
 }
 
+/// Saves the reports `expires-tomorrow` and `expired`, and returns the body of a purge of both.
+fn save_expiring_reports(cluster: &TestCluster) -> String {
+    save_dated_report(cluster, "expires-tomorrow", "expires_at", DAY);
+    save_dated_report(cluster, "expired", "expires_at", -DAY);
+    wait_for_report_state(cluster, "expired", "expired");
+    json!({"expired_before": Timestamp::now() + DAY * 2}).to_string()
+}
+
+fn wait_for_report_state(cluster: &TestCluster, report_id: &str, expected: &str) {
+    wait_until("the expected state of the report", || {
+        let state = get_report_state(cluster, report_id);
+        (state == expected).then_some(()).ok_or(state)
+    });
+}
+
+/// Checks that expiry and purges follow the real time, in which only `expired` has expired.
+fn assert_real_time_applies(cluster: &TestCluster, purge: &str) {
+    save_dated_report(cluster, "expires-soon", "expires_at", DAY / 86_400);
+    wait_for_report_state(cluster, "expires-soon", "expired");
+    assert_eq!(get_report_state(cluster, "expires-tomorrow"), "live");
+    let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", purge);
+    assert_eq!(response.json["next_after"], Value::Null, "{response:?}");
+    let response = cluster.send_until_available(NODE, "GET", "/v1/reports/expired", "");
+    assert_eq!(response.json["code"], "report_retracted");
+    assert_eq!(get_report_state(cluster, "expires-tomorrow"), "live");
+}
+
+fn get_clock_path(cluster: &TestCluster, name: &str) -> PathBuf {
+    let config_path = &cluster.file.find_node(name).unwrap().config;
+    config_path.with_file_name("manifests/clock.json")
+}
+
 #[test]
 fn aggregators_that_all_jump_ahead_neither_hide_nor_purge_a_report() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
-    save_dated_report(&cluster, "expires-tomorrow", "expires_at", DAY);
-    save_dated_report(&cluster, "expired", "expires_at", -DAY);
-    assert_eq!(get_report_state(&cluster, "expired"), "expired");
-    for name in ["a0", "a1", "a2"] {
+    let purge = save_expiring_reports(&cluster);
+    for name in AGGREGATORS {
         restart_with_clock_error(&cluster, name, DAY * 2);
     }
     std::thread::sleep(OBSERVATION_TIME);
     assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
 
-    // A new process cannot tell the aggregators' error from one of its own clock.
     restart_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
-    let purge = json!({"expired_before": Timestamp::now() + DAY * 2}).to_string();
-    wait_until("the refusal of a purge", || {
-        let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
-        assert_eq!(response.status, 503, "{response:?}");
-        let has_cause = response.text.contains("behind the aggregators' clocks");
-        has_cause.then_some(()).ok_or(response)
-    });
-    for name in ["a0", "a1", "a2"] {
-        restart_with_clock_error(&cluster, name, SignedDuration::ZERO);
+    assert_real_time_applies(&cluster, &purge);
+}
+
+#[test]
+fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 3);
+    let purge = save_expiring_reports(&cluster);
+    cluster.kill_member("m02");
+    // Two nodes are replaced, so only the third has observed the time.
+    for name in [NODE, "m02-1"] {
+        cluster.processes.erase_data(name).unwrap();
+        let _ = std::fs::remove_file(get_clock_path(&cluster, name));
     }
-    wait_until("the report is live", || {
-        let state = get_report_state(&cluster, "expires-tomorrow");
-        (state == "live").then_some(()).ok_or(state)
-    });
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, DAY * 2);
+    }
+    for name in [NODE, "m02-1"] {
+        start_with_clock_error(&cluster, name, DAY * 2);
+    }
+    std::thread::sleep(OBSERVATION_TIME / 2);
+    start_with_clock_error(&cluster, "m02-2", DAY * 2);
+    assert_real_time_applies(&cluster, &purge);
+    let status = cluster.send(NODE, "GET", "/v1/status", "").json;
+    let fault = status["store"]["clock_error"].as_str().unwrap();
+    assert!(fault.contains("nilhaven confirm-time"), "{fault}");
+}
+
+#[test]
+fn purge_after_a_reboot_needs_a_confirmation_of_the_time_that_no_node_observed() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let purge = save_expiring_reports(&cluster);
+    cluster.kill_member("m02");
+    let path = get_clock_path(&cluster, NODE);
+    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    file["content"]["boot_id"] = json!("another boot");
+    std::fs::write(&path, file.to_string()).unwrap();
+    // To the node, this is the same as an outage of two days.
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, DAY * 2);
+    }
+    start_with_clock_error(&cluster, NODE, DAY * 2);
+    wait_for_report_state(&cluster, "expires-tomorrow", "expired");
+    let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
+    assert_eq!(response.json["purged"], 1, "{response:?}");
+    assert!(response.json["next_after"].is_string(), "{response:?}");
+    let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
+    assert!(
+        response.status == 503 && response.text.contains("nilhaven confirm-time"),
+        "{response:?}"
+    );
+    assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "expired");
+
+    let url = &cluster.file.find_node(NODE).unwrap().url;
+    let output = build_command(&["confirm-time", "--url", url])
+        .env("NILHAVEN_TOKEN", cluster.file.get_api_token(NODE).unwrap())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    restart_with_clock_error(&cluster, NODE, DAY * 2);
+    let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
+    assert_eq!(response.json["purged"], 1, "{response:?}");
 }

@@ -311,11 +311,15 @@ impl MemberBackend for Node {
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
         self.select_write_path(false)?;
-        (self.agreed_clock.check_for_purge()).map_err(ReportError::NotSaved)?;
+        let proven_ms = self.agreed_clock.read_proven_unix_ms().await;
         self.store
-            .purge_reports(before_ms, after)
+            .purge_reports(before_ms, proven_ms, after)
             .await
             .map_err(convert_write_error)
+    }
+
+    async fn confirm_time(&self) -> Result<u64, ReportError> {
+        (self.agreed_clock.confirm_time().await).map_err(ReportError::NotSaved)
     }
 
     async fn request_compaction(&self) -> Result<u64, ReportError> {

@@ -9,6 +9,7 @@ mod faults;
 mod history;
 mod levels;
 mod node;
+mod observed_time;
 mod query;
 mod query_log;
 mod reports;

@@ -144,7 +144,11 @@ impl Node {
             name: format!("{organization}-{}", config.node),
             member,
             replica_count: config.store.peers.len(),
-            agreed_clock: Arc::new(AgreedClock::new(Arc::clone(&driver))),
+            agreed_clock: AgreedClock::start(
+                Arc::clone(&driver),
+                store.clone(),
+                &config.manifest_dir,
+            ),
             driver,
             queries: Arc::default(),
             tokenizations: Arc::default(),
@@ -161,9 +165,6 @@ impl Node {
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 
-        let clock = Arc::clone(&node.agreed_clock);
-        node.store
-            .set_unix_clock(Arc::new(move || clock.read_unix_ms()));
         let driver = Arc::clone(&node.driver);
         let network = &node.driver.network;
         network.start(identity.tls, None, move |event| {

@@ -70,6 +70,8 @@ pub(crate) enum Request {
     ApiTokens,
     /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `TraceSource`.
     QueryTraces([u8; 16]),
+    /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
+    Clock,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -78,6 +78,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             let traces = tokio::task::spawn_blocking(search).await;
             encode_reply(Ok(traces.ok().flatten()))
         }
+        Request::Clock => encode_reply(Ok(node.clock_source.read().as_ref().map(|read| read()))),
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

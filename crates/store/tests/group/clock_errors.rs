@@ -52,7 +52,14 @@ async fn purge_spares_a_report_that_has_expired_only_by_the_clock_of_the_leader(
     assert_eq!(record.state, ReportState::Expired);
 
     set_time(follower, now_ms);
-    assert_eq!(follower.purge_reports(i64::MAX, None).await.unwrap().0, 0);
+    assert_eq!(
+        follower
+            .purge_reports(i64::MAX, i64::MAX, None)
+            .await
+            .unwrap()
+            .0,
+        0
+    );
     for (_, store) in group.list_running() {
         set_time(store, now_ms);
     }

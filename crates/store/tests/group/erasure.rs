@@ -188,13 +188,16 @@ async fn purge_takes_only_reports_that_are_expired_and_before_the_limit() {
     .await;
 
     assert_eq!(
-        store.purge_reports(200_000, None).await.unwrap(),
+        store.purge_reports(200_000, i64::MAX, None).await.unwrap(),
         (200, None)
     );
-    let (count, after) = store.purge_reports(i64::MAX, None).await.unwrap();
+    let (count, after) = store.purge_reports(i64::MAX, i64::MAX, None).await.unwrap();
     assert_eq!((count, after.is_some()), (10_000, true));
     assert_eq!(
-        store.purge_reports(i64::MAX, after).await.unwrap(),
+        store
+            .purge_reports(i64::MAX, i64::MAX, after)
+            .await
+            .unwrap(),
         (300, None)
     );
 
