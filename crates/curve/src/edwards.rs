@@ -74,13 +74,15 @@ impl<F: Field> Completed<F> {
                 let y = self.g.mul_unreduced(&self.h).reduce();
                 let x = self.e.mul_unreduced(&self.f).reduce();
                 let z = self.f.mul_unreduced(&self.g).reduce();
-                let (b, a) = (y.square_unreduced(), x.square_unreduced());
-                let sum_squared = x.add(&y).reduce().square_unreduced();
+                let sum = x.add(&y).reduce();
+                let b = y.square_unreduced();
+                let a = x.square_unreduced();
                 let (g, h) = (a.sub(&b), a.add(&b));
                 (self.g, self.h) = (g.reduce(), h.reduce());
-                let z_squared = z.square_unreduced();
+                let c = z.square_and_double();
+                let sum_squared = sum.square_unreduced();
                 self.e = h.sub(&sum_squared).reduce();
-                self.f = z_squared.add(&z_squared).add(&g).reduce();
+                self.f = c.add(&g).reduce();
             })
         }
     }
@@ -167,18 +169,23 @@ impl<F: Field> Extended<F> {
     /// Adds `other`, given the product of both points' Z.
     #[inline(always)]
     pub fn add_niels(&self, other: &Niels<F>, z_product: &F) -> Completed<F> {
-        out_of_line!(F, {
-            let a = self.y.sub(&self.x).reduce().mul_unreduced(&other.y_minus_x);
-            let b = self.y.add(&self.x).reduce().mul_unreduced(&other.y_plus_x);
-            let c = self.t.mul_unreduced(&other.t_times_2d);
-            let d = z_product.add(z_product);
-            Completed {
-                e: b.sub(&a).reduce(),
-                f: d.sub(&c).reduce(),
-                g: d.add(&c).reduce(),
-                h: b.add(&a).reduce(),
-            }
-        })
+        out_of_line!(F, self.add_niels_inline(other, z_product))
+    }
+
+    /// [`Self::add_niels`] without a call, whose result the caller would have to copy.
+    #[inline(always)]
+    pub fn add_niels_inline(&self, other: &Niels<F>, z_product: &F) -> Completed<F> {
+        let (difference, sum) = (self.y.sub(&self.x).reduce(), self.y.add(&self.x).reduce());
+        let c = self.t.mul_unreduced(&other.t_times_2d);
+        let a = difference.mul_unreduced(&other.y_minus_x);
+        let b = sum.mul_unreduced(&other.y_plus_x);
+        let d = z_product.add(z_product);
+        Completed {
+            f: d.sub(&c).reduce(),
+            g: d.add(&c).reduce(),
+            h: b.add(&a).reduce(),
+            e: b.sub(&a).reduce(),
+        }
     }
 }
 

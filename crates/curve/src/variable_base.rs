@@ -65,7 +65,8 @@ impl<F: Field> WindowTable<F> {
             let extended = sum.compute_extended();
             // When the selection is inlined, the compiler copies the entries to the stack.
             let entry = out_of_line!(F, self.select_entry(windows));
-            *sum = extended.add(&entry);
+            let z_product = extended.z.mul_unreduced(&entry.z);
+            *sum = extended.add_niels_inline(&entry.niels, &z_product);
         })
     }
 

@@ -32,7 +32,7 @@ pub type Integer = [u64; 4];
 /// Field elements in a redundant representation. Every operation takes constant time.
 ///
 /// A sum, a difference or an unreduced product must pass through [`reduce`](Self::reduce) before it
-/// is a factor. The tests in `vector/bounds.rs` prove that no formula overflows a limb.
+/// is a factor. The tests in `vector/bounds` prove that no formula overflows a limb.
 pub trait Field: Copy {
     type Words: Words;
 
@@ -47,6 +47,13 @@ pub trait Field: Copy {
     fn reduce(self) -> Self;
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.
     fn select(&self, mask: Self::Words, other: &Self) -> Self;
+
+    /// Returns twice the square, unreduced.
+    #[inline(always)]
+    fn square_and_double(&self) -> Self {
+        let square = self.square_unreduced();
+        square.add(&square)
+    }
 
     /// Returns the reduced product. Inner loops inline [`mul_unreduced`](Self::mul_unreduced) instead.
     #[inline(always)]

@@ -84,6 +84,7 @@ fn check_arithmetic<F: Field>(values: &[BigUint]) {
                 ("difference", left.sub(&right), &a + &modulus * 2u8 - &b),
                 ("product", left.mul(&right), &a * &b),
                 ("square", left.square(), &a * &a),
+                ("doubled square", left.square_and_double(), &a * &a * 2u8),
                 ("largest product", tripled.mul(&quadrupled), &a * &b * 12u8),
                 ("largest square", tripled.square(), &a * &a * 9u8),
             ] {

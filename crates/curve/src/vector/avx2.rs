@@ -2,8 +2,9 @@
 
 use std::arch::asm;
 use std::arch::x86_64::*;
-use std::mem::transmute;
+use std::mem::{MaybeUninit, transmute};
 
+use super::limb_products::CONSTANTS;
 use super::{Floats, MAX_LANE_COUNT, Words};
 
 #[inline]
@@ -16,67 +17,75 @@ fn apply_barrier(mut value: __m256i) -> __m256i {
     value
 }
 
-// Blocks of `asm!` that are not `pure` stay in source order. Given intrinsics, the compiler computes
-// all products of a multiplication before it adds any error, and spills each error to the stack.
-
-#[inline]
-#[target_feature(enable = "avx2")]
-fn add_in_order(mut sum: __m256d, addend: __m256d) -> __m256d {
-    // SAFETY: the instruction is enabled, and writes only its output register.
-    unsafe {
-        asm!("vaddpd {0}, {0}, {1}", inlateout(ymm_reg) sum, in(ymm_reg) addend, options(nomem, nostack));
+static CONSTANT_VECTORS: [__m256d; CONSTANTS.len()] = {
+    let (mut vectors, mut index) = ([[0.0; 4]; CONSTANTS.len()], 0);
+    while index < CONSTANTS.len() {
+        vectors[index] = [CONSTANTS[index]; 4];
+        index += 1;
     }
-    sum
-}
+    // SAFETY: a vector has the layout of four `f64`.
+    unsafe { transmute(vectors) }
+};
 
-#[inline]
-#[target_feature(enable = "avx2,fma")]
-fn add_product_in_order(addend: __m256d, left: __m256d, right: __m256d) -> (__m256d, __m256d) {
-    let (sum, error);
-    // SAFETY: the instructions are enabled, and write only their output registers.
-    unsafe {
+/// Runs the text of `limb_products.rs`, and returns the limbs.
+macro_rules! run_assembly {
+    ($text:expr, $($operands:tt)*) => {{
+        let (h0, h1, h2, h3, h4, h5);
         asm!(
-            "vmovapd {sum}, {error}",
-            "vfmadd231pd {sum}, {left}, {right}",
-            "vsubpd {error}, {error}, {sum}",
-            "vfmadd231pd {error}, {left}, {right}",
-            sum = out(ymm_reg) sum,
-            error = inout(ymm_reg) addend => error,
-            left = in(ymm_reg) left,
-            right = in(ymm_reg) right,
-            options(nomem, nostack),
+            $text,
+            constants = in(reg) &CONSTANT_VECTORS,
+            h0 = out(ymm_reg) h0, h1 = out(ymm_reg) h1, h2 = out(ymm_reg) h2,
+            h3 = out(ymm_reg) h3, h4 = out(ymm_reg) h4, h5 = out(ymm_reg) h5,
+            l0 = out(ymm_reg) _, l1 = out(ymm_reg) _, l2 = out(ymm_reg) _,
+            l3 = out(ymm_reg) _, l4 = out(ymm_reg) _, l5 = out(ymm_reg) _,
+            a = out(ymm_reg) _, b = out(ymm_reg) _, c = out(ymm_reg) _, t = out(ymm_reg) _,
+            $($operands)*
         );
-    }
-    (sum, error)
+        [h5, h0, h1, h2, h3, h4]
+    }};
 }
 
-/// An FMA overwrites one of its inputs. Here that is a load of `right[INDEX]`, so no register is copied.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-fn add_indexed_product_in_order<const INDEX: usize>(
-    addend: __m256d,
-    left: __m256d,
-    right: &[__m256d; 6],
-) -> (__m256d, __m256d) {
-    const { assert!(INDEX < 6) };
-    let (sum, error);
-    // SAFETY: the instructions are enabled, read only `right[INDEX]`, and write only their output
-    // registers.
+fn multiply_limbs(left: &[__m256d; 6], right: &[__m256d; 6]) -> [__m256d; 6] {
+    let mut spill = MaybeUninit::<[__m256d; 6]>::uninit();
+    // SAFETY: the instructions are enabled. They read only the arrays, and write only `spill` and
+    // their output registers, which the interpreter in `bounds` checks.
     unsafe {
-        asm!(
-            "vmovapd {sum}, [{right} + {offset}]",
-            "vfmadd213pd {sum}, {left}, {error}",
-            "vsubpd {error}, {error}, {sum}",
-            "vfmadd231pd {error}, {left}, [{right} + {offset}]",
-            sum = out(ymm_reg) sum,
-            error = inout(ymm_reg) addend => error,
-            left = in(ymm_reg) left,
+        run_assembly!(
+            assemble_multiplication!(),
+            left = in(reg) left,
             right = in(reg) right,
-            offset = const INDEX * size_of::<__m256d>(),
-            options(readonly, nostack),
-        );
+            spill = in(reg) spill.as_mut_ptr(),
+            options(nostack, preserves_flags),
+        )
     }
-    (sum, error)
+}
+
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn square_limbs(limbs: &[__m256d; 6]) -> [__m256d; 6] {
+    // SAFETY: as in `multiply_limbs`.
+    unsafe {
+        run_assembly!(
+            assemble_squaring!(),
+            left = in(reg) limbs,
+            options(readonly, nostack, preserves_flags),
+        )
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn square_and_double_limbs(limbs: &[__m256d; 6]) -> [__m256d; 6] {
+    // SAFETY: as in `multiply_limbs`.
+    unsafe {
+        run_assembly!(
+            assemble_squaring!(doubled),
+            left = in(reg) limbs,
+            options(readonly, nostack, preserves_flags),
+        )
+    }
 }
 
 impl Words for __m256i {
@@ -125,31 +134,16 @@ impl Floats for __m256d {
         fn to_bits(self) -> __m256i { _mm256_castpd_si256(self) }
         fn add(self, other: Self) -> Self { _mm256_add_pd(self, other) }
         fn sub(self, other: Self) -> Self { _mm256_sub_pd(self, other) }
-        fn mul(self, other: Self) -> Self { _mm256_mul_pd(self, other) }
         fn mul_add(self, factor: Self, addend: Self) -> Self { _mm256_fmadd_pd(self, factor, addend) }
         fn select(self, mask: __m256i, other: Self) -> Self { _mm256_blendv_pd(self, other, Self::from_bits(mask)) }
 
-        fn add_in_order(self, other: Self) -> Self { add_in_order(self, other) }
+        fn multiply_limbs(left: &[Self; 6], right: &[Self; 6]) -> [Self; 6] { multiply_limbs(left, right) }
+        fn square_limbs(limbs: &[Self; 6]) -> [Self; 6] { square_limbs(limbs) }
+        fn square_and_double_limbs(limbs: &[Self; 6]) -> [Self; 6] { square_and_double_limbs(limbs) }
 
         fn split_integer(self) -> (Self, Self) {
             let integer = _mm256_round_pd::<{ _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC }>(self);
             (integer, self.sub(integer))
-        }
-
-        fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
-            add_product_in_order(self, left, right)
-        }
-
-        fn add_indexed_product(self, left: Self, right: &[Self; 6], index: usize) -> (Self, Self) {
-            match index {
-                0 => add_indexed_product_in_order::<0>(self, left, right),
-                1 => add_indexed_product_in_order::<1>(self, left, right),
-                2 => add_indexed_product_in_order::<2>(self, left, right),
-                3 => add_indexed_product_in_order::<3>(self, left, right),
-                4 => add_indexed_product_in_order::<4>(self, left, right),
-                5 => add_indexed_product_in_order::<5>(self, left, right),
-                _ => unreachable!("index exceeds 5"),
-            }
         }
     }
 }

@@ -43,6 +43,10 @@ macro_rules! define_call {
 }
 
 #[cfg(target_arch = "x86_64")]
+#[macro_use]
+mod limb_products;
+
+#[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -102,25 +106,16 @@ pub trait Floats: Copy {
     fn to_bits(self) -> Self::Words;
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
-    fn mul(self, other: Self) -> Self;
     /// Returns `self * factor + addend`, rounded once.
     fn mul_add(self, factor: Self, addend: Self) -> Self;
     /// Returns `other` in the lanes of `mask`, and `self` in the rest.
     fn select(self, mask: Self::Words, other: Self) -> Self;
-    /// Adds like [`add`](Self::add), but the compiler cannot move it past a later product.
-    #[inline(always)]
-    fn add_in_order(self, other: Self) -> Self {
-        self.add(other)
-    }
     /// Returns the nearest integer and the remainder.
     fn split_integer(self) -> (Self, Self);
-    /// Returns `self + left * right` rounded, and its rounding error. The error is exact if `self`
-    /// and the sum have the same exponent and the error fits 53 bits.
-    fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self);
-    /// Like [`add_product_with_error`](Self::add_product_with_error), but `right[index]` is a memory
-    /// operand, which needs no register.
-    #[inline(always)]
-    fn add_indexed_product(self, left: Self, right: &[Self; 6], index: usize) -> (Self, Self) {
-        self.add_product_with_error(left, right[index])
-    }
+    /// Returns the carried limbs of a product. See `limb_products.rs`.
+    fn multiply_limbs(left: &[Self; 6], right: &[Self; 6]) -> [Self; 6];
+    /// Returns the carried limbs of the square.
+    fn square_limbs(limbs: &[Self; 6]) -> [Self; 6];
+    /// Returns the carried limbs of twice the square.
+    fn square_and_double_limbs(limbs: &[Self; 6]) -> [Self; 6];
 }

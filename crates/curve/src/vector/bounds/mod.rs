@@ -4,8 +4,13 @@
 //! yields all possible words. No formula branches on its data, so one run covers all inputs. Carries
 //! are widened to fixed bounds, so a reduced product's bounds do not depend on a batch's length.
 
+mod interpreter;
+
+use std::sync::LazyLock;
+
 use curve25519_dalek::Scalar;
 
+use self::interpreter::Program;
 use super::{Floats, IfmaWords, MAX_LANE_COUNT, Words};
 use crate::field::Field;
 use crate::field::fma::FmaField;
@@ -140,7 +145,7 @@ struct FloatBounds {
     unit: f64,
 }
 
-const MAX_CARRY: f64 = 2048.0;
+const MAX_CARRY: f64 = 4096.0;
 
 impl FloatBounds {
     /// Asserts that every value is representable, so the operation that gave it was exact.
@@ -177,18 +182,28 @@ impl FloatBounds {
             compute_results(addend.max).fold(f64::MIN, f64::max),
         )
     }
+
+    /// Returns `self + left * right` rounded, and its rounding error, after asserting that `self` and
+    /// the sum have the same exponent and that the error fits 53 bits.
+    fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
+        let (min, max) = left.compute_extremes(right, self);
+        let sum = Self::from_rounded(min.min(self.min), max.max(self.max));
+        let error_unit = sum.unit.min(left.unit * right.unit);
+        (
+            sum,
+            Self::from_exact(-sum.unit / 2.0, sum.unit / 2.0, error_unit),
+        )
+    }
 }
 
 impl Floats for FloatBounds {
     type Words = WordBounds;
 
     fn splat(value: f64) -> Self {
-        let mut units = (-100..100).map(|exponent| 2f64.powi(exponent));
-        Self::from_exact(
-            value,
-            value,
-            units.rfind(|unit| value % unit == 0.0).unwrap(),
-        )
+        let lowest_bit = (value.to_bits() | 1 << 52).trailing_zeros() as i32;
+        let exponent = (value.to_bits() >> 52 & 0x7ff) as i32 - 1075 + lowest_bit;
+        let unit = 2f64.powi(if value == 0.0 { 100 } else { exponent });
+        Self::from_exact(value, value, unit)
     }
 
     fn from_bits(bits: WordBounds) -> Self {
@@ -209,10 +224,6 @@ impl Floats for FloatBounds {
 
     fn sub(self, other: Self) -> Self {
         other.mul_add(Self::splat(-1.0), self)
-    }
-
-    fn mul(self, other: Self) -> Self {
-        self.mul_add(other, Self::splat(0.0))
     }
 
     fn mul_add(self, factor: Self, addend: Self) -> Self {
@@ -239,14 +250,21 @@ impl Floats for FloatBounds {
         )
     }
 
-    fn add_product_with_error(self, left: Self, right: Self) -> (Self, Self) {
-        let (min, max) = left.compute_extremes(right, self);
-        let sum = Self::from_rounded(min.min(self.min), max.max(self.max));
-        let error_unit = sum.unit.min(left.unit * right.unit);
-        (
-            sum,
-            Self::from_exact(-sum.unit / 2.0, sum.unit / 2.0, error_unit),
-        )
+    fn multiply_limbs(left: &[Self; 6], right: &[Self; 6]) -> [Self; 6] {
+        static PROGRAM: LazyLock<Program> =
+            LazyLock::new(|| Program::parse(assemble_multiplication!()));
+        PROGRAM.run(&[left, right])
+    }
+
+    fn square_limbs(limbs: &[Self; 6]) -> [Self; 6] {
+        static PROGRAM: LazyLock<Program> = LazyLock::new(|| Program::parse(assemble_squaring!()));
+        PROGRAM.run(&[limbs])
+    }
+
+    fn square_and_double_limbs(limbs: &[Self; 6]) -> [Self; 6] {
+        static PROGRAM: LazyLock<Program> =
+            LazyLock::new(|| Program::parse(assemble_squaring!(doubled)));
+        PROGRAM.run(&[limbs])
     }
 }
 
@@ -282,11 +300,19 @@ fn missing_reduction_is_detected() {
         .square();
 }
 
-/// A doubling multiplies sums of 3 and 4 terms.
+/// A doubling multiplies two sums of 3 terms.
 #[test]
-#[should_panic(expected = "spans two exponents")]
+#[should_panic(expected = "is inexact")]
 fn product_of_two_sums_of_four_terms_is_detected() {
     let value = FmaField::<FloatBounds>::from_words([ANY_WORD; 4]);
     let sum = value.add(&value).add(&value).add(&value);
     sum.mul(&sum);
+}
+
+#[test]
+#[should_panic(expected = "spans two exponents")]
+fn column_that_leaves_the_range_of_its_bias_is_detected() {
+    let value = FmaField::<FloatBounds>::from_words([ANY_WORD; 4]);
+    let sum = value.add(&value).add(&value).add(&value);
+    sum.square();
 }
