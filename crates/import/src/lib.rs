@@ -10,6 +10,7 @@ mod error;
 mod export;
 mod import;
 mod output;
+mod quota_pacer;
 mod read;
 mod rejections;
 mod spreadsheet;

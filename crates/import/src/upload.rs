@@ -7,14 +7,13 @@ use nilhaven_api::{
     Allowance, ReportBatchRequest, ReportOutcome, Status, ValidReport, limits::MAX_BATCH_REPORTS,
 };
 use nilhaven_client::{Client, RetryPolicy};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
 
-use crate::ImportError;
+use crate::{ImportError, quota_pacer::QuotaPacer};
 
 /// Batches in flight: at 200,000 identifiers/s, enough for a latency of 160 ms per batch.
 pub const DEFAULT_CONCURRENCY: usize = 32;
@@ -61,15 +60,11 @@ pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Statu
 }
 
 /// Saves reports at no more than the member's import quota.
-///
-/// The aggregators charge a batch in parts. Without pacing, each attempt under a low quota would
-/// use the quota up on its first parts and be refused for the rest, so none would ever succeed.
 pub(crate) struct Uploader {
     pub client: Client,
     /// Whether the reports refill a store, which may be behind.
     is_restore: bool,
-    identifiers_per_s: u32,
-    next_request_at: Mutex<Instant>,
+    pacer: QuotaPacer,
 }
 
 impl Uploader {
@@ -80,8 +75,7 @@ impl Uploader {
             Some(identifiers_per_s) => Ok(Self {
                 client,
                 is_restore,
-                identifiers_per_s,
-                next_request_at: Mutex::new(Instant::now()),
+                pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
         }
     }
@@ -91,8 +85,6 @@ impl Uploader {
         &self,
         reports: Vec<ValidReport>,
     ) -> Result<Vec<ReportOutcome>, ImportError> {
-        // The aggregators allow a burst of one second's quota.
-        let batch_identifiers = BATCH_IDENTIFIERS.min(self.identifiers_per_s.div_ceil(2) as usize);
         let mut outcomes = Vec::with_capacity(reports.len());
         let mut remaining = reports.into_iter();
         while remaining.len() > 0 {
@@ -102,13 +94,13 @@ impl Uploader {
                 restore: self.is_restore,
             };
             let mut identifier_count = 0;
-            while identifier_count < batch_identifiers
+            while identifier_count < self.pacer.get_batch_identifiers()
                 && let Some(report) = remaining.next()
             {
                 identifier_count += report.identifiers.len();
                 batch.reports.push(report.into());
             }
-            sleep_until(self.reserve_quota(identifier_count)).await;
+            sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;
             let receipts = self.client.save_reports(&batch).await?;
             let (expected, actual) = (batch.reports.len(), receipts.len());
             if expected != actual {
@@ -117,15 +109,6 @@ impl Uploader {
             outcomes.extend(receipts.iter().map(|receipt| receipt.outcome));
         }
         Ok(outcomes)
-    }
-
-    /// Returns the time at which `identifier_count` identifiers may be sent.
-    fn reserve_quota(&self, identifier_count: usize) -> Instant {
-        let mut next_request_at = self.next_request_at.lock();
-        let start = Instant::now().max(*next_request_at);
-        let cost_s = identifier_count as f64 / f64::from(self.identifiers_per_s);
-        *next_request_at = start + Duration::from_secs_f64(cost_s);
-        start
     }
 }
 
