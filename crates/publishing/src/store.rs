@@ -66,7 +66,7 @@ pub enum StoreRequest {
     },
     /// Forget the scan of a build that will not be committed. There is no reply.
     DiscardShard(PayloadId),
-    /// Remove all labels, because the member does not publish. There is no reply.
+    /// Remove all labels, because the member does not publish or must rebuild every shard. There is no reply.
     ClearLabels,
     /// A relay has a minimum that supersedes this publisher's. If a quorum confirms that this node
     /// still leads, and the store has the relays' [`crate::Witness`], only a later term is lost:

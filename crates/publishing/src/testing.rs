@@ -124,6 +124,17 @@ impl MemoryStore {
         true
     }
 
+    /// Returns how many levels differ from their shards', or 0 if there is no shard.
+    pub fn count_level_changes(&self) -> usize {
+        let changes = self.read_changes(usize::MAX).changes;
+        changes.map_or(0, |changes| changes.len())
+    }
+
+    /// Returns whether any bucket has a label.
+    pub fn has_labels(&self) -> bool {
+        self.labels.values().any(Option::is_some)
+    }
+
     fn read_changes(&self, limit: usize) -> Changes {
         let starts = self.labels.keys().copied().chain([0, BUCKET_COUNT]);
         let starts = Vec::from_iter(starts.collect::<BTreeSet<_>>());

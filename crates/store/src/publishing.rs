@@ -1,6 +1,7 @@
 //! The store's interface to the publisher of standby tables.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
@@ -129,6 +130,15 @@ impl Store {
         self.commit_as_leader(Operation::DiscardShards)
             .await
             .map(drop)
+    }
+
+    /// Returns how many levels differ from their shards' in this node's applied state, or 0 if
+    /// the node has none. It never blocks.
+    pub fn count_level_changes(&self) -> usize {
+        self.inner.node.get_replica().map_or(0, |replica| {
+            let state = replica.storage.machine.get_current().state;
+            state.level_change_count.load(Ordering::Relaxed)
+        })
     }
 
     /// Reads this node's applied state, without contacting another node. Fails while its

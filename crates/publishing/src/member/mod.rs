@@ -320,6 +320,15 @@ impl StandbyMember {
         }
     }
 
+    /// Handles the store's number of levels that differ from their shards', after a write.
+    pub fn handle_change_count(&mut self, change_count: usize, now: Micros) {
+        if (self.publisher.as_ref())
+            .is_some_and(|publisher| publisher.is_rebuild_certain(change_count, now))
+        {
+            (self.context.store_requests).push_back(StoreRequest::ClearLabels);
+        }
+    }
+
     /// Returns `Some(true)` if the write at `position` may be acknowledged, `Some(false)` if only
     /// another leader can decide that, and `None` while it must wait.
     pub fn get_write_outcome(&self, position: LogPosition) -> Option<bool> {

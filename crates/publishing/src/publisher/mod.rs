@@ -249,6 +249,13 @@ impl Publisher {
         });
     }
 
+    /// Returns whether the running import will end with a rebuild of every shard, so that the store
+    /// need not track its changes. The margin is for the capacity that the import itself adds.
+    pub fn is_rebuild_certain(&self, change_count: usize, now: Micros) -> bool {
+        self.is_importing(now)
+            && (self.layout).is_some_and(|layout| change_count > 2 * layout.delta_capacity)
+    }
+
     fn is_importing(&self, now: Micros) -> bool {
         self.import_ends_at.is_some_and(|end| now < end)
     }

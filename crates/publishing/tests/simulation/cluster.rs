@@ -448,7 +448,10 @@ impl Cluster {
             Input::Topology => state.set_topology(self.topology.clone(), now),
             Input::LeaderTerm(term) => state.set_leader_term(term, now),
             Input::WitnessRead => state.start_witness_read(now),
-            Input::Write(position, is_import) => state.handle_write(position, is_import, now),
+            Input::Write(position, is_import) => {
+                state.handle_write(position, is_import, now);
+                state.handle_change_count(self.store.count_level_changes(), now);
+            }
             Input::Store(term, reply) if state.get_leader_term() == Some(term) => {
                 state.handle_store_reply(reply, now);
             }

@@ -130,6 +130,27 @@ fn import_is_acknowledged_without_delay_and_covered_afterwards() {
     cluster.run_until(5 * SECOND, Cluster::is_covered);
 }
 
+#[test]
+fn only_an_import_that_exceeds_the_delta_discards_the_shards_early() {
+    for (write_count, is_import, is_discarded) in
+        [(4, true, false), (400, false, false), (400, true, true)]
+    {
+        let mut cluster = Cluster::start(5);
+        for index in 0..write_count {
+            cluster.write_level(index, 2, is_import);
+        }
+        cluster.run_for(10 * MILLISECOND);
+        assert_eq!(
+            cluster.store.has_labels(),
+            !is_discarded,
+            "{write_count} writes, is_import {is_import}"
+        );
+        cluster.run_until(10 * SECOND, |cluster| {
+            cluster.is_acknowledged() && cluster.is_covered()
+        });
+    }
+}
+
 pub fn name_holders(cluster: &mut Cluster, table: &[&str], key: &[&str]) {
     let [table, key] = [table, key].map(|names| names.iter().map(|&name| name.into()).collect());
     cluster.consortium.manifest.members[0].declaration.holders = Some(NamedHolders { table, key });

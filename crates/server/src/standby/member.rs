@@ -258,6 +258,8 @@ impl Driver {
             } => {
                 self.update_leader_term();
                 (self.state).handle_write(position, is_import, read_monotonic());
+                let change_count = self.store_tasks.count_level_changes();
+                (self.state).handle_change_count(change_count, read_monotonic());
                 self.waiting_writes.push((position, reply));
             }
             Command::ReadWitness(reply) => {

@@ -65,6 +65,10 @@ impl StoreTasks {
         ))
     }
 
+    pub fn count_level_changes(&self) -> usize {
+        self.store.count_level_changes()
+    }
+
     pub fn cancel_requests(&mut self) {
         *self = Self::new(self.store.clone());
     }

@@ -18,7 +18,7 @@ const CHUNK_ROWS: usize = 1 << 20;
 impl State {
     /// Writes the row `ERASURE_KEY` last, so an interrupted conversion is repeated.
     pub(super) fn backfill_records(&self) -> io::Result<Erasure> {
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         let records = &version.keyspaces[RECORDS];
         let (mut erasure, mut rows) = (Erasure::default(), Vec::new());
         for row in records.prefix([REPORT_PREFIX]) {

@@ -124,7 +124,7 @@ impl State {
         );
         let is_selected =
             |entry: &ExpiryEntry| entry.expires_at_ms < before_ms && Some(entry) <= cursor.as_ref();
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         version.keyspaces[RECORDS]
             .range(range)
             .map(|row| ExpiryEntry::from_key(&row.key().map_err(convert_error)?))

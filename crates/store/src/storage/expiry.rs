@@ -116,7 +116,7 @@ impl Transaction<'_> {
                 Bound::Included(cursor_key),
             ),
         };
-        let version = self.state.database.get_version();
+        let version = self.state.database.get_version()?;
         let stored = version.keyspaces[RECORDS]
             .range(range.clone())
             .map(|row| row.key().map_err(convert_error))

@@ -27,6 +27,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod write_behind;
 
 use std::io;
 use std::sync::Arc;

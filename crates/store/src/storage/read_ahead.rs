@@ -1,54 +1,99 @@
-//! Takes work off the serial apply of a large transaction (journal/bulk-import.md).
+//! Reads the rows that the saves of a large transaction need on other threads, ahead of the serial
+//! apply (journal/bulk-import.md).
 
-use std::sync::mpsc;
+use std::io;
+use std::sync::{LazyLock, mpsc};
 use std::thread::{Builder, Scope};
 
+use foldhash::HashSet;
+use nilhaven_crypto::Token;
 use openraft::EntryPayload;
 
-use super::schema::create_report_key;
-use super::state::{RECORDS, State};
+use super::schema::{Record, create_report_key};
+use super::state::State;
+use super::transaction::PendingTally;
 use crate::raft_types::{Entry, Operation};
+use crate::report::StoredReport;
 
 /// A smaller transaction is not worth starting a thread.
 pub(super) const MIN_PARALLEL_ITEMS: usize = 256;
 /// Results in one message. The apply waits for the first, so it is short.
-const CHUNK_REPORTS: usize = 64;
+const CHUNK_REPORTS: usize = 32;
+const MAX_READER_COUNT: usize = 4;
+/// The readers leave the other cores to queries.
+const CORES_PER_READER: usize = 4;
 
-/// For each save in `entries`, in order, whether `state` is known to have no record of its ID.
-/// It may end early.
-pub(super) type AbsenceFlags = std::iter::Flatten<mpsc::IntoIter<Vec<bool>>>;
+static READER_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (core_count / CORES_PER_READER).clamp(1, MAX_READER_COUNT)
+});
 
-/// Starts to look up the saves' report IDs. `state` must not change until `scope` ends.
-pub(super) fn find_absent_reports<'scope>(
+/// What the committed state has for one save.
+pub(super) struct SaveInputs {
+    pub record: Option<Record<'static>>,
+    /// The tallies of some of the report's tokens.
+    pub tallies: Vec<(Token, PendingTally)>,
+}
+
+/// Yields the inputs of each save in order. It ends early if a reader fails, after which the apply
+/// reads the rows itself and reports the cause.
+pub(super) type ReadAhead = Box<dyn Iterator<Item = SaveInputs>>;
+
+/// Starts to read the inputs of the saves in `entries`. `state` must not change until `scope` ends.
+pub(super) fn start_read_ahead<'scope>(
     scope: &'scope Scope<'scope, '_>,
     state: &'scope State,
     entries: &'scope [Entry],
-) -> Option<AbsenceFlags> {
+) -> Option<ReadAhead> {
     let operations = entries.iter().flat_map(|entry| match &entry.payload {
         EntryPayload::Normal(command) => &command.operations[..],
         _ => &[],
     });
-    let report_ids = Vec::from_iter(operations.filter_map(|operation| match operation {
-        Operation::Save(report) => Some(report.content.report_id.as_str()),
+    let reports = Vec::from_iter(operations.filter_map(|operation| match operation {
+        Operation::Save(report) => Some(report),
         _ => None,
     }));
-    if report_ids.len() < MIN_PARALLEL_ITEMS {
+    if reports.len() < MIN_PARALLEL_ITEMS {
         return None;
     }
-    let (sender, receiver) = mpsc::channel();
-    let look_up = move || {
-        let version = state.database.get_version();
-        // After an error, the apply reads the row itself and reports the cause.
-        let is_absent = |report_id: &&str| {
-            let result = version.keyspaces[RECORDS].contains_key(create_report_key(report_id));
-            result.is_ok_and(|is_stored| !is_stored)
+    let start_reader = |reader_index| {
+        let (sender, receiver) = mpsc::channel();
+        let reports = reports.clone();
+        let read_chunks = move || {
+            let mut read_tokens = HashSet::default();
+            let chunks = reports.chunks(CHUNK_REPORTS).skip(reader_index);
+            chunks.step_by(*READER_COUNT).try_for_each(|chunk| {
+                let inputs = (chunk.iter())
+                    .map(|report| read_inputs(state, report, &mut read_tokens))
+                    .collect::<io::Result<Vec<_>>>();
+                sender.send(inputs.ok()?).ok()
+            })
         };
-        for chunk in report_ids.chunks(CHUNK_REPORTS) {
-            let _ = sender.send(chunk.iter().map(is_absent).collect());
-        }
+        create_helper().spawn_scoped(scope, read_chunks).ok()?;
+        Some(receiver)
     };
-    create_helper().spawn_scoped(scope, look_up).ok()?;
-    Some(receiver.into_iter().flatten())
+    let receivers: Vec<_> = (0..*READER_COUNT)
+        .map(start_reader)
+        .collect::<Option<_>>()?;
+    let chunks = (0..receivers.len())
+        .cycle()
+        .map_while(move |reader_index| receivers[reader_index].recv().ok());
+    // Unfused, the next reader's chunk would be taken for the missing one.
+    Some(Box::new(chunks.fuse().flatten()))
+}
+
+/// Skips `read_tokens`, whose tallies the transaction has usually loaded by then.
+fn read_inputs(
+    state: &State,
+    report: &StoredReport,
+    read_tokens: &mut HashSet<Token>,
+) -> io::Result<SaveInputs> {
+    let record: Option<Record> = state.read_value(&create_report_key(&report.content.report_id))?;
+    let tallies = (report.tokens.iter())
+        .filter(|&&token| record.is_none() && read_tokens.insert(token))
+        .map(|&token| Ok((token, PendingTally::read(state, &token)?)))
+        .collect::<io::Result<_>>()?;
+    Ok(SaveInputs { record, tallies })
 }
 
 pub(super) fn create_helper() -> Builder {

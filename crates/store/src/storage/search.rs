@@ -49,7 +49,7 @@ impl State {
             Bound::Excluded(create_search_key(hash, after.as_bytes())),
             Bound::Excluded(create_search_key(hash, &[0xff])),
         );
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         let mut page = Vec::new();
         let mut rows = version.keyspaces[RECORDS].range(range);
         while page.len() < limit

@@ -193,7 +193,7 @@ impl State {
             UNSCORED_PREFIX
         };
         let (mut batch, mut byte_count) = (ScoringBatch::default(), 0);
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         let is_retokenized = self.read_retokenization_time()?.is_some();
         for row in
             version.keyspaces[RECORDS].range(create_hash_key(prefix, start_hash)..vec![prefix + 1])
@@ -233,7 +233,7 @@ impl State {
     fn read_items(&self, hash: u64) -> io::Result<Vec<(Token, u8, Item)>> {
         let (key_prefix, version) = (
             create_hash_key(SEARCH_PREFIX, hash),
-            self.database.get_version(),
+            self.database.get_version()?,
         );
         let mut identifiers = BTreeMap::new();
         let mut report_count = 0;

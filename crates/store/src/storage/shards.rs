@@ -64,13 +64,13 @@ pub(crate) struct Shards {
     pub builds: HashMap<BuildId, Build>,
     /// The end and the build of each range, by whether it is committed and by its start.
     ranges: BTreeMap<(bool, u16), (u16, BuildId)>,
-    change_count: usize,
+    pub(super) change_count: usize,
 }
 
 impl Shards {
     pub(super) fn load(state: &State) -> io::Result<Self> {
         let mut shards = Self::default();
-        let version = state.database.get_version();
+        let version = state.database.get_version()?;
         for row in version.keyspaces[RECORDS].prefix([SHARD_PREFIX]) {
             let build: Build = decode(&row.value().map_err(convert_error)?)?;
             shards.builds.insert(build.id, build);

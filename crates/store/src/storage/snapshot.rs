@@ -62,7 +62,7 @@ pub(crate) struct SnapshotSource {
 impl SnapshotSource {
     /// Syncs `state`, which is at `applied`. The caller must exclude writers.
     pub(super) fn new(state: Arc<State>, applied: Option<LogId>) -> io::Result<Self> {
-        let version = state.database.get_version();
+        let version = state.database.get_version()?;
         Ok(Self {
             records: version.database.snapshot(),
             version,

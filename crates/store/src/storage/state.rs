@@ -7,7 +7,7 @@
 use std::io;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -29,6 +29,7 @@ use super::schema::{
     create_report_key, parse_report_id,
 };
 use super::shards::Shards;
+use super::write_behind::WriteBehindDatabase;
 use crate::api_tokens::table::TokenTable;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
@@ -87,12 +88,14 @@ pub(crate) struct State {
     pub rules: ArcSwapOption<LevelRules>,
     /// The shards at the last applied entry. A transaction holds the lock, and leaves `None` if it fails.
     pub(super) shards: Mutex<Option<(Shards, Progress)>>,
+    /// The number of changes in `shards`, for readers that must not wait for a transaction.
+    pub level_change_count: AtomicUsize,
     /// A copy of the row `API_TOKENS_KEY`.
     pub api_tokens: ArcSwap<TokenTable>,
     /// A copy of the row `ERASURE_KEY`.
     pub erasure: Mutex<Erasure>,
     pub(super) compacted_index: AtomicU64,
-    pub(super) database: Arc<RewritableDatabase>,
+    pub(super) database: WriteBehindDatabase,
     checkpoints: Mutex<CheckpointState>,
     checkpoint_interval_changes: u64,
     path: PathBuf,
@@ -153,6 +156,7 @@ impl State {
             index: Index::open(path.join(INDEX_DIRECTORY)).map_err(convert_index_error)?,
             rules: ArcSwapOption::empty(),
             shards: Mutex::default(),
+            level_change_count: AtomicUsize::default(),
             api_tokens: ArcSwap::new(
                 database
                     .read_value(RECORDS, API_TOKENS_KEY)?
@@ -162,7 +166,7 @@ impl State {
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
             ),
-            database,
+            database: WriteBehindDatabase::new(database),
             checkpoints: Mutex::default(),
             checkpoint_interval_changes: options.checkpoint_interval_changes,
             path,
@@ -174,6 +178,7 @@ impl State {
         state.replay_changes(&progress)?;
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);
+        (state.level_change_count).store(shards.change_count, Ordering::Relaxed);
         *state.shards.lock() = Some((shards, progress.clone()));
         *state.erasure.lock() = match state.read_value(ERASURE_KEY)? {
             Some(erasure) => erasure,
@@ -196,7 +201,7 @@ impl State {
     }
 
     fn replay_changes(&self, progress: &Progress) -> io::Result<()> {
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         let end = version.keyspaces[CHANGES]
             .get(END_KEY)
             .map_err(convert_error)?;
@@ -262,7 +267,6 @@ impl State {
         progress: &Progress,
         checkpoints: &mut CheckpointState,
     ) -> io::Result<()> {
-        let version = self.database.get_version();
         let mut batch: Vec<_> = rows
             .into_iter()
             .map(|(key, value)| (RECORDS, key.into(), value.map(Slice::from)))
@@ -277,6 +281,7 @@ impl State {
         }
         let marker = self.get_checkpoint_end()?;
         if marker > checkpoints.pruned_before {
+            let version = self.database.get_version()?;
             for row in version.keyspaces[CHANGES]
                 .range(checkpoints.pruned_before.to_be_bytes()..marker.to_be_bytes())
             {
@@ -291,7 +296,10 @@ impl State {
             Some(encode_marker(progress.applied).into()),
         ));
         batch.push((RECORDS, PROGRESS_KEY.into(), Some(encode(progress).into())));
-        self.database.write_rows(batch)
+        match batch.len() {
+            ..MIN_PARALLEL_ITEMS => self.database.write_rows(batch),
+            _ => self.database.defer_rows(batch),
+        }
     }
 
     /// Returns the first log index that the durable index checkpoint does not include.
@@ -356,7 +364,7 @@ impl State {
             Bound::Excluded(vec![REPORT_PREFIX + 1]),
         );
         let (mut page, mut page_bytes) = (Vec::new(), 0);
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         for row in version.keyspaces[RECORDS].range(range).take(limit) {
             let (key, value) = row.into_inner().map_err(convert_error)?;
             page.push(decode::<Record>(&value)?.into_report_record(parse_report_id(&key[1..])?));
@@ -370,7 +378,7 @@ impl State {
 
     /// Returns the first applied entry of the leader whose entry was applied at `log_index`.
     pub(crate) fn find_leader_start(&self, log_index: u64) -> io::Result<Option<LogId>> {
-        let version = self.database.get_version();
+        let version = self.database.get_version()?;
         let row = version.keyspaces[RECORDS]
             .range(create_leader_key(0)..=create_leader_key(log_index))
             .next_back();

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use nilhaven_api::{ScopeSet, TokenError};
@@ -16,7 +17,7 @@ use parking_lot::MutexGuard;
 
 use super::erasure::Erasure;
 use super::pending_rows::PendingRows;
-use super::read_ahead::{AbsenceFlags, find_absent_reports};
+use super::read_ahead::{ReadAhead, start_read_ahead};
 use super::schema::{
     API_TOKENS_KEY, NORMALIZATION_KEY, Progress, Record, create_leader_key, create_report_key,
     create_tally_key,
@@ -30,13 +31,29 @@ use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
 use crate::report::{ReportState, SaveOutcome, StoredReport};
 
-struct PendingTally {
+pub(super) struct PendingTally {
     tally: Tally,
     was_stored: bool,
     service_level: u8,
 }
 
 impl PendingTally {
+    /// Reads the committed tally of `token`.
+    pub(super) fn read(state: &State, token: &Token) -> io::Result<Self> {
+        let features = state.index.get(token);
+        let stored: Option<Tally> = match features {
+            Some(_) => state.read_value(&create_tally_key(token))?,
+            None => None,
+        };
+        let was_stored = stored.is_some();
+        let tally = stored.or_else(|| features.as_ref().map(Tally::from_features));
+        Ok(Self {
+            tally: tally.unwrap_or_default(),
+            was_stored,
+            service_level: features.map_or(0, Features::service_level),
+        })
+    }
+
     fn to_index_entry(&self) -> Option<Features> {
         Some(
             self.tally
@@ -57,7 +74,7 @@ pub(super) struct Transaction<'a> {
     /// `None` if the transaction has no operation on tokens.
     api_tokens: Option<Arc<TokenTable>>,
     pending_tallies: HashMap<Token, PendingTally>,
-    absence_flags: Option<AbsenceFlags>,
+    read_ahead: Option<ReadAhead>,
     /// Taken from `shards_slot`, to which a commit returns it.
     pub(super) shards: Shards,
     shards_slot: MutexGuard<'a, Option<(Shards, Progress)>>,
@@ -79,7 +96,7 @@ impl<'a> Transaction<'a> {
             erasure: *state.erasure.lock(),
             api_tokens: None,
             pending_tallies: HashMap::default(),
-            absence_flags: None,
+            read_ahead: None,
             shards,
             shards_slot,
             are_rules_changed: false,
@@ -88,7 +105,7 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn apply_entries(&mut self, entries: &[Entry]) -> io::Result<Vec<Vec<Outcome>>> {
         std::thread::scope(|scope| {
-            self.absence_flags = find_absent_reports(scope, self.state, entries);
+            self.read_ahead = start_read_ahead(scope, self.state, entries);
             entries
                 .iter()
                 .map(|entry| self.apply_entry(entry))
@@ -196,8 +213,9 @@ impl<'a> Transaction<'a> {
     }
 
     fn save_report(&mut self, report: &StoredReport) -> io::Result<SaveOutcome> {
-        let is_absent = self.absence_flags.as_mut().and_then(Iterator::next) == Some(true);
-        if let Some(existing) = self.find_record(&report.content.report_id, is_absent)? {
+        let inputs = self.read_ahead.as_mut().and_then(Iterator::next);
+        let (committed, tallies) = inputs.map(|inputs| (inputs.record, inputs.tallies)).unzip();
+        if let Some(existing) = self.find_record(&report.content.report_id, committed)? {
             return Ok(match existing.report {
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
                 Some(_) => SaveOutcome::Duplicate,
@@ -211,6 +229,11 @@ impl<'a> Transaction<'a> {
         self.pending_rows
             .extend(list_search_keys(report).map(|key| (key, Some(Vec::new()))));
         let initial_state = self.schedule_expiry(report);
+        if initial_state == ReportState::Live {
+            for (token, tally) in tallies.into_iter().flatten() {
+                self.pending_tallies.entry(token).or_insert(tally);
+            }
+        }
         // A new record does not count yet, like an expired one.
         let record = Record {
             state: ReportState::Expired,
@@ -231,16 +254,19 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn read_record(&self, report_id: &str) -> io::Result<Option<Record<'static>>> {
-        self.find_record(report_id, false)
+        self.find_record(report_id, None)
     }
 
-    /// With `is_absent`, the committed state is known to have no record of `report_id`.
-    fn find_record(&self, report_id: &str, is_absent: bool) -> io::Result<Option<Record<'static>>> {
+    /// `committed` is the result of reading `report_id` from the committed state, if that is known.
+    fn find_record(
+        &self,
+        report_id: &str,
+        committed: Option<Option<Record<'static>>>,
+    ) -> io::Result<Option<Record<'static>>> {
         let key = create_report_key(report_id);
         match self.pending_rows.get(&key) {
             Some(value) => value.as_deref().map(decode).transpose(),
-            None if is_absent => Ok(None),
-            None => self.state.read_value(&key),
+            None => committed.map_or_else(|| self.state.read_value(&key), Ok),
         }
     }
 
@@ -313,27 +339,12 @@ impl<'a> Transaction<'a> {
     }
 
     fn load_tally(&mut self, token: Token) -> io::Result<&mut PendingTally> {
-        let vacant = match self.pending_tallies.entry(token) {
-            hash_map::Entry::Occupied(occupied) => return Ok(occupied.into_mut()),
-            hash_map::Entry::Vacant(vacant) => vacant,
-        };
-        let features = self.state.index.get(&token);
-        let stored: Option<Tally> = match features {
-            Some(_) => self.state.read_value(&create_tally_key(&token))?,
-            None => None,
-        };
-        let was_stored = stored.is_some();
-        let tally = stored.unwrap_or_else(|| {
-            features
-                .as_ref()
-                .map(Tally::from_features)
-                .unwrap_or_default()
-        });
-        Ok(vacant.insert(PendingTally {
-            tally,
-            was_stored,
-            service_level: features.map_or(0, Features::service_level),
-        }))
+        Ok(match self.pending_tallies.entry(token) {
+            hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
+            hash_map::Entry::Vacant(vacant) => {
+                vacant.insert(PendingTally::read(self.state, &token)?)
+            }
+        })
     }
 
     pub(super) fn commit(mut self) -> io::Result<Progress> {
@@ -354,6 +365,7 @@ impl<'a> Transaction<'a> {
         if self.are_rules_changed {
             self.state.update_rules(&self.progress, &self.shards);
         }
+        (self.state.level_change_count).store(self.shards.change_count, Ordering::Relaxed);
         *self.shards_slot = Some((self.shards, self.progress.clone()));
         *self.state.erasure.lock() = self.erasure;
         if let Some(table) = self.api_tokens {

@@ -435,7 +435,7 @@ async fn records_that_are_ahead_of_a_corrupt_journal_are_refused() {
         .await
         .unwrap();
     let state = storage.machine.get_current().state;
-    state.database.get_version().keyspaces[RECORDS]
+    state.database.get_version().unwrap().keyspaces[RECORDS]
         .rotate_memtable_and_wait()
         .unwrap();
 

@@ -1,6 +1,7 @@
 //! Tests of storage without a group.
 
 mod formats;
+mod large_transactions;
 mod reference;
 mod service_floor;
 
@@ -143,11 +144,26 @@ async fn flush_frees_the_memtables_and_keeps_the_reports() {
     .await
     .unwrap();
     let state = storage.machine.get_current().state;
-    assert!(state.database.get_version().database.write_buffer_size() > 0);
+    assert!(
+        state
+            .database
+            .get_version()
+            .unwrap()
+            .database
+            .write_buffer_size()
+            > 0
+    );
 
     storage.flush_memtables().await.unwrap();
     let wait_for_flush = async {
-        while state.database.get_version().database.write_buffer_size() > 0 {
+        while state
+            .database
+            .get_version()
+            .unwrap()
+            .database
+            .write_buffer_size()
+            > 0
+        {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };

@@ -20,18 +20,22 @@ use crate::storage::Storage;
 use crate::storage::tally::Tally;
 use crate::test_data::{create_entry, create_report};
 
-const DAY_MS: i64 = 86_400_000;
+pub(super) const DAY_MS: i64 = 86_400_000;
 const TOKEN_COUNT: u8 = 4;
 
-fn generate_operation() -> impl Strategy<Value = Operation> {
+/// Generates a save or a retraction among `report_count` IDs and `token_count` tokens.
+pub(super) fn generate_operation(
+    report_count: u16,
+    token_count: u8,
+) -> impl Strategy<Value = Operation> {
     let content = (
-        prop::collection::vec(0..TOKEN_COUNT, 1..3),
+        prop::collection::vec(0..token_count, 1..3),
         0..7u8,
         0..9i64,
         prop::option::of(0..9u32),
         prop::option::of(-2..6i64),
     );
-    (0..24u8, prop::option::weighted(0.75, content)).prop_map(|(number, content)| {
+    (0..report_count, prop::option::weighted(0.75, content)).prop_map(|(number, content)| {
         let report_id = format!("case-{number}");
         let Some((tokens, category_index, day, amount_exponent, expiry_day)) = content else {
             return Operation::Retract { report_id };
@@ -153,7 +157,7 @@ proptest! {
 
     #[test]
     fn state_equals_the_merge_of_live_reports(
-        steps in prop::collection::vec((prop::collection::vec(generate_operation(), 0..5), -2..6i64, 0..24u8), 15),
+        steps in prop::collection::vec((prop::collection::vec(generate_operation(24, TOKEN_COUNT), 0..5), -2..6i64, 0..24u8), 15),
     ) {
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(run_steps(steps));
     }

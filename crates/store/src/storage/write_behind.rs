@@ -1,0 +1,228 @@
+//! Writes one large batch of rows in the background, while the next transaction is applied
+//! (journal/bulk-import.md).
+//!
+//! Callers cannot observe the delay. A point read checks the deferred rows first, and every other
+//! method completes the deferred write before it starts, or returns that write's error. Like any
+//! unsynced write, a deferred one can be lost in a crash, after which the Raft log replays it.
+
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+
+use arc_swap::ArcSwapOption;
+use fjall::Slice;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use super::rewritable::{DatabaseVersion, RewritableDatabase, RowWrite};
+use crate::codec::decode;
+
+struct DeferredWrite {
+    /// In ascending order of keyspace and key. `None` once the database has them.
+    rows: ArcSwapOption<Vec<RowWrite>>,
+    /// Weak, so that a background task never keeps the files open after the write.
+    database: Weak<RewritableDatabase>,
+    result: OnceLock<io::Result<()>>,
+}
+
+impl DeferredWrite {
+    /// The first caller writes the rows, and the others wait for its result.
+    fn complete(&self) -> io::Result<()> {
+        // Keeps the deallocation of the rows out of the section for which other callers wait.
+        let rows = self.rows.load_full();
+        let write = || {
+            if let Some((database, rows)) = self.database.upgrade().zip(rows.as_ref()) {
+                database.write_rows(rows.to_vec())?;
+            }
+            self.rows.store(None);
+            Ok(())
+        };
+        let result = self.result.get_or_init(write).as_ref().copied();
+        result.map_err(|error| io::Error::new(error.kind(), error.to_string()))
+    }
+
+    /// Returns `Some(None)` if the write deletes the row.
+    fn find_row(&self, keyspace: usize, key: &[u8]) -> Option<Option<Slice>> {
+        let rows = self.rows.load();
+        let rows = rows.as_ref()?;
+        let index = rows.binary_search_by(|row| (row.0, &*row.1).cmp(&(keyspace, key)));
+        Some(rows[index.ok()?].2.clone())
+    }
+}
+
+/// Every method but [`Self::rewrite_files`] blocks.
+pub(super) struct WriteBehindDatabase {
+    database: Arc<RewritableDatabase>,
+    /// The only write that can be incomplete. One that has failed is never replaced.
+    latest: ArcSwapOption<DeferredWrite>,
+}
+
+impl WriteBehindDatabase {
+    pub(super) fn new(database: Arc<RewritableDatabase>) -> Self {
+        Self {
+            database,
+            latest: ArcSwapOption::empty(),
+        }
+    }
+
+    /// Like [`Self::write_rows`], but returns once the previous write is complete. `rows` must have
+    /// distinct keys, and the caller must exclude other writers of those keys and other deferrals.
+    pub(super) fn defer_rows(&self, mut rows: Vec<RowWrite>) -> io::Result<()> {
+        // Most rows are in order already, which a stable sort exploits.
+        rows.sort_by(|first, second| (first.0, &first.1).cmp(&(second.0, &second.1)));
+        self.complete_write()?;
+        let write = Arc::new(DeferredWrite {
+            rows: ArcSwapOption::from_pointee(rows),
+            database: Arc::downgrade(&self.database),
+            result: OnceLock::new(),
+        });
+        self.latest.store(Some(write.clone()));
+        if let Ok(runtime) = Handle::try_current() {
+            runtime.spawn_blocking(move || write.complete());
+        }
+        Ok(())
+    }
+
+    /// Writes `rows` atomically. They are durable after the next [`Self::sync`].
+    pub(super) fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
+        self.complete_write()?;
+        self.database.write_rows(rows)
+    }
+
+    pub(super) fn read_value<T: DeserializeOwned>(
+        &self,
+        keyspace: usize,
+        key: &[u8],
+    ) -> io::Result<Option<T>> {
+        match (self.latest.load().as_ref()).and_then(|write| write.find_row(keyspace, key)) {
+            Some(value) => value.as_deref().map(decode).transpose(),
+            None => self.database.read_value(keyspace, key),
+        }
+    }
+
+    /// Returns a version that has every earlier write.
+    pub(super) fn get_version(&self) -> io::Result<Arc<DatabaseVersion>> {
+        self.complete_write()?;
+        Ok(self.database.get_version())
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.complete_write()?;
+        self.database.sync()
+    }
+
+    pub(super) fn flush_memtables(&self) -> io::Result<()> {
+        self.complete_write()?;
+        self.database.flush_memtables()
+    }
+
+    /// See [`RewritableDatabase::rewrite_files`].
+    pub(super) async fn rewrite_files(&self) -> io::Result<()> {
+        if let Some(write) = self.latest.load_full() {
+            spawn_blocking(move || write.complete()).await??;
+        }
+        self.database.rewrite_files().await
+    }
+
+    fn complete_write(&self) -> io::Result<()> {
+        (self.latest.load_full()).map_or(Ok(()), |write| write.complete())
+    }
+}
+
+impl Drop for WriteBehindDatabase {
+    fn drop(&mut self) {
+        if let Err(error) = self.complete_write() {
+            tracing::warn!(%error, "cannot write the last applied rows; the next start replays them");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::codec::encode;
+    use crate::storage::engine::{create_database, create_keyspace};
+
+    fn open_database(directory: &Path) -> WriteBehindDatabase {
+        let path = directory.join("rows");
+        if !path.exists() {
+            create_keyspace(&create_database(&path, 1 << 20).unwrap(), "rows").unwrap();
+        }
+        WriteBehindDatabase::new(RewritableDatabase::open(path, &["rows"], 1 << 20).unwrap())
+    }
+
+    fn create_rows(rows: &[(&str, Option<u8>)]) -> Vec<RowWrite> {
+        let create_row = |&(key, value): &(&str, Option<u8>)| {
+            (0, key.into(), value.map(|value| encode(&value).into()))
+        };
+        rows.iter().map(create_row).collect()
+    }
+
+    fn read_values(database: &WriteBehindDatabase) -> [Option<u8>; 4] {
+        [b"a", b"b", b"c", b"d"].map(|key| database.read_value(0, key).unwrap())
+    }
+
+    /// Without a runtime, nothing writes the deferred rows until a method needs them.
+    fn create_database_with_deferred_rows(directory: &Path) -> WriteBehindDatabase {
+        let database = open_database(directory);
+        let stored = create_rows(&[("a", Some(1)), ("b", Some(1)), ("c", Some(1))]);
+        database.defer_rows(stored).unwrap();
+        let deferred = create_rows(&[("d", Some(2)), ("c", None), ("b", Some(2))]);
+        database.defer_rows(deferred).unwrap();
+        assert_eq!(database.database.read_value(0, b"b").unwrap(), Some(1u8));
+        database
+    }
+
+    const EXPECTED_VALUES: [Option<u8>; 4] = [Some(1), Some(2), None, Some(2)];
+
+    #[test]
+    fn reads_include_the_deferred_rows() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database_with_deferred_rows(directory.path());
+        assert_eq!(read_values(&database), EXPECTED_VALUES);
+        let rows = database.get_version().unwrap().keyspaces[0].iter();
+        let keys = Vec::from_iter(rows.map(|row| row.key().unwrap()));
+        assert_eq!(keys, ["a", "b", "d"].map(Slice::from));
+    }
+
+    #[test]
+    fn a_later_write_replaces_a_deferred_row() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database_with_deferred_rows(directory.path());
+        let rows = create_rows(&[("b", Some(3)), ("d", None)]);
+        database.write_rows(rows).unwrap();
+        database.sync().unwrap();
+        assert_eq!(read_values(&database), [Some(1), Some(3), None, None]);
+    }
+
+    #[test]
+    fn sync_and_drop_complete_the_deferred_write() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let database = create_database_with_deferred_rows(directories[0].path());
+        database.sync().unwrap();
+        assert_eq!(database.database.read_value(0, b"b").unwrap(), Some(2u8));
+        drop(create_database_with_deferred_rows(directories[1].path()));
+        let reopened = open_database(directories[1].path());
+        assert_eq!(read_values(&reopened), EXPECTED_VALUES);
+    }
+
+    #[test]
+    fn a_failed_write_fails_every_later_scan_write_and_sync() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = create_database_with_deferred_rows(directory.path());
+        let write = database.latest.load_full().unwrap();
+        let failure = Err(io::ErrorKind::StorageFull.into());
+        write.result.set(failure).unwrap();
+        for result in [
+            database.defer_rows(Vec::new()),
+            database.write_rows(Vec::new()),
+            database.get_version().map(drop),
+            database.sync(),
+        ] {
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+        }
+        assert_eq!(read_values(&database), EXPECTED_VALUES);
+    }
+}
