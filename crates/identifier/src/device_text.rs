@@ -19,6 +19,10 @@ use crate::{
 
 /// The length of an `ANDROID_ID`, the shortest common hexadecimal ID without separators.
 const MIN_HASH_DIGITS: usize = 16;
+const MIN_OPAQUE_BYTES: usize = 4;
+/// Shorter numbers and words are also dimensions, versions and model names.
+const MIN_SERIAL_BYTES: usize = 8;
+const LIST_SEPARATORS: [char; 6] = [',', ';', '|', '/', '+', '&'];
 const BRACKETS_AND_QUOTES: [char; 8] = ['(', ')', '[', ']', '{', '}', '"', '\''];
 
 /// What runtimes, SQL clients, spreadsheets and templates print instead of a value.
@@ -90,6 +94,7 @@ pub(crate) fn check_single_id(spelling: &str, canonical: &str) -> Result<(), Inv
     if has_several_lines
         || has_imei_and_other_digits(canonical)
         || is_list(canonical)
+        || is_opaque_list(canonical)
         || has_id_and_other_text(canonical)
     {
         return Err(InvalidIdentifier::SeveralValues);
@@ -137,25 +142,55 @@ fn has_imei_and_other_digits(value: &str) -> bool {
         })
 }
 
-/// Detects recognized IDs, or opaque IDs of equal length, with separators between them.
+fn trim_list_part(part: &str) -> &str {
+    part.trim_matches(|c| c == ' ' || BRACKETS_AND_QUOTES.contains(&c))
+}
+
+/// Detects recognized IDs with separators between them.
 fn is_list(value: &str) -> bool {
-    let list_parts = |separators: &'static [char]| {
-        (value.split(separators))
-            .map(|part| part.trim_matches(|c| c == ' ' || BRACKETS_AND_QUOTES.contains(&c)))
+    value.contains(LIST_SEPARATORS)
+        && (value.split(LIST_SEPARATORS).map(trim_list_part)).all(is_recognized_id)
+}
+
+/// Detects IDs of an unknown format that resemble each other. The parts of a composite key do not.
+fn is_opaque_list(value: &str) -> bool {
+    let split_at = |separators: &[char]| {
+        let is_conjunction = |part: &str| {
+            part.eq_ignore_ascii_case("and") || part.trim_matches(LIST_SEPARATORS).is_empty()
+        };
+        let parts = value.split(separators).map(trim_list_part);
+        let parts = Vec::from_iter(parts.filter(|part| !is_conjunction(part)));
+        let is_id = |part: &&str| {
+            part.len() >= MIN_OPAQUE_BYTES
+                && part.contains(|c: char| c.is_ascii_digit())
+                && !part.contains(' ')
+        };
+        (parts.len() > 1 && parts.iter().all(is_id)).then_some(parts)
     };
-    let has_parts = |separators, is_id: &dyn Fn(&str) -> bool| {
-        value.contains(separators) && list_parts(separators).all(is_id)
+    let has_equal_lengths = |parts: &[&str]| parts.iter().all(|part| part.len() == parts[0].len());
+    let has_min_length = |parts: &[&str], length| parts.iter().all(|part| part.len() >= length);
+    let has_same_prefix = |parts: Vec<&str>| {
+        get_id_prefix(parts[0])
+            .is_some_and(|prefix| (parts.iter()).all(|part| get_id_prefix(part) == Some(prefix)))
     };
-    // Base64 has `/` and `+`, and composite keys have `|`, so opaque IDs need another separator.
-    let first_length = list_parts(&[',', ';']).next().map_or(0, str::len);
-    let is_opaque_id = |part: &str| {
-        part.len() == first_length
-            && part.contains(|c: char| c.is_ascii_digit())
-            && !part.contains(' ')
-            && part.len() >= if is_digits(part) { 8 } else { 4 }
-    };
-    has_parts(&[',', ';', '|', '/', '+', '&'], &is_recognized_id)
-        || has_parts(&[',', ';'], &is_opaque_id)
+    if !value.contains(|c| c == ' ' || LIST_SEPARATORS.contains(&c)) {
+        return false;
+    }
+    // Base64 has `/` and `+`, and composite keys have `|`, so only a prefix makes those separators.
+    split_at(&[',', ';', '|', '/', '+', '&', ' ']).is_some_and(has_same_prefix)
+        || split_at(&[',', ';', ' ']).is_some_and(|parts| {
+            has_min_length(&parts, MIN_HASH_DIGITS)
+                || (has_min_length(&parts, MIN_SERIAL_BYTES)
+                    && (has_equal_lengths(&parts) || parts.iter().copied().all(is_digits)))
+        })
+        || split_at(&[',', ';'])
+            .is_some_and(|parts| has_equal_lengths(&parts) && !parts.iter().copied().any(is_digits))
+}
+
+/// Returns the `fp` of `fp_8Kq2` and of `fp-17`, and the `DEV` of `DEV17`.
+fn get_id_prefix(id: &str) -> Option<&str> {
+    let (prefix, rest) = id.split_at(id.find(|c: char| !c.is_ascii_alphabetic())?);
+    (!prefix.is_empty() && (rest.starts_with(['-', '_']) || is_digits(rest))).then_some(prefix)
 }
 
 /// Detects a standard ID among other words or in brackets, and a hash before other words.

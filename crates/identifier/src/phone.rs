@@ -71,7 +71,8 @@ pub(crate) fn check_single_number(spelling: &str, e164: &str) -> Result<(), Inva
     if has_doubled_calling_code(spelling, e164, calling_code, national) {
         return Err(InvalidIdentifier::PhoneDoubledCode);
     }
-    if e164.len() - 1 > MAX_E164_DIGITS || has_slash_after_number(spelling, e164, national) {
+    if e164.len() - 1 > MAX_E164_DIGITS || has_second_number(spelling, e164, calling_code, national)
+    {
         return Err(InvalidIdentifier::SeveralPhoneNumbers);
     }
     Ok(())
@@ -102,17 +103,35 @@ fn has_doubled_calling_code(spelling: &str, e164: &str, code: &str, national: &s
     }
 }
 
-/// Detects `030 23125 / 23126`. A slash also follows an area code, which has at most 5 digits.
-fn has_slash_after_number(spelling: &str, e164: &str, national: &str) -> bool {
+/// Detects an assigned number, a separator and further digits, as in `030 23125 / 23126`.
+fn has_second_number(spelling: &str, e164: &str, calling_code: &str, national: &str) -> bool {
+    /// A separator also follows an area code, which has at most 5 digits, and a switchboard's number.
     const MIN_NATIONAL_DIGITS: usize = 7;
-    spelling.match_indices('/').any(|(index, _)| {
-        let after_slash = spelling[index..].trim_end_matches([' ', '"', '\'']);
-        extract_dialed_digits(after_slash).is_ok_and(|digits| {
-            !digits.is_empty()
-                && national.len() >= MIN_NATIONAL_DIGITS + digits.len()
+    /// Spaces also group the digits of one number, and precede a direct-dial extension.
+    const MIN_SUBSCRIBER_DIGITS: usize = 5;
+    spelling
+        .match_indices(['/', ' '])
+        .any(|(index, separator)| {
+            let (head, tail) = spelling.split_at(index);
+            let Ok(digits) = extract_dialed_digits(tail.trim_end_matches([' ', '"', '\''])) else {
+                return false;
+            };
+            let head_length = national.len().saturating_sub(digits.len());
+            let last_group_length = head.bytes().rev().take_while(u8::is_ascii_digit).count();
+            let is_boundary = head_length >= MIN_NATIONAL_DIGITS
+                && match separator {
+                    "/" => !digits.is_empty(),
+                    _ => digits.len().min(last_group_length) >= MIN_SUBSCRIBER_DIGITS,
+                };
+            let has_own_trunk_prefix = || {
+                digits.strip_prefix('0').is_some_and(|second| {
+                    second.len().min(head_length) > MIN_SUBSCRIBER_DIGITS
+                        && is_assigned_number(&["+", calling_code, second].concat())
+                })
+            };
+            (is_boundary || has_own_trunk_prefix())
                 && e164.strip_suffix(&digits).is_some_and(is_assigned_number)
         })
-    })
 }
 
 fn has_layout_of_other_data(spelling: &str) -> bool {
