@@ -18,6 +18,7 @@ use crate::{
     DEFAULT_CONCURRENCY, DroppedCell, ImportError, OutcomeCounts, ReadOptions, Rejection,
     ReportReader,
     checkpoint::Checkpoint,
+    former_reports::subtract_former_reports,
     read::RowGroup,
     rejections::RejectionWriter,
     upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
@@ -195,21 +196,25 @@ async fn process_batch(
     options: Arc<ReadOptions>,
 ) -> Result<(Batch, Vec<GroupResult>), ImportError> {
     let conversion = tokio::task::spawn_blocking(move || {
-        let mut reports = Vec::with_capacity(batch.groups.len());
-        let convert_group = |group: &RowGroup| {
-            let parsed = group.convert(&options)?;
-            let sent = SentReport {
-                report_id: parsed.report.report_id.clone(),
-                identifier_count: parsed.report.identifiers.len(),
-                dropped_cells: parsed.dropped_cells,
-            };
-            reports.push(parsed.report);
-            Ok(sent)
-        };
-        let conversions: Vec<_> = batch.groups.iter().map(convert_group).collect();
-        (batch, reports, conversions)
+        let rows = Vec::from_iter(batch.groups.iter().map(|group| group.convert(&options)));
+        (batch, rows)
     });
-    let (batch, reports, conversions) = conversion.await.expect("the conversion panicked");
+    let (batch, mut rows) = conversion.await.expect("the conversion panicked");
+    // A store that is behind refuses reads.
+    if !uploader.is_restore {
+        subtract_former_reports(&uploader.client, rows.iter_mut().flatten()).await?;
+    }
+    let mut reports = Vec::with_capacity(rows.len());
+    let conversions = Vec::from_iter(rows.into_iter().map(|row| {
+        let parsed = row?;
+        let sent = SentReport {
+            report_id: parsed.report.report_id.clone(),
+            identifier_count: parsed.report.identifiers.len(),
+            dropped_cells: parsed.dropped_cells,
+        };
+        reports.push(parsed.report);
+        Ok(sent)
+    }));
     let mut outcomes = uploader.upload_reports(reports).await?.into_iter();
     let results = conversions.into_iter().map(|result| {
         result.map(|sent| (sent, outcomes.next().expect("each report has an outcome")))

@@ -8,6 +8,7 @@ mod backup_tokens;
 mod checkpoint;
 mod error;
 mod export;
+mod former_reports;
 mod import;
 mod output;
 mod quota_pacer;

@@ -63,7 +63,7 @@ pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Statu
 pub(crate) struct Uploader {
     pub client: Client,
     /// Whether the reports refill a store, which may be behind.
-    is_restore: bool,
+    pub is_restore: bool,
     pacer: QuotaPacer,
 }
 

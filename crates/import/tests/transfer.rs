@@ -62,6 +62,24 @@ async fn save_batch(
     }))
 }
 
+async fn get_report(
+    State(member): State<SharedMember>,
+    UrlPath(report_id): UrlPath<String>,
+) -> Result<Json<ReportRecord>, (StatusCode, Json<Problem>)> {
+    let (status, code) = match member.lock().reports.get(&report_id).cloned() {
+        Some(Some(report)) => {
+            return Ok(Json(ReportRecord {
+                report,
+                state: ReportState::Live,
+                tokens: Vec::new(),
+            }));
+        }
+        Some(None) => (StatusCode::GONE, ProblemCode::ReportRetracted),
+        None => (StatusCode::NOT_FOUND, ProblemCode::ReportNotFound),
+    };
+    Err((status, Json(Problem::new(code, ""))))
+}
+
 async fn retract_report(
     State(member): State<SharedMember>,
     UrlPath(report_id): UrlPath<String>,
@@ -91,7 +109,10 @@ async fn start_member() -> (Client, SharedMember) {
     let router = Router::new()
         .route("/v1/status", get(Json(status)))
         .route("/v1/reports/batch", post(save_batch))
-        .route("/v1/reports/{report_id}", delete(retract_report))
+        .route(
+            "/v1/reports/{report_id}",
+            delete(retract_report).get(get_report),
+        )
         .route("/v1/token-backup", post(restore_tokens))
         .with_state(member.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -291,6 +312,45 @@ async fn skip_invalid_drops_and_lists_only_the_invalid_cells() {
         lines[2].starts_with("4,\"ip: ") && lines[2].ends_with(",long,10.0.0.1"),
         "{dropped}"
     );
+}
+
+#[tokio::test]
+async fn a_row_that_was_saved_without_its_java_address_counts_once() {
+    let (client, member) = start_member().await;
+    let directory = TempDir::new().unwrap();
+    let job = ImportJob::new(&directory.path().join("rows.csv"), "m00".to_owned());
+    let import_rows = async |rows: &[(&str, &str)]| {
+        let format_row = |(device, ip): &(&str, &str)| format!("{device},{ip},other,2024-01-05\n");
+        let rows: String = rows.iter().map(format_row).collect();
+        let text = format!("device,ip,category,confirmed_at\n{rows}");
+        fs::write(&job.input_path, text).unwrap();
+        run_job(&client, &job).await.unwrap().reports
+    };
+    // With `--skip-invalid`, release 0.3.0 saved the first two rows below as if they had no address.
+    import_rows(&[("d-1", "")]).await;
+    let retracted_id = member.lock().reports.keys().next().unwrap().clone();
+    client.retract_report(&retracted_id).await.unwrap();
+    import_rows(&[("d-2", "")]).await;
+    let rows = [
+        ("d-1", "/198.51.100.1"),
+        ("d-2", "host.example/198.51.100.2"),
+        ("d-3", "/198.51.100.3"),
+    ];
+    let first = import_rows(&rows).await;
+    // This separate report does not change how the third row was saved.
+    import_rows(&[("d-3", "")]).await;
+    let second = import_rows(&rows).await;
+
+    let member = member.lock();
+    let identifiers = (member.reports.values().flatten()).flat_map(|report| &report.identifiers);
+    let mut values = Vec::from_iter(identifiers.map(|identifier| &*identifier.value));
+    values.sort_unstable();
+    assert_eq!(
+        values,
+        ["198.51.100.2", "198.51.100.3", "d-2", "d-3", "d-3"]
+    );
+    assert_eq!((first.created, first.retracted), (2, 1));
+    assert_eq!((second.duplicates, second.retracted), (2, 1));
 }
 
 #[tokio::test]

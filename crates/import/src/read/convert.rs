@@ -125,7 +125,12 @@ impl RowValues {
         report
             .check_confirmation_time(jiff::Timestamp::now().as_millisecond())
             .map_err(|error| error.to_string())?;
-        if let Some(version_1) = identifiers.version_1 {
+        let mut former_report_id = None;
+        if let Some(mut version_1) = identifiers.version_1 {
+            if !version_1.is_empty() && !identifiers.java_addresses.is_empty() {
+                former_report_id = Some(derive_report_id(&report, version_1.clone()));
+            }
+            version_1.append(&mut identifiers.java_addresses);
             report.report_id = derive_report_id(&report, version_1);
         }
         let dropped_cells = (identifiers.invalid.into_iter())
@@ -137,6 +142,7 @@ impl RowValues {
         Ok(ParsedReport {
             report,
             dropped_cells,
+            former_report_id,
         })
     }
 
@@ -200,11 +206,13 @@ impl RowGroup {
         let ParsedReport {
             report: mut merged,
             mut dropped_cells,
+            former_report_id,
         } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
         for ParsedReport {
             mut report,
             dropped_cells: cells,
+            ..
         } in parts
         {
             dropped_cells.extend(cells);
@@ -240,6 +248,7 @@ impl RowGroup {
                 ..merged
             },
             dropped_cells,
+            former_report_id,
         })
     }
 

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use nilhaven_identifier::{
-    IdentifierType, NormalizedIdentifier, Rules, UnknownIdentifierType, is_missing_value, normalize,
+    IdentifierType, InvalidIdentifier, NormalizedIdentifier, Rules, UnknownIdentifierType,
+    is_missing_value, normalize,
 };
 
 use super::{Field, ReadOptions, convert::RowValues};
@@ -18,6 +19,8 @@ pub(super) struct RowIdentifiers {
     pub invalid: Vec<(String, String)>,
     /// What normalization version 1 read from the cells, if the row's report ID is derived.
     pub version_1: Option<Vec<NormalizedIdentifier>>,
+    /// The same for IP addresses in Java's form, which were invalid in release 0.3.0.
+    pub java_addresses: Vec<NormalizedIdentifier>,
 }
 
 impl RowValues {
@@ -58,7 +61,16 @@ impl RowValues {
             .get_value(Field::Country)
             .or(options.country.as_deref());
         if let Some(version_1) = &mut identifiers.version_1 {
-            version_1.extend(Rules::Version1.normalize(identifier_type, &value, country));
+            let is_java_address = identifier_type == IdentifierType::Ip
+                && matches!(
+                    Rules::Release0_3.normalize(identifier_type, &value, country),
+                    Err(InvalidIdentifier::IpFormat | InvalidIdentifier::IpPrefixLength)
+                );
+            let destination = match is_java_address {
+                true => &mut identifiers.java_addresses,
+                false => version_1,
+            };
+            destination.extend(Rules::Version1.normalize(identifier_type, &value, country));
         }
         if is_missing_value(text) {
             return Ok(());

@@ -70,6 +70,8 @@ pub struct ParsedReport {
     pub report: ValidReport,
     /// Its invalid identifiers.
     pub dropped_cells: Vec<DroppedCell>,
+    /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
+    pub former_report_id: Option<String>,
 }
 
 /// An invalid identifier in an otherwise valid report.
