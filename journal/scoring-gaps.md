@@ -27,6 +27,20 @@ with its shards, and all levels change in the entry that ends the sweep. After 0
 out. Withholding the leader's position, as retokenization does, would have refused reports for those hours. The publisher gets no
 levels instead, withdraws, and acknowledges writes.
 
+## Identifiers that the service refuses
+
+One of them stopped a sweep for ever, and with it a switch of scorers or the member's return after 0.2.0.
+
+| option | why not |
+|---|---|
+| pass an identifier after some failures | A service that fails on everything would finish a first sweep with provisional levels. |
+| trust the status code | A crash on one value is `UNKNOWN` or `INTERNAL`, as is a lost database. |
+| halve the batch once a second, as for timeouts | A service that refuses one type of identifier would take seconds for each. |
+| give a passed identifier an unscored row | It changes the state machine, which replicas of 0.3.0 share. The next sweep retries it anyway. |
+| bisect at once, with another of the store's identifiers as a control (kept) | |
+
+A store whose identifiers are all refused cannot be told from a broken service, and still waits.
+
 ## Retokenized identifiers
 
 Services for 0.2.0 map tokens to cases, and learn tokens by polling or when they save a report.

@@ -192,7 +192,7 @@ impl Node {
             scoring_error: self
                 .scoring_service
                 .as_ref()
-                .and_then(|service| service.error.lock().clone()),
+                .and_then(|service| service.describe_error(&current.progress)),
             live_report_count: current.progress.live_report_count,
             token_count: current.state.index.len() as u64,
             index_memory_bytes: current.state.index.memory_bytes() as u64,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nilhaven_scoring::messages::ScoreBatchRequest;
-use nilhaven_scoring::{ScorerConfigError, ScoringError, ServiceClient, ServiceConfig};
+use nilhaven_scoring::{Level, ScorerConfigError, ScoringError, ServiceClient, ServiceConfig};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -17,12 +17,15 @@ use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
 use crate::storage::schema::Progress;
-use crate::storage::service_levels::ServiceReply;
+use crate::storage::service_levels::{ScoringBatch, ServiceReply};
+use crate::storage::state::State;
 use crate::store::Store;
 
 const MAX_BATCH_SIZE: usize = 1000;
 /// Limits the service to 20,000 identifiers and the log to 20 entries per second.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// Identifiers that are tried after a failure, to tell refused ones from a service that refuses all.
+const CONTROL_CANDIDATE_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -38,7 +41,16 @@ pub(crate) struct ScoringService {
     client: ServiceClient,
     sweep_interval_s: Option<u32>,
     /// Why the latest call failed, while identifiers wait for a level.
-    pub error: Mutex<Option<String>>,
+    error: Mutex<Option<String>>,
+    refusals: Mutex<SweepRefusals>,
+}
+
+/// The identifiers that this node has passed without a level, in one sweep.
+#[derive(Default)]
+struct SweepRefusals {
+    request_index: u64,
+    count: usize,
+    first_report_id: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,13 +59,15 @@ enum BatchError {
     Service(#[from] ScoringError),
     #[error(transparent)]
     Store(#[from] Unavailability),
+    #[error("the scoring service refuses an identifier of the report {0:?}")]
+    Refused(String),
 }
 
 /// The position in the unscored identifiers, or in a sweep.
 struct Cursor {
     is_sweep: bool,
     next_hash: u64,
-    /// Halved after a refusal, so that an identifier that the service cannot score is isolated.
+    /// Halved after a timeout, which also isolates an identifier for which the service never replies.
     batch_size: usize,
 }
 
@@ -147,7 +161,21 @@ impl ScoringService {
             client: ServiceClient::new(config)?,
             sweep_interval_s: config.sweep_interval_s,
             error: Mutex::default(),
+            refusals: Mutex::default(),
         })
+    }
+
+    /// Returns why the latest call failed, or else what the latest sweep could not score.
+    pub(crate) fn describe_error(&self, progress: &Progress) -> Option<String> {
+        let refusals = self.refusals.lock();
+        let is_latest = refusals.request_index >= progress.service.rescored_index;
+        let summary = (is_latest && refusals.count > 0).then(|| {
+            format!(
+                "the scoring service refused {} identifiers in a sweep, the first of them in the report {:?}; they keep their last or provisional levels",
+                refusals.count, refusals.first_report_id
+            )
+        });
+        self.error.lock().clone().or(summary)
     }
 
     async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) {
@@ -180,6 +208,56 @@ impl ScoringService {
         }
     }
 
+    /// Returns a level for each item of `batch`, or `None` if the service refuses it and scores others.
+    async fn score_items(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        state: Arc<State>,
+        batch: &ScoringBatch,
+    ) -> Result<Vec<Option<Level>>, BatchError> {
+        let request = ScoreBatchRequest {
+            items: batch.items.clone(),
+            unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
+        };
+        let (client, former_tokens) = (&self.client, &batch.former_tokens);
+        let error = match client
+            .score_with_former_tokens(request.clone(), former_tokens)
+            .await
+        {
+            Ok(levels) => return Ok(levels.into_iter().map(Some).collect()),
+            Err(error) if error.may_be_refusal(batch.items.len()) => error,
+            Err(error) => return Err(error.into()),
+        };
+        let read_sample = move || {
+            let read_from = |hash| state.read_scoring_batch(true, hash, CONTROL_CANDIDATE_COUNT);
+            let mut items = read_from(rand::random())?.items;
+            items.extend(read_from(0)?.items);
+            items.truncate(CONTROL_CANDIDATE_COUNT);
+            Ok(items)
+        };
+        let sample = replica.storage.disk.run(read_sample).await;
+        let candidates = sample.map_err(Unavailability::from)?;
+        let levels = client.score_around_refusals(&request, former_tokens, candidates, error);
+        Ok(levels.await?)
+    }
+
+    fn record_refusals(&self, request_index: u64, count: usize, first_report_id: &str) {
+        let mut refusals = self.refusals.lock();
+        if refusals.request_index != request_index {
+            tracing::warn!(
+                report_id = first_report_id,
+                "the scoring service refuses an identifier of this report; the sweep passes those that it refuses"
+            );
+            *refusals = SweepRefusals {
+                request_index,
+                count: 0,
+                first_report_id: first_report_id.to_owned(),
+            };
+        }
+        refusals.count += count;
+    }
+
     /// Scores the identifiers at `cursor`, and returns whether the reply was applied.
     async fn score_batch(
         &self,
@@ -193,11 +271,8 @@ impl ScoringService {
             next_hash,
             batch_size,
         } = *cursor;
-        let read = move || {
-            current
-                .state
-                .read_scoring_batch(is_sweep, next_hash, batch_size)
-        };
+        let state = current.state.clone();
+        let read = move || state.read_scoring_batch(is_sweep, next_hash, batch_size);
         let mut batch = replica
             .storage
             .disk
@@ -206,26 +281,40 @@ impl ScoringService {
             .map_err(Unavailability::from)?;
         cursor.next_hash = batch.last_hash.wrapping_add(1);
         if !batch.items.is_empty() {
-            let request = ScoreBatchRequest {
-                items: batch.items,
-                unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
-            };
-            let result = self
-                .client
-                .score_with_former_tokens(request, &batch.former_tokens)
-                .await;
+            let result = self.score_items(node, replica, current.state, &batch).await;
             cursor.batch_size = match result {
                 Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
-                Err(ScoringError::Unreachable { .. }) => batch_size,
-                Err(_) => batch.levels.len().div_ceil(2),
+                Err(BatchError::Service(ScoringError::Timeout { .. })) => {
+                    batch.levels.len().div_ceil(2)
+                }
+                Err(_) => batch_size,
             };
-            let mut new_levels = result?.into_iter().map(|level| level.value());
-            for (_, levels) in &mut batch.levels {
+            let new_levels = result?;
+            let refused_report_ids = Vec::from_iter(
+                (batch.items.iter().zip(&new_levels))
+                    .filter(|(_, level)| level.is_none())
+                    .map(|(item, _)| &item.report_ids[0]),
+            );
+            let mut new_levels = new_levels.into_iter().map(|level| level.map(Level::value));
+            // A refused identifier stays out of the reply, so it keeps its level and any unscored row.
+            batch.levels.retain_mut(|(_, levels)| {
+                let mut is_refused = false;
                 levels.retain_mut(|(_, level)| {
-                    new_levels
-                        .next()
+                    let new_level = new_levels.next().flatten();
+                    is_refused |= new_level.is_none();
+                    new_level
                         .is_some_and(|new_level| std::mem::replace(level, new_level) != new_level)
                 });
+                !is_refused
+            });
+            match (refused_report_ids.first(), current.progress.service.sweep) {
+                (Some(report_id), Some((request_index, _))) if is_sweep => {
+                    self.record_refusals(request_index, refused_report_ids.len(), report_id);
+                }
+                (Some(&report_id), _) if batch.levels.is_empty() => {
+                    return Err(BatchError::Refused(report_id.clone()));
+                }
+                _ => {}
             }
         }
         // Outside a sweep, a hash without a new level still has an unscored row to delete.

@@ -3,6 +3,7 @@
 mod config;
 mod former_tokens;
 pub mod messages;
+mod refusals;
 
 use std::error::Error;
 use std::sync::OnceLock;

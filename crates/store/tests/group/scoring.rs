@@ -2,7 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use nilhaven_scoring::messages::Item;
 use nilhaven_scoring::testing::{Status, TestService};
@@ -139,6 +139,43 @@ async fn identifier_that_the_service_refuses_does_not_block_other_changes() {
         group.wait_for_level(number, 3).await;
     }
     assert_eq!(look_up_level(group.get_store(0), 0), Some(1));
+}
+
+#[tokio::test]
+async fn first_sweep_passes_identifiers_that_the_service_refuses_and_a_later_one_scores_them() {
+    let is_refusing = Arc::new(AtomicBool::new(true));
+    let service = TestService::start({
+        let is_refusing = is_refusing.clone();
+        move |request| {
+            let score_item = |item: &Item| {
+                (!is_refusing.load(Ordering::Relaxed) || !item.report_ids[0].ends_with('0'))
+                    .then_some(3)
+                    .ok_or(Status::invalid_argument(""))
+            };
+            ready(request.items.iter().map(score_item).collect())
+        }
+    });
+    let mut group = Group::start(1).await;
+    save_with_retries(group.get_store(0), create_reports(0..100)).await;
+    group.kill_all();
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let store = group.get_store(0);
+    group.wait_for_level(1, 3).await;
+    for number in 0..100 {
+        let expected = if number % 10 == 0 { 1 } else { 3 };
+        assert_eq!(look_up_level(store, number), Some(expected), "{number}");
+    }
+    let error = store.get_status().scoring_error.unwrap();
+    assert!(error.contains("refused 10 identifiers"), "{error}");
+
+    is_refusing.store(false, Ordering::Relaxed);
+    store.request_rescoring().await.unwrap();
+    group.wait_for_level(0, 3).await;
+    wait_until("the error is cleared", || {
+        store.get_status().scoring_error.is_none()
+    })
+    .await;
 }
 
 /// Starts a service that answers with `level`, which is invalid above 4.

@@ -1,0 +1,76 @@
+//! Scores a batch in which the service refuses some identifiers, and tells that from a service that refuses all.
+
+use std::ops::Range;
+
+use nilhaven_crypto::Token;
+use tonic::Code;
+
+use super::messages::{Item, ScoreBatchRequest};
+use super::{ScoringError, ServiceClient};
+use crate::Level;
+
+impl ScoringError {
+    /// Returns whether a single item can have caused the failure of a call with `item_count` items.
+    pub fn may_be_refusal(&self, item_count: usize) -> bool {
+        match self {
+            Self::Unreachable { .. } => false,
+            Self::Rejected { code } => *code != Code::Unavailable,
+            // A larger call may only be slow.
+            Self::Timeout { .. } => item_count == 1,
+            _ => true,
+        }
+    }
+}
+
+impl ServiceClient {
+    /// Like [`Self::score_with_former_tokens`], for a `request` that has failed. It bisects the items.
+    ///
+    /// An item has no level if it fails alone twice, and a control succeeds in between. The control
+    /// is the first of `candidates` that the service scores; without one, the result is `error`.
+    pub async fn score_around_refusals(
+        &self,
+        request: &ScoreBatchRequest,
+        former_tokens: &[Vec<Token>],
+        candidates: Vec<Item>,
+        error: ScoringError,
+    ) -> Result<Vec<Option<Level>>, ScoringError> {
+        let create_request = |items: &[Item]| ScoreBatchRequest {
+            items: items.to_vec(),
+            unix_ms: request.unix_ms,
+        };
+        let score_range = |range: Range<usize>| {
+            let part = create_request(&request.items[range.clone()]);
+            self.score_with_former_tokens(part, &former_tokens[range])
+        };
+        let mut candidates = candidates.chunks(1).map(create_request);
+        let control = loop {
+            let Some(candidate) = candidates.next() else {
+                return Err(error);
+            };
+            match self.score_batch(candidate.clone()).await {
+                Ok(_) => break candidate,
+                Err(error) if error.may_be_refusal(1) => {}
+                Err(error) => return Err(error),
+            }
+        };
+        let mut levels = Vec::with_capacity(request.items.len());
+        // The ends of the ranges that remain. The last is the next one's.
+        let mut ends = vec![request.items.len()];
+        while let Some(end) = ends.pop() {
+            let range = levels.len()..end;
+            match score_range(range.clone()).await {
+                Ok(scored) => levels.extend(scored.into_iter().map(Some)),
+                Err(error) if !error.may_be_refusal(range.len()) => return Err(error),
+                Err(_) if range.len() > 1 => ends.extend([end, range.start.midpoint(end)]),
+                Err(_) => {
+                    self.score_batch(control.clone()).await?;
+                    match score_range(range).await {
+                        Err(error) if !error.may_be_refusal(1) => return Err(error),
+                        result => levels.push(result.ok().map(|scored| scored[0])),
+                    }
+                }
+            }
+        }
+        Ok(levels)
+    }
+}
