@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
 
 use crate::ServerOptions;
 use crate::body::{RequestBody, is_compression};
@@ -23,6 +24,8 @@ use crate::short_reads::ShortReads;
 
 /// Limit on the size of a request header.
 const MAX_HEADER_BYTES: u32 = 32 * 1024;
+/// A usual TLS handshake is smaller. rustls buffers up to 64 KiB of an unfinished one.
+const MAX_HANDSHAKE_BYTES: usize = 8 * 1024;
 /// At 200 ms per query, one HTTP/2 connection can carry 20,000 queries/s.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
 
@@ -77,6 +80,13 @@ impl<R: Router> ConnectionServer<R> {
         // Boxed, so that a connection's task does not reserve memory for both stream types.
         match &self.acceptor {
             Some(acceptor) => {
+                let (connection, mut byte_count) = (state.clone(), 0_usize);
+                let stream = InspectReader::new(stream, move |bytes| {
+                    byte_count = byte_count.saturating_add(bytes.len());
+                    if byte_count > MAX_HANDSHAKE_BYTES {
+                        connection.mark_buffering();
+                    }
+                });
                 let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
                 Box::pin(self.serve_requests(stream, state, header_deadline, shutdown)).await
             }
@@ -104,7 +114,7 @@ impl<R: Router> ConnectionServer<R> {
             let router = self.router.clone();
             async move { Ok::<_, Infallible>(answer_request(router, request).await) }
         });
-        let stream = TokioIo::new(ShortReads::new(stream));
+        let stream = TokioIo::new(ShortReads::new(stream, state.clone()));
         let mut connection = pin!(self.builder.serve_connection(stream, service));
         tokio::select! {
             biased;

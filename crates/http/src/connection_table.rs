@@ -1,6 +1,6 @@
-//! Limits the number of open connections, and the memory of the bodies that they buffer.
+//! Limits the number of open connections, and the memory of the headers and bodies that they buffer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,6 +13,12 @@ use crate::response::Rejection;
 
 /// What each connection may buffer even if a shared budget is exhausted. It exceeds a usual query.
 const RESERVED_BYTES_PER_CONNECTION: usize = 8 << 10;
+
+/// The connections that hold buffers without a valid token are at most this fraction of the limit.
+/// By default they are 1,024, of up to 50 KiB each.
+const UNAUTHENTICATED_SHARE_DIVISOR: usize = 8;
+/// Leaves room for health checks under a small limit.
+const MIN_UNAUTHENTICATED_CONNECTIONS: usize = 16;
 
 /// A memory budget that all connections share.
 #[derive(Clone, Copy)]
@@ -34,6 +40,8 @@ pub(crate) struct ConnectionTable {
     permits: Arc<Semaphore>,
     /// The tasks of the connections that have not yet sent a valid token, by sequence number.
     anonymous: Mutex<BTreeMap<u64, AbortHandle>>,
+    /// Those of `anonymous` that hold buffers, and are waiting for their clients.
+    buffering: Mutex<BTreeSet<u64>>,
     budgets: [Semaphore; 3],
     open_connections: metrics::Gauge,
 }
@@ -45,6 +53,7 @@ impl ConnectionTable {
             max_connections,
             permits: Arc::new(Semaphore::new(max_connections as usize)),
             anonymous: Mutex::default(),
+            buffering: Mutex::default(),
             budgets: BUDGET_BYTES.map(Semaphore::new),
             open_connections: metrics::gauge!("nilhaven_http_connections"),
         }
@@ -86,6 +95,12 @@ impl ConnectionTable {
         });
     }
 
+    fn remove_anonymous(&self, sequence: u64) -> Option<AbortHandle> {
+        let task = self.anonymous.lock().remove(&sequence);
+        self.buffering.lock().remove(&sequence);
+        task
+    }
+
     pub(crate) async fn wait_until_empty(&self) {
         drop(self.permits.acquire_many(self.max_connections).await);
     }
@@ -100,7 +115,7 @@ struct TableEntry {
 impl Drop for TableEntry {
     fn drop(&mut self) {
         let table = &self.state.table;
-        table.anonymous.lock().remove(&self.state.sequence);
+        table.remove_anonymous(self.state.sequence);
         table.open_connections.decrement(1);
     }
 }
@@ -122,7 +137,33 @@ impl ConnectionState {
     pub(crate) fn mark_authenticated(&self) {
         if !self.is_authenticated() {
             self.is_authenticated.store(true, Relaxed);
-            self.table.anonymous.lock().remove(&self.sequence);
+            self.table.remove_anonymous(self.sequence);
+        }
+    }
+
+    /// Records that the connection holds buffers for its client. If too many do so without a valid
+    /// token, closes the oldest.
+    pub(crate) fn mark_buffering(&self) {
+        if self.is_authenticated() {
+            return;
+        }
+        let table = &self.table;
+        let limit = (table.max_connections as usize / UNAUTHENTICATED_SHARE_DIVISOR)
+            .max(MIN_UNAUTHENTICATED_CONNECTIONS);
+        let oldest = {
+            let anonymous = table.anonymous.lock();
+            let mut buffering = table.buffering.lock();
+            buffering.extend(
+                anonymous
+                    .contains_key(&self.sequence)
+                    .then_some(self.sequence),
+            );
+            (buffering.len() > limit)
+                .then(|| buffering.pop_first())
+                .flatten()
+        };
+        if let Some(task) = oldest.and_then(|sequence| table.remove_anonymous(sequence)) {
+            task.abort();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the read buffer of an HTTP/1.1 connection at its initial size.
+//! Keeps the read buffer of an HTTP/1.1 connection at its initial size, and reports a wait for the client.
 //!
 //! hyper doubles that buffer after each read that fills it, and keeps the memory for as long as the
 //! connection is idle. No budget could account for it. Its `max_buf_size` cannot be lowered instead,
@@ -6,9 +6,12 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
+
+use crate::connection_table::ConnectionState;
 
 /// One byte less than hyper's initial buffer.
 const MAX_HTTP1_READ_BYTES: u64 = 8191;
@@ -17,14 +20,16 @@ const HTTP2_PREFACE_START: &[u8] = b"PRI * HTTP/2.0";
 /// A stream whose reads never fill hyper's buffer, unless it starts with the preface of HTTP/2.
 pub(crate) struct ShortReads<S> {
     stream: Take<S>,
+    connection: Arc<ConnectionState>,
     /// `None` until the first read.
     max_read_bytes: Option<u64>,
 }
 
 impl<S: AsyncRead> ShortReads<S> {
-    pub(crate) fn new(stream: S) -> Self {
+    pub(crate) fn new(stream: S, connection: Arc<ConnectionState>) -> Self {
         Self {
             stream: stream.take(0),
+            connection,
             max_read_bytes: None,
         }
     }
@@ -38,7 +43,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for ShortReads<S> {
     ) -> Poll<io::Result<()>> {
         let limit = self.max_read_bytes.unwrap_or(MAX_HTTP1_READ_BYTES);
         self.stream.set_limit(limit);
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        // hyper allocates its buffers after the first read.
+        if result.is_pending() && self.max_read_bytes.is_some() {
+            self.connection.mark_buffering();
+        }
+        ready!(result)?;
         self.max_read_bytes.get_or_insert_with(|| {
             let is_http2 = buffer.filled().starts_with(HTTP2_PREFACE_START);
             if is_http2 { u64::MAX } else { limit }

@@ -1,12 +1,13 @@
-//! The memory of unfinished HTTP/1.1 bodies, counted in the allocator.
+//! The memory of unfinished HTTP/1.1 headers and bodies, counted in the allocator.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use nilhaven_http::ServerOptions;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::client::{TOKEN, TestNode, wait_until};
+use crate::client::{TEST_TIMEOUT, TOKEN, TestNode, wait_until};
 use crate::queries::ROUTE;
 
 thread_local! {
@@ -79,4 +80,44 @@ async fn an_http1_body_takes_no_memory_beyond_its_charge() {
     }
     let retained_bytes = get_bytes_per_connection();
     assert!(retained_bytes <= REQUEST_STATE_BYTES, "{retained_bytes}");
+}
+
+#[tokio::test]
+async fn unfinished_headers_are_limited_and_evict_no_client_with_a_token() {
+    const CONNECTION_COUNT: usize = 160;
+    const MAX_BYTES_PER_CONNECTION: usize = 80 << 10;
+    let options = ServerOptions {
+        max_connections: CONNECTION_COUNT + 2,
+        header_timeout: TEST_TIMEOUT * 2,
+        ..ServerOptions::new(TOKEN)
+    };
+    let node = TestNode::start_member_with(Default::default(), None, options).await;
+    let request = format!(
+        "{ROUTE} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {TOKEN}\r\nContent-Length: 0\r\n\r\n"
+    );
+    let mut client = node.connect().await;
+    assert_eq!(
+        send_and_read_status(&mut client, request.as_bytes()).await,
+        "400"
+    );
+    let partial_header = format!("GET /healthz HTTP/1.1\r\nA: {}", "a".repeat(30_000));
+    let idle_bytes = LIVE_BYTES.get();
+    let mut streams = Vec::new();
+    for _ in 0..CONNECTION_COUNT {
+        let mut stream = node.connect().await;
+        stream.write_all(partial_header.as_bytes()).await.unwrap();
+        streams.push(stream);
+    }
+    let mut new_client = node.connect().await;
+    for stream in [&mut client, &mut new_client] {
+        assert_eq!(
+            send_and_read_status(stream, request.as_bytes()).await,
+            "400"
+        );
+    }
+    // The newest header is still accepted, and the server has read the others by then.
+    let newest = streams.last_mut().unwrap();
+    assert_eq!(send_and_read_status(newest, b"\r\n\r\n").await, "200");
+    let max_bytes = CONNECTION_COUNT / 8 * MAX_BYTES_PER_CONNECTION;
+    wait_until(|| LIVE_BYTES.get() - idle_bytes <= max_bytes as isize).await;
 }
