@@ -54,6 +54,17 @@ The refusal carries the nil UUID for a `payment_id`. The derived ID is a keyed h
 what aggregators see; a random ID would let a retry open the payment under a second ID. The cost is that clients retry a refusal
 once by default, whereas they retried a 503 until their timeout. They try that node last in later calls.
 
+## A node that is cut off
+
+A confirmation lasted for the life of the process, so a partitioned node gave verdicts to a revoked token indefinitely. The node cannot tell a
+partition from siblings that are down, and in that case it is all that serves the member's payments.
+
+| option | result |
+|---|---|
+| refuse when the lease ends | rejected: the loss of two nodes would stop payments after 3 s |
+| no limit in a group of three, where a revocation needs every node | rejected: the cut-off node may have been replaced |
+| refuse an hour after the last confirmation | chosen. Load balancers move on, and an operator has time to react to the store's alert |
+
 ## Limits
 
 If every node directory is old or lost, only the backup is left, and it lacks later revocations. A node that is cut off

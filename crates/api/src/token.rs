@@ -290,7 +290,7 @@ pub enum Credential<'a> {
 pub enum TokenFreshness {
     /// It is from the node's own disk, which may be old or empty.
     Local,
-    /// Other nodes of the member have confirmed it since this node started.
+    /// Other nodes of the member have confirmed it since this node started, and within a timeout.
     Confirmed,
     /// The store's leader has confirmed it within the last few seconds.
     Current,

@@ -66,12 +66,18 @@ pub struct MemberConfig {
     pub tuning: toml::Table,
 }
 
+/// A shorter `store.token_timeout_s` could expire during an election of the store's leader.
+const MIN_TOKEN_TIMEOUT_S: u32 = 10;
+
 /// The `[store]` section.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StoreSection {
     /// The address on which the node accepts the member's other nodes.
     pub listen: SocketAddr,
+    /// How long a node that cannot reach its siblings accepts API tokens for queries. By default an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_timeout_s: Option<u32>,
     /// All of the member's nodes, including this one.
     pub peers: Vec<StorePeer>,
 }
@@ -94,6 +100,7 @@ impl StoreSection {
             .map(|(node, address)| StorePeer { node, address });
         Self {
             listen,
+            token_timeout_s: None,
             peers: peers.collect(),
         }
     }
@@ -107,6 +114,13 @@ impl StoreSection {
     }
 
     fn validate(&self, local_node: u8) -> Result<(), ConfigError> {
+        if let Some(timeout_s @ ..MIN_TOKEN_TIMEOUT_S) = self.token_timeout_s {
+            let reason = format!("{timeout_s} is below the minimum of {MIN_TOKEN_TIMEOUT_S}");
+            return Err(ConfigError::describe_setting(
+                "store.token_timeout_s",
+                reason,
+            ));
+        }
         let refuse = |reason: String| Err(ConfigError::describe_setting("store.peers", reason));
         let mut nodes = BTreeSet::new();
         let mut addresses = BTreeSet::new();

@@ -53,6 +53,8 @@ pub struct StoreOptions {
     pub checkpoint_interval_changes: u64,
     /// Time from an erasure until the nodes start to remove its content from their files.
     pub compaction_delay_ms: u64,
+    /// How long a node grants [`nilhaven_api::TokenFreshness::Confirmed`] after the last confirmation.
+    pub token_timeout_ms: u64,
 }
 
 impl Default for StoreOptions {
@@ -65,6 +67,7 @@ impl Default for StoreOptions {
             checkpoint_interval_changes: 500_000,
             // Leaves 4 hours of the promised day for the rewrite.
             compaction_delay_ms: 20 * 3_600_000,
+            token_timeout_ms: 3_600_000,
         }
     }
 }

@@ -133,12 +133,12 @@ impl Store {
         let node = Arc::new(Node {
             number,
             group,
+            api_tokens: TokenCache::new(options.token_timeout_ms),
             options,
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
             history: History::new(),
-            api_tokens: TokenCache::default(),
             renewal_failures: Notify::new(),
             scorer,
             scoring_service,

@@ -13,7 +13,7 @@ use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::DelaySampler;
-use nilhaven_store::{Store, StoreConfig};
+use nilhaven_store::{Store, StoreConfig, StoreOptions};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
@@ -86,6 +86,10 @@ impl Node {
             .as_ref()
             .and_then(|injection| injection.scoring.clone());
         let delay_sampler = scoring_injection.map(DelaySampler::new).transpose()?;
+        let mut options = StoreOptions::default();
+        if let Some(timeout_s) = config.store.token_timeout_s {
+            options.token_timeout_ms = u64::from(timeout_s) * 1000;
+        }
         let store = Store::start(StoreConfig {
             local: config.node_id(),
             peers: config.store.list_peers(),
@@ -101,7 +105,7 @@ impl Node {
             trust: Trust::from_manifest(manifest),
             faults: network.faults.clone(),
             scorer: config.scorer.clone(),
-            options: Default::default(),
+            options,
         })?;
         store.set_levels_withheld(true);
         let owner = format_owner(config.node_id(), manifest);

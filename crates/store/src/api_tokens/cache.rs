@@ -1,7 +1,7 @@
 //! A node's copy of the token table, which stays readable while its storage is closed or stale.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::table::{SecretHash, TokenRecord, TokenTable};
+use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
 use crate::node::Node;
@@ -33,6 +34,10 @@ pub(super) struct KnownTokens {
 #[derive(Default)]
 pub(crate) struct TokenCache {
     known: ArcSwap<KnownTokens>,
+    /// See [`crate::StoreOptions::token_timeout_ms`].
+    timeout_ms: u64,
+    /// The boot time at which the last confirmation expires.
+    confirmed_until_ms: AtomicU64,
     /// Serializes the updates of `known`.
     update_lock: Mutex<()>,
     /// Notified when the table has changed.
@@ -44,14 +49,25 @@ pub(crate) struct TokenCache {
 }
 
 impl TokenCache {
+    pub(crate) fn new(timeout_ms: u64) -> Self {
+        Self {
+            timeout_ms,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn find_record(
         &self,
         hash: &SecretHash,
     ) -> (Option<TokenRecord>, Option<TokenFreshness>) {
-        // The flag is read first, so that `known` includes the tables that were merged before it was set.
+        // These are read first, so that `known` includes the tables that were merged before they were set.
         let has_asked_peers = self.has_asked_peers.load(Ordering::Acquire);
+        let max_freshness = match self.is_confirmed() {
+            true => TokenFreshness::Confirmed,
+            false => TokenFreshness::Local,
+        };
         let known = self.known.load();
-        let freshness = (known.freshness)
+        let freshness = (known.freshness.min(Some(max_freshness)))
             .filter(|&freshness| has_asked_peers || freshness > TokenFreshness::Local);
         (known.table.find_record(hash), freshness)
     }
@@ -61,6 +77,10 @@ impl TokenCache {
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
+        get_boot_time_ms() < self.confirmed_until_ms.load(Ordering::Acquire)
+    }
+
+    pub(super) fn was_ever_confirmed(&self) -> bool {
         self.known.load().freshness == Some(TokenFreshness::Confirmed)
     }
 
@@ -93,6 +113,10 @@ impl TokenCache {
             if is_changed {
                 self.changes.notify_one();
             }
+        }
+        if freshness == Some(TokenFreshness::Confirmed) {
+            let until_ms = get_boot_time_ms().saturating_add(self.timeout_ms);
+            self.confirmed_until_ms.store(until_ms, Ordering::Release);
         }
     }
 }

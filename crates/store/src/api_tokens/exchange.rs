@@ -79,7 +79,7 @@ pub(crate) async fn exchange_tokens(node: &Node) {
                 }
             }
         }
-        sleep(if cache.is_confirmed() {
+        sleep(if cache.was_ever_confirmed() {
             EXCHANGE_INTERVAL
         } else {
             STARTUP_EXCHANGE_INTERVAL

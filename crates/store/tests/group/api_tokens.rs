@@ -89,6 +89,30 @@ async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
 }
 
 #[tokio::test]
+async fn a_partitioned_node_stops_trusting_its_tokens_and_then_learns_of_a_revocation() {
+    let mut group = Group::new(5);
+    group.options.token_timeout_ms = 2000;
+    group.start_all().await;
+    let secret = create_token(&group, "payments").await;
+    let store = group.get_store(4);
+    let check_secret = |freshness| check_token(store, to_credential(&secret), freshness);
+    group.set_partition(4, true, true);
+    revoke_token(&group, "payments").await;
+    wait_until("the confirmation expires", || {
+        check_secret(Confirmed).is_none() && check_secret(Local) == Some(true)
+    })
+    .await;
+    assert!(!store.has_confirmed_api_tokens());
+
+    group.set_partition(4, false, false);
+    wait_until("the tokens are confirmed again", || {
+        check_token(store, Credential::Config, Confirmed) == Some(true)
+    })
+    .await;
+    assert_eq!(check_secret(Confirmed), Some(false));
+}
+
+#[tokio::test]
 async fn two_old_or_empty_disks_revive_no_token() {
     let mut group = Group::start(3).await;
     let old_secret = create_token(&group, "old").await;
