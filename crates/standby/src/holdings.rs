@@ -37,6 +37,13 @@ pub struct CoverPlan {
     pub owners: BTreeMap<MemberId, OwnerCover>,
 }
 
+impl CoverPlan {
+    /// Returns the cover of `owner`, unless it has expired at the local monotonic time `now`.
+    pub fn find_cover(&self, owner: MemberId, now: u64) -> Option<&OwnerCover> {
+        (self.owners.get(&owner)).filter(|cover| now < cover.valid_until)
+    }
+}
+
 /// The version to request for one owner, and the nodes that have it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OwnerCover {

@@ -31,10 +31,7 @@ impl Node {
         };
         let plan = self.standby.cover_plan.borrow();
         let holders = members.iter().enumerate().map(|(index, member)| {
-            let cover = plan
-                .owners
-                .get(&member.id)
-                .filter(|cover| now < cover.valid_until);
+            let cover = plan.find_cover(member.id, now);
             cover.map_or_else(Holders::default, |cover| {
                 consortium.list_cover_holders(index, cover)
             })

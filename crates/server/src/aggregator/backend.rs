@@ -174,9 +174,7 @@ impl Node {
                     connected_nodes: health.linked_node_count as u8,
                     answering: health.is_answering(),
                     queries: (health.linked_node_count > 0).then_some(forecast),
-                    // The coordinator copies the plan only in its next step, before any query.
-                    covered: (self.standby.cover_plan.borrow().owners.get(&member.id))
-                        .is_some_and(|cover| read_monotonic() < cover.valid_until),
+                    covered: self.standby.is_covered(member.id),
                     absent_for_ms: health.outage.map(|outage| outage / MILLISECOND),
                     query_count: coordinator
                         .quotas

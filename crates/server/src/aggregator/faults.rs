@@ -53,7 +53,7 @@ impl Node {
         let is_coordinating = coordinator.is_coordinating(now);
         let members = Vec::from_iter(
             (manifest.members.iter())
-                .map(|member| (&*member.name, coordinator.get_member_health(member.id, now))),
+                .map(|member| (member, coordinator.get_member_health(member.id, now))),
         );
         let peers = Vec::from_iter((0..).zip(&manifest.aggregators).filter_map(
             |(aggregator, entry)| {
@@ -87,7 +87,8 @@ impl Node {
             detail.filter(|_| can_judge_others),
             now,
         );
-        for (name, health) in members {
+        for (member, health) in members {
+            let name = &*member.name;
             let mut add_sample = |cause, detail: Option<String>| {
                 let detail = detail.map(|detail| format!("member {name} {detail}"));
                 detector.add_sample(cause, Some(name), detail, now);
@@ -95,7 +96,8 @@ impl Node {
             // Without a quorum, members stop answering and no table counts.
             add_sample(
                 FaultCause::MemberMissing,
-                describe_missing_member(&health).filter(|_| is_coordinating),
+                describe_missing_member(&health)
+                    .filter(|_| is_coordinating && !self.standby.is_covered(member.id)),
             );
             let slow_round_trip = health.round_trip.filter(|&time| time > MAX_ROUND_TRIP);
             let detail = slow_round_trip.filter(|_| can_judge_others).map(|time| {
@@ -116,7 +118,7 @@ impl Node {
 }
 
 fn describe_missing_member(health: &MemberHealth) -> Option<String> {
-    (health.outage.is_some() && !health.is_coverable).then(|| {
+    health.outage.is_some().then(|| {
         let state = match health.linked_node_count {
             0 => "has not started or cannot connect",
             _ => "has no ready node",

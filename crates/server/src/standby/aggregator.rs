@@ -35,6 +35,13 @@ pub struct AggregatorStandby {
 }
 
 impl AggregatorStandby {
+    /// Returns whether holders can answer for `owner` now. The coordinator's copy of the plan cannot
+    /// tell, because it is updated only in its next step.
+    pub fn is_covered(&self, owner: MemberId) -> bool {
+        let plan = self.cover_plan.borrow();
+        plan.find_cover(owner, read_monotonic()).is_some()
+    }
+
     /// Loads the minimums and starts the thread.
     pub fn start(
         config: &AggregatorConfig,

@@ -1,24 +1,18 @@
 //! Compares the members that this coordinator reaches with those that its peers reach.
 
-use nilhaven_manifest::MemberId;
-
 use super::Coordinator;
 use crate::message::Reach;
 use crate::time::Micros;
 
 impl Coordinator {
-    pub(super) fn is_coverable(&self, member: MemberId, now: Micros) -> bool {
-        let plan = self.cover_plan.owners.get(&member);
-        plan.is_some_and(|plan| now < plan.valid_until)
-    }
-
     pub(super) fn measure_reach(&self, now: Micros) -> Reach {
         let mut reach = Reach::default();
         for member in &self.versions.get_newest().manifest.members {
             let is_linked = self.responders.get_round_trip(member.id, now).is_some();
             reach.linked_count += u16::from(is_linked);
             reach.responsive_count += u16::from(self.responders.is_responsive(member.id, now));
-            reach.countable_count += u16::from(is_linked || self.is_coverable(member.id, now));
+            let is_coverable = self.cover_plan.find_cover(member.id, now).is_some();
+            reach.countable_count += u16::from(is_linked || is_coverable);
         }
         reach
     }
