@@ -29,9 +29,14 @@ released at once within a second of a stored withdrawal, and the next withdrawal
 A relay of 0.3.0 answers `CheckSession` of the lowest session with the minimum, and says nothing if it has none. The status that answers the
 following inventory marks that silence. Storing a lowest minimum as a probe would always get a reply, but would show a new member as withdrawn.
 
-The quorum is that of the aggregators' own reads: all relays, or a recovered majority. Relays that restarted together with one missing
-may never recover, while verdicts continue. After 3 s, a majority that has a minimum therefore suffices. That is wrong only if
-all of the member's disks are old and none of those relays has a newer minimum.
+The quorum is that of the aggregators' own reads: all relays, or a recovered majority. At first, after 3 s, any majority that had a
+minimum sufficed, because relays that restarted together might never recover. In the simulation, one relay that had missed a write and two on old disks
+then gave an old witness. Relays are now [attested](relay-recovery.md) like acceptors, so the exception is gone.
+
+An export used to pass without the witness if the store had any report. An old disk has some, and so has an empty one after a write that was never
+acknowledged. Always refusing would keep a member from its data after a mere restart, so the attestation marker records that the disk had the witness.
+That is proof only in a group of three, where every node holds every write. Otherwise the operator must ask for an unverified export. Searches stay
+unchecked, because release 0.3.0 promises that they need no aggregator.
 
 Every run of Raft checks for itself. A verified flag in the replicated state would be on the old disks too.
 

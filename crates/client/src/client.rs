@@ -23,6 +23,7 @@ pub struct Client {
     query_policy: RetryPolicy,
     report_policy: RetryPolicy,
     provisional_refusal_retries: u32,
+    allows_unverified_export: bool,
 }
 
 impl Client {
@@ -35,6 +36,7 @@ impl Client {
             query_policy: config.query_policy,
             report_policy: config.report_policy,
             provisional_refusal_retries: config.provisional_refusal_retries,
+            allows_unverified_export: false,
         })
     }
 
@@ -43,6 +45,14 @@ impl Client {
         Self {
             report_policy,
             ..self.clone()
+        }
+    }
+
+    /// Sets whether [`Self::list_reports`] accepts a store that is not known to have every saved report.
+    pub fn with_unverified_export(self, is_allowed: bool) -> Self {
+        Self {
+            allows_unverified_export: is_allowed,
+            ..self
         }
     }
 
@@ -121,6 +131,9 @@ impl Client {
         let mut request = Request::new(Method::GET, "v1/reports").with_parameter("limit", limit);
         if let Some(after) = after {
             request = request.with_parameter("after", after);
+        }
+        if self.allows_unverified_export {
+            request = request.with_parameter("unverified", true);
         }
         self.execute(request).await
     }

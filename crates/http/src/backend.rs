@@ -144,10 +144,12 @@ pub trait MemberBackend: NodeBackend {
     }
 
     /// Returns up to `limit` reports with IDs above `after`, in ID order; none at the end.
+    /// With `allows_unverified`, the store need not be known to have every acknowledged report.
     fn export_reports(
         &self,
         _after: Option<String>,
         _limit: usize,
+        _allows_unverified: bool,
     ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }

@@ -31,16 +31,33 @@ impl Store {
         self.inner.node.history.get_result()
     }
 
-    /// Fails if a read of reports may lack acknowledged ones.
+    /// Fails if an export may lack acknowledged reports. The caller's runtime needs a timer.
     ///
-    /// A member must be able to export its reports without the aggregators, so a store that has any
-    /// passes once the witness is overdue. The caller's runtime needs a timer.
-    pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
-        match wait_for_result(&self.inner.node).await {
-            Err(HistoryError::NoWitness) if !self.export_reports(None, 1).await?.is_empty() => {
-                Ok(())
-            }
+    /// Without the witness, it passes if this node has held every write since it last had the witness.
+    pub async fn check_history_for_export(&self) -> Result<(), StoreError> {
+        let node = &self.inner.node;
+        let holds_every_write =
+            rules::get_required_copy_count(node.group.len()) == node.group.len();
+        match wait_for_result(node).await {
+            Err(HistoryError::NoWitness) => (holds_every_write
+                && node.directory.attestor.has_verified_history())
+            .then_some(())
+            .ok_or(HistoryError::UnverifiedExport.into()),
             result => Ok(result?),
+        }
+    }
+
+    /// Like [`Self::check_history_for_export`], for a read that must work without the aggregators:
+    /// a store that has any report passes once the witness is overdue.
+    pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
+        match self.check_history_for_export().await {
+            Err(StoreError::History(HistoryError::UnverifiedExport)) => {
+                let has_report = !self.export_reports(None, 1).await?.is_empty();
+                has_report
+                    .then_some(())
+                    .ok_or(HistoryError::NoWitness.into())
+            }
+            result => result,
         }
     }
 

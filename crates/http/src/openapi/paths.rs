@@ -185,6 +185,11 @@ fn build_report_paths() -> Value {
     let parameters = json!([
         describe_parameter("after", "The `next_after` of the previous page.", after),
         describe_parameter("limit", "Most report IDs in the page.", limit),
+        describe_parameter(
+            "unverified",
+            "Export even if the node cannot rule out that its data directory is old.",
+            json!({"type": "boolean"}),
+        ),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
         .with_scope(Scope::Admin)

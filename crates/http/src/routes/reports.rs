@@ -173,7 +173,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         report_id: String,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
-        let is_restore = parse_restore_parameter(uri)?;
+        let is_restore = parse_flag(uri, "restore")?;
         // Logged first, because a write that fails or is cancelled may still take effect.
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         let outcome = if is_restore {
@@ -198,11 +198,15 @@ impl<B: MemberBackend> ReportRoutes<B> {
         caller: Caller,
         uri: &Uri,
     ) -> Result<Response, Rejection> {
-        let [after, limit] = parse_parameters(uri, ["after", "limit"])?;
+        let [after, limit, _] = parse_parameters(uri, ["after", "limit", "unverified"])?;
+        let allows_unverified = parse_flag(uri, "unverified")?;
         let after = validate_after(after)?;
         let limit = parse_integer("limit", limit, 1..=MAX_PAGE_REPORTS as u64)?;
         let limit = limit.map_or(MAX_PAGE_REPORTS, |limit| limit as usize);
-        let saved = self.backend.export_reports(after, limit).await?;
+        let saved = self
+            .backend
+            .export_reports(after, limit, allows_unverified)
+            .await?;
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = saved.len(), "reports exported");
         Ok(create_json_response(&build_page(saved)))
     }
@@ -334,12 +338,12 @@ impl From<ReportError> for Rejection {
 }
 
 /// Ignores other parameters, as release 0.3.0 does.
-fn parse_restore_parameter(uri: &Uri) -> Result<bool, FieldError> {
+fn parse_flag(uri: &Uri, flag: &str) -> Result<bool, FieldError> {
     let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    let mut values = parameters.filter_map(|(name, value)| (name == "restore").then_some(value));
+    let mut values = parameters.filter_map(|(name, value)| (name == flag).then_some(value));
     match (values.next().as_deref(), values.next()) {
         (None | Some("false"), None) => Ok(false),
         (Some("true"), None) => Ok(true),
-        _ => Err(FieldError::new("restore", "expected true or false, once")),
+        _ => Err(FieldError::new(flag, "expected true or false, once")),
     }
 }

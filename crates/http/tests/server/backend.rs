@@ -169,6 +169,7 @@ impl MemberBackend for MockBackend {
         &self,
         after: Option<String>,
         limit: usize,
+        _allows_unverified: bool,
     ) -> Result<Vec<SavedReport>, Unavailable> {
         let range = (
             after.map_or(Bound::Unbounded, Bound::Excluded),

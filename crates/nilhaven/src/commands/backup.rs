@@ -15,6 +15,9 @@ use crate::output::{create_progress_bar, print_result};
 pub struct BackupArgs {
     /// The file to write. It contains plaintext identifiers.
     file: PathBuf,
+    /// Continue even if the node cannot rule out that its data directory is old, which needs the aggregators.
+    #[arg(long)]
+    unverified: bool,
     /// Print the totals as JSON.
     #[arg(long)]
     json: bool,
@@ -33,7 +36,7 @@ pub struct RestoreArgs {
 }
 
 pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
-    let client = args.connection.create_client()?;
+    let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
     let progress = create_progress_bar("{spinner} {human_pos} reports");
     let on_progress = move |count| progress.set_position(count);
     let summary = block_on(async { Ok(create_backup(&client, &args.file, on_progress).await?) })?;

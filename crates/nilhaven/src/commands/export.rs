@@ -20,6 +20,9 @@ pub struct ExportArgs {
     /// Replace FILE if it exists.
     #[arg(long, requires = "file")]
     overwrite: bool,
+    /// Continue even if the node cannot rule out that its data directory is old, which needs the aggregators.
+    #[arg(long)]
+    unverified: bool,
     /// Print the number of reports in FILE as JSON.
     #[arg(long)]
     json: bool,
@@ -28,7 +31,7 @@ pub struct ExportArgs {
 }
 
 pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
-    let client = args.connection.create_client()?;
+    let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
     let format = select_format(&args)?;
     block_on(async {
         let Some(path) = &args.file else {

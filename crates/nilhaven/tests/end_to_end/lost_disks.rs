@@ -175,6 +175,47 @@ fn member_on_snapshots_of_the_same_term_counts_only_after_it_accepts_the_loss() 
 }
 
 #[test]
+fn without_aggregators_only_a_store_that_is_known_to_be_current_is_exported() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let node = NODES[0];
+    cluster.save_report(node, "case-1", &["kept"]);
+    copy_directories(&cluster);
+    cluster.save_report(node, "case-2", &["lost"]);
+    for name in ["a0", "a1", "a2"] {
+        cluster.processes.kill_node(name).unwrap();
+    }
+    let restart_node = || {
+        cluster.kill_member(MEMBER);
+        cluster.processes.start_node(node).unwrap();
+        wait_until("the store", || {
+            run_command(&cluster, &["token", "list"]).map(drop)
+        });
+    };
+    restart_node();
+    let output = run_command(&cluster, &["export"]).unwrap();
+    assert!(output.contains("case-2"), "{output}");
+
+    replace_directories(&cluster);
+    wait_until("the store", || run_command(&cluster, &["token", "list"]));
+    // After this, the attestation marker is intact again.
+    wait_until("a voter", || {
+        let store = get_store_status(&cluster, node);
+        (store["role"] == "leader").then_some(()).ok_or(store)
+    });
+    restart_node();
+    let response = cluster.send(node, "GET", "/v1/reports", "");
+    assert!(
+        response.status == 503 && response.text.contains("--unverified"),
+        "{response:?}"
+    );
+    let output = run_command(&cluster, &["export", "--unverified"]).unwrap();
+    assert!(
+        output.contains("case-1") && !output.contains("case-2"),
+        "{output}"
+    );
+}
+
+#[test]
 fn restored_member_counts_only_once_its_restore_has_finished() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let node = NODES[0];

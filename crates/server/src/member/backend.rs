@@ -286,8 +286,12 @@ impl MemberBackend for Node {
         &self,
         after: Option<String>,
         limit: usize,
+        allows_unverified: bool,
     ) -> Result<Vec<SavedReport>, Unavailable> {
-        self.check_history_for_read().await?;
+        match allows_unverified {
+            true => self.check_history_for_read().await?,
+            false => self.check_history_for_export().await?,
+        }
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())

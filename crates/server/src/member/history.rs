@@ -42,7 +42,13 @@ impl Node {
         }
     }
 
-    /// Refuses a read that may lack acknowledged reports, so that it replaces no complete backup.
+    /// Refuses an export that may lack acknowledged reports, so that it replaces no complete backup.
+    pub async fn check_history_for_export(&self) -> Result<(), Unavailable> {
+        let result = self.store.check_history_for_export().await;
+        result.map_err(|error| Unavailable(error.to_string()))
+    }
+
+    /// Refuses a read from a store that is behind, or empty and unverified.
     pub async fn check_history_for_read(&self) -> Result<(), Unavailable> {
         let result = self.store.check_history_for_read().await;
         result.map_err(|error| Unavailable(error.to_string()))

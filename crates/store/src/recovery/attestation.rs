@@ -20,6 +20,9 @@ struct SyncedLog {
     last_log_id: Option<LogId>,
     /// The run that last became a voter, and the latest runs since.
     runs: Vec<RaftId>,
+    /// Whether the disk had the member's witness, and has been intact since. It is last, because a
+    /// marker of release 0.3.0 continues with zeros.
+    has_verified_history: bool,
 }
 
 /// The state that ends when storage is reopened.
@@ -62,6 +65,7 @@ impl Attestor {
                 tracing::warn!("the store's log lacks data that this node had synced; it will be fetched from the other nodes");
                 *state = DiskState::Altered;
             }
+            synced.has_verified_history &= *state == DiskState::Intact;
             (synced.vote, synced.last_log_id) = (vote, last_log_id);
         })
     }
@@ -92,6 +96,16 @@ impl Attestor {
         self.marker
             .lock()
             .update(|state, synced| (*state, synced.runs) = (DiskState::Intact, vec![raft_id]))
+    }
+
+    pub(crate) fn record_history_check(&self, is_current: bool) -> io::Result<()> {
+        self.marker
+            .lock()
+            .update(|_, synced| synced.has_verified_history = is_current)
+    }
+
+    pub(crate) fn has_verified_history(&self) -> bool {
+        self.marker.lock().get_summary().has_verified_history
     }
 
     pub(crate) fn get_attestation(&self) -> Option<Attestation> {

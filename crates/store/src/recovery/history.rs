@@ -100,9 +100,16 @@ pub enum HistoryError {
     /// The witness has not been read.
     #[error(
         "the report store cannot rule out that its disks are empty or old until a majority of the \
-         aggregators in committee 0 has answered; check the links to them"
+         aggregators in committee 0 has answered; check the links to them, and that they are ready"
     )]
     NoWitness,
+    /// The same, in an export.
+    #[error(
+        "the export may be incomplete, because the report store cannot rule out that its disks are \
+         empty or old until a majority of the aggregators in committee 0 has answered; to export \
+         what it has, pass `--unverified`, or the parameter `unverified=true`"
+    )]
+    UnverifiedExport,
     /// The witness has not been compared with a state that a leader has confirmed.
     #[error("the report store has not confirmed that it is up to date")]
     Unconfirmed,
@@ -262,6 +269,9 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     if !is_in_applied_state(replica, witness).await? {
+        let attestor = node.directory.attestor.clone();
+        let record_check = move || attestor.record_history_check(false);
+        storage.disk.run(record_check).await?;
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
         let is_replaced = |current: &AppliedState| witness.is_replaced_by(current.progress.epoch);
@@ -274,7 +284,8 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
     let record_history = move || {
         let first_entry = current.state.find_leader_start(0)?;
         let founder = first_entry.map_or(0, |log_id| u64::from(log_id.leader_id.node_id));
-        directory.record_history(founder, get_history_number(current.progress.epoch))
+        directory.record_history(founder, get_history_number(current.progress.epoch))?;
+        directory.attestor.record_history_check(true)
     };
     storage.disk.run(record_history).await?;
     history.was_behind.store(false, Ordering::Relaxed);
