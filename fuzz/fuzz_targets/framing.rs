@@ -1,21 +1,14 @@
 //! A byte stream gives the same frames however it is cut, and the frames encode to its prefix.
 #![no_main]
 
-use bytes::BytesMut;
-use nilhaven_transport::framing::{OversizedFrame, decode_frame, encode_frame};
+use nilhaven_transport::framing::{FrameDecoder, OversizedFrame, encode_frame};
 
 fn reencode_stream(stream: &[u8], chunk_bytes: usize) -> (Vec<u8>, Option<OversizedFrame>) {
-    let (mut input, mut output) = (BytesMut::new(), Vec::new());
-    for chunk in stream.chunks(chunk_bytes) {
-        input.extend_from_slice(chunk);
-        while let Some(result) = decode_frame(&mut input).transpose() {
-            match result {
-                Ok(payload) => encode_frame(&payload, &mut output),
-                Err(error) => return (output, Some(error)),
-            }
-        }
-    }
-    (output, None)
+    let (mut decoder, mut output) = (FrameDecoder::default(), Vec::new());
+    let result = stream.chunks(chunk_bytes).try_for_each(|chunk| {
+        decoder.decode_chunk(chunk, |payload| encode_frame(&payload, &mut output))
+    });
+    (output, result.err())
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {

@@ -1,7 +1,7 @@
 //! A node's links of the query protocol.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -10,7 +10,7 @@ use nilhaven_config::{InjectionSection, TlsIdentity};
 use nilhaven_http::InjectionDisabled;
 use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, MemberId, NodeId};
 use nilhaven_protocol::message::{Message, MessageError, WIRE_PROTOCOL};
-use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Handler, Trust};
+use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Poller, Trust};
 use parking_lot::Mutex;
 
 /// What decides which nodes the local node dials.
@@ -75,7 +75,7 @@ pub struct Network {
     pub local: NodeId,
     /// The injected faults, in a local cluster.
     pub faults: Option<Faults>,
-    /// Set after the node exists, because the endpoint's handler refers to the node.
+    /// Set by [`Self::start`].
     endpoint: OnceLock<Endpoint>,
     dialling: Mutex<Dialling>,
 }
@@ -105,13 +105,12 @@ impl Network {
         })
     }
 
-    /// Starts the endpoint. It trusts nobody until [`Self::apply_manifest`].
+    /// Starts the endpoint, and returns its poller. It trusts nobody until [`Self::apply_manifest`].
     pub fn start(
         &self,
         identity: TlsIdentity,
         listen: Option<SocketAddr>,
-        handler: impl Handler + 'static,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Poller> {
         let config = EndpointConfig {
             local: self.local,
             certificate_chain: identity.certificate_chain,
@@ -122,9 +121,9 @@ impl Network {
             trust: Trust::default(),
             faults: self.faults.clone(),
         };
-        let endpoint = Endpoint::start(config, Arc::new(handler))?;
+        let (endpoint, poller) = Endpoint::start_with_poller(config, &[])?;
         self.endpoint.get_or_init(|| endpoint);
-        Ok(())
+        Ok(poller)
     }
 
     /// Returns the endpoint.

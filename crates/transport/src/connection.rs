@@ -3,224 +3,293 @@
 //! It drives rustls directly instead of through `tokio_rustls`, whose 4 KiB reads cost one system
 //! call each. A burst of frames takes one `send` at the sender and one `recv` at the receiver.
 
-use std::cell::RefCell;
+use std::borrow::Cow;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
-use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 use crate::capture::Direction;
-use crate::counters::Counters;
 use crate::endpoint::{Event, Shared};
 use crate::error::ConnectionError;
 use crate::frame_queue::FrameQueue;
-use crate::framing::decode_frame;
+use crate::framing::{FrameDecoder, encode_frame};
 use crate::link::{Link, MAX_QUEUED_BYTES};
-
 use crate::socket::BURST_BYTES;
+use crate::wake_timer::{Tick, WakeTimer};
 
 /// The size of one socket read, and the plaintext size at which a write stops gathering frames.
 const CHUNK_BYTES: usize = 64 << 10;
 
-thread_local! {
-    // Shared by all connections of a thread, so that they stay in the CPU cache.
-    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
-    static WRITE_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+/// What all connections of a poller use in turn, so that it stays in the CPU cache.
+pub(crate) struct Workspace {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) timer: WakeTimer,
+    read_buffer: Vec<u8>,
+    /// Empty between writes.
+    write_buffer: Vec<u8>,
 }
 
-pub(crate) struct Connection<'a> {
-    shared: &'a Shared,
-    link: &'a Link,
-    counters: &'a Counters,
-    socket: &'a mut TcpStream,
-    tls: rustls::Connection,
-    /// Decrypted bytes that do not yet form a whole frame.
-    plaintext: BytesMut,
-    /// Received frames that an injected delay still holds.
-    delayed_inbound: FrameQueue,
-    has_read_eof: bool,
-}
-
-impl<'a> Connection<'a> {
-    pub(crate) fn new(
-        shared: &'a Shared,
-        link: &'a Link,
-        socket: &'a mut TcpStream,
-        mut tls: rustls::Connection,
-    ) -> Self {
-        // `write_frames` encrypts more only when rustls's buffer is empty, which bounds it.
-        tls.set_buffer_limit(None);
+impl Workspace {
+    pub(crate) fn new(shared: Arc<Shared>, timer: WakeTimer) -> Self {
         Self {
             shared,
+            timer,
+            read_buffer: vec![0; CHUNK_BYTES],
+            write_buffer: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Connection {
+    pub(crate) link: Arc<Link>,
+    socket: TcpStream,
+    tls: rustls::Connection,
+    decoder: FrameDecoder,
+    /// Received frames that an injected delay still holds.
+    delayed_inbound: FrameQueue,
+    /// The latest wakes that were scheduled for `delayed_inbound` and for the link's queue.
+    scheduled_ticks: [Tick; 2],
+    has_read_eof: bool,
+    end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
+}
+
+impl Connection {
+    /// `end_sender` gets the arguments of [`Self::return_socket`].
+    pub(crate) fn new(
+        link: Arc<Link>,
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
+    ) -> Self {
+        // More is encrypted only when rustls's buffer is empty, which bounds it.
+        tls.set_buffer_limit(None);
+        Self {
             link,
-            counters: shared.get_counters(link.peer),
             socket,
             tls,
-            plaintext: BytesMut::new(),
-            delayed_inbound: FrameQueue::new(link.get_waker().clone()),
+            decoder: FrameDecoder::default(),
+            delayed_inbound: FrameQueue::default(),
+            scheduled_ticks: [0; 2],
             has_read_eof: false,
+            end_sender,
         }
     }
 
-    /// Transfers frames until the connection ends, and returns the reason.
-    pub(crate) async fn transfer_frames(&mut self) -> ConnectionError {
-        if let Err(error) = crate::socket::configure_buffers(self.socket) {
-            return error.into();
-        }
+    pub(crate) fn start(
+        &mut self,
+        workspace: &mut Workspace,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) -> Result<(), ConnectionError> {
+        crate::socket::configure_buffers(&self.socket)?;
         // The handshake's last read may have included frames.
-        if let Err(error) = self.decrypt_records().and_then(|()| self.decode_frames()) {
-            return error;
-        }
-        std::future::poll_fn(|context| match self.make_progress(context) {
-            Ok(()) => Poll::Pending,
-            Err(error) => Poll::Ready(error),
-        })
-        .await
+        self.decrypt_records(&workspace.shared, handle_event)
     }
 
-    fn make_progress(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
+    pub(crate) fn return_socket(self, reason: ConnectionError) {
+        drop(self.end_sender.send((reason, self.socket)));
+    }
+
+    /// Delivers and writes what is due. The socket is read only if it `may_be_readable`.
+    pub(crate) fn make_progress(
+        &mut self,
+        workspace: &mut Workspace,
+        may_be_readable: bool,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) -> Result<(), ConnectionError> {
         if let Some(reason) = self.link.take_close_reason() {
             return Err(reason);
         }
-        let faults = self.shared.faults.as_ref();
+        let faults = workspace.shared.faults.as_ref();
         if !faults.is_some_and(|faults| faults.is_inbound_partitioned(self.link.peer)) {
-            self.read_frames(context)?;
+            self.read_frames(workspace, may_be_readable, handle_event)?;
         }
-        if !faults.is_some_and(|faults| faults.is_outbound_partitioned(self.link.peer)) {
-            self.write_frames(context)?;
-        }
-        Ok(())
+        self.write_queued_frames(workspace)
     }
 
-    fn read_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
-        self.deliver_delayed_frames();
+    fn read_frames(
+        &mut self,
+        workspace: &mut Workspace,
+        mut may_be_readable: bool,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) -> Result<(), ConnectionError> {
+        let shared = &*workspace.shared;
+        may_be_readable |= !self.can_read();
+        while let Some(frame) = self.delayed_inbound.pop_due_frame(shared.clock) {
+            deliver_frame(shared, &self.link, Cow::Owned(frame.into()), handle_event);
+        }
         let mut total_bytes = 0;
-        while !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES {
-            let Some(byte_count) = self.read_socket(context)? else {
+        while may_be_readable && self.can_read() {
+            // Tokio clears readiness after a short read, so the following call makes no system call.
+            let mut buffer = ReadBuf::new(&mut workspace.read_buffer);
+            let context = &mut Context::from_waker(self.link.get_waker());
+            let poll = Pin::new(&mut self.socket).poll_read(context, &mut buffer)?;
+            if poll.is_pending() {
                 break;
-            };
-            self.has_read_eof = byte_count == 0;
+            }
+            let (mut ciphertext, counters) = (buffer.filled(), shared.get_counters(self.link.peer));
+            self.has_read_eof = ciphertext.is_empty();
             self.link.record_activity();
-            self.counters.socket_reads.fetch_add(1, Relaxed);
-            self.counters
-                .bytes_received
-                .fetch_add(byte_count as u64, Relaxed);
-            self.decode_frames()?;
-            total_bytes += byte_count;
+            counters.socket_reads.fetch_add(1, Relaxed);
+            (counters.bytes_received).fetch_add(ciphertext.len() as u64, Relaxed);
+            total_bytes += ciphertext.len();
+            while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
+                self.decrypt_records(shared, handle_event)?;
+            }
             if total_bytes >= BURST_BYTES {
-                // Yield, so that a bulk transfer does not delay the other connections.
-                context.waker().wake_by_ref();
+                // A bulk transfer continues in the next turn, after the other connections.
+                self.link.wake_poller();
                 break;
             }
         }
         if self.has_read_eof && self.delayed_inbound.is_empty() {
             return Err(ConnectionError::ClosedByPeer);
         }
+        self.schedule_wake(
+            workspace,
+            Direction::Received,
+            self.delayed_inbound.get_due_tick(),
+        );
         Ok(())
     }
 
-    /// Reads once and decrypts. Returns the byte count, or `None` if the socket is not readable.
-    ///
-    /// Tokio clears readiness after a short read, so the following call makes no system call.
-    fn read_socket(&mut self, context: &mut Context<'_>) -> Result<Option<usize>, ConnectionError> {
-        READ_BUFFER.with_borrow_mut(|buffer| {
-            let mut buffer = ReadBuf::new(buffer);
-            let poll = Pin::new(&mut *self.socket).poll_read(context, &mut buffer)?;
-            if poll.is_pending() {
-                return Ok(None);
-            }
-            let mut ciphertext = buffer.filled();
-            while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
-                self.decrypt_records()?;
-            }
-            Ok(Some(buffer.filled().len()))
-        })
+    fn can_read(&self) -> bool {
+        !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES
     }
 
-    fn decrypt_records(&mut self) -> Result<(), ConnectionError> {
+    fn decrypt_records(
+        &mut self,
+        shared: &Shared,
+        handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+    ) -> Result<(), ConnectionError> {
         let mut remaining_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
-        let mut reader = self.tls.reader();
+        let (mut reader, link) = (self.tls.reader(), &*self.link);
         while remaining_bytes > 0 {
             let chunk = reader.fill_buf()?;
             let chunk_bytes = chunk.len();
-            self.plaintext.extend_from_slice(chunk);
+            self.decoder.decode_chunk(chunk, |frame| {
+                (shared.get_counters(link.peer).frames_received).fetch_add(1, Relaxed);
+                let due_tick = shared.compute_inbound_due_tick(link);
+                if due_tick == 0 && self.delayed_inbound.is_empty() {
+                    deliver_frame(shared, link, frame, handle_event);
+                } else {
+                    (self.delayed_inbound).push_frame(frame.into_owned().into(), due_tick, None);
+                }
+            })?;
             reader.consume(chunk_bytes);
             remaining_bytes -= chunk_bytes;
         }
         Ok(())
     }
 
-    fn decode_frames(&mut self) -> Result<(), ConnectionError> {
-        while let Some(frame) = decode_frame(&mut self.plaintext)? {
-            self.counters.frames_received.fetch_add(1, Relaxed);
-            let due_tick = self.shared.compute_inbound_due_tick(self.link);
-            if frame.len() > CHUNK_BYTES {
-                // Detach from the large allocation, which later small frames would keep alive.
-                self.plaintext = BytesMut::from(&self.plaintext[..]);
-            }
-            if due_tick == 0 && self.delayed_inbound.is_empty() {
-                deliver_frame(self.shared, self.link, frame);
-            } else {
-                self.delayed_inbound
-                    .push_frame(frame, due_tick, None, &self.shared.wake_timer);
+    /// Has the poller attend to the connection when the first queued frame of `direction` is due.
+    fn schedule_wake(
+        &mut self,
+        workspace: &mut Workspace,
+        direction: Direction,
+        tick: Option<Tick>,
+    ) {
+        let scheduled_tick = &mut self.scheduled_ticks[direction as usize];
+        match tick {
+            None => {}
+            Some(tick) if workspace.shared.clock.is_due(tick) => self.link.wake_poller(),
+            Some(tick) if tick == *scheduled_tick => {}
+            Some(tick) => {
+                *scheduled_tick = tick;
+                workspace.timer.schedule_wake(tick, self.link.peer);
             }
         }
-        Ok(())
     }
 
-    fn deliver_delayed_frames(&mut self) {
-        let (shared, link) = (self.shared, self.link);
-        self.delayed_inbound
-            .release_frames(&shared.wake_timer, |frame| {
-                deliver_frame(shared, link, frame);
-                true
-            });
+    fn is_outbound_partitioned(&self, shared: &Shared) -> bool {
+        (shared.faults.as_ref())
+            .is_some_and(|faults| faults.is_outbound_partitioned(self.link.peer))
     }
 
-    fn write_frames(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionError> {
-        if !self.flush_records(context)? {
+    /// Writes `frame` if nothing precedes or delays it, and otherwise queues it.
+    pub(crate) fn send_frame(
+        &mut self,
+        workspace: &mut Workspace,
+        frame: Vec<u8>,
+        deadline: Option<Instant>,
+    ) -> bool {
+        let (shared, link) = (&*workspace.shared, &*self.link);
+        let Some(delay) = shared.prepare_frame(link, &frame) else {
+            return false;
+        };
+        let result = if delay.is_zero()
+            && link.is_open()
+            && link.get_queued_bytes() == 0
+            && !self.tls.wants_write()
+            && !self.is_outbound_partitioned(shared)
+        {
+            (shared.get_counters(link.peer).frames_sent).fetch_add(1, Relaxed);
+            encode_frame(&frame, &mut workspace.write_buffer);
+            self.write_plaintext(workspace).map(drop)
+        } else {
+            match shared.queue_frame(link, frame.into(), delay, deadline) {
+                None => return false,
+                Some(false) => Ok(()),
+                Some(true) => self.write_queued_frames(workspace),
+            }
+        };
+        result.map_err(|reason| self.link.close(reason)).is_ok()
+    }
+
+    fn write_queued_frames(&mut self, workspace: &mut Workspace) -> Result<(), ConnectionError> {
+        let shared = &*workspace.shared;
+        if self.is_outbound_partitioned(shared) || !self.flush_records(shared)? {
             return Ok(());
         }
-        let plaintext_bytes = WRITE_BUFFER.with_borrow_mut(|buffer| {
-            let timer = &self.shared.wake_timer;
-            self.link.encode_due_frames(timer, CHUNK_BYTES, buffer);
-            let result = self.tls.writer().write_all(buffer).map(|()| buffer.len());
-            buffer.clear();
-            buffer.shrink_to(4 * CHUNK_BYTES);
-            result
-        })?;
-        if self.flush_records(context)? && plaintext_bytes >= CHUNK_BYTES {
-            context.waker().wake_by_ref();
+        let due_tick =
+            (self.link).encode_due_frames(shared.clock, CHUNK_BYTES, &mut workspace.write_buffer);
+        if workspace.write_buffer.is_empty() || self.write_plaintext(workspace)? {
+            self.schedule_wake(workspace, Direction::Sent, due_tick);
         }
         Ok(())
     }
 
-    /// Writes pending TLS records. Returns false if the socket is full; it then wakes the task later.
-    fn flush_records(&mut self, context: &mut Context<'_>) -> Result<bool, ConnectionError> {
+    /// Encrypts and empties the write buffer, and returns the result of [`Self::flush_records`].
+    fn write_plaintext(&mut self, workspace: &mut Workspace) -> Result<bool, ConnectionError> {
+        let buffer = &mut workspace.write_buffer;
+        let result = self.tls.writer().write_all(buffer);
+        buffer.clear();
+        buffer.shrink_to(4 * CHUNK_BYTES);
+        result?;
+        self.flush_records(&workspace.shared)
+    }
+
+    /// Writes pending TLS records. Returns false if the socket is full; it then wakes the poller later.
+    fn flush_records(&mut self, shared: &Shared) -> Result<bool, ConnectionError> {
         let mut writer = SocketWriter {
-            socket: self.socket,
-            context,
+            socket: &mut self.socket,
+            context: &mut Context::from_waker(self.link.get_waker()),
         };
+        let counters = shared.get_counters(self.link.peer);
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut writer) {
-                Ok(byte_count) => self
-                    .counters
-                    .bytes_sent
-                    .fetch_add(byte_count as u64, Relaxed),
+                Ok(byte_count) => counters.bytes_sent.fetch_add(byte_count as u64, Relaxed),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 Err(error) => return Err(error.into()),
             };
-            self.counters.socket_writes.fetch_add(1, Relaxed);
+            counters.socket_writes.fetch_add(1, Relaxed);
         }
         Ok(true)
     }
 }
 
-fn deliver_frame(shared: &Shared, link: &Link, frame: Bytes) {
+fn deliver_frame(
+    shared: &Shared,
+    link: &Link,
+    frame: Cow<'_, [u8]>,
+    handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
+) {
     // The handler may have disconnected the peer while handling the previous frame.
     if !link.is_open() {
         return;
@@ -228,7 +297,7 @@ fn deliver_frame(shared: &Shared, link: &Link, frame: Bytes) {
     if let Some(faults) = &shared.faults {
         faults.capture_frame(Direction::Received, link.peer, shared.protocol, &frame);
     }
-    shared.handler.handle_event(Event::Frame(link.peer, frame));
+    handle_event(Event::Frame(link.peer, frame));
 }
 
 /// Adapts an asynchronous socket to `io::Write`, mapping `Pending` to `WouldBlock`.

@@ -23,8 +23,9 @@ use crate::establish::{accept_connections, bind_listener, dial_repeatedly};
 use crate::faults::Faults;
 use crate::framing::MAX_FRAME_BYTES;
 use crate::link::{Link, SendError};
+use crate::poller::{Poller, WakeList};
 use crate::trust::{Organization, Trust, read_node_id};
-use crate::wake_timer::{Tick, WakeTimer};
+use crate::wake_timer::{Tick, TickClock, WakeTimer};
 
 /// A connection that receives nothing for this long is closed, at most a third of it later.
 /// Users of an endpoint must send something in each direction at least once a second.
@@ -54,18 +55,29 @@ pub struct EndpointConfig {
 
 /// What happened on a connection. Per peer, events follow `(Connected Frame* Disconnected)*`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Event {
+pub enum Event<Payload = Bytes> {
     /// Both sides have authenticated each other, and `send` now accepts frames for the peer.
     Connected(NodeId),
     /// The connection ended, and frames queued for the peer were discarded.
     Disconnected(NodeId),
-    /// The peer sent a frame. It shares its allocation with the frames received around it.
-    Frame(NodeId, Bytes),
+    /// The peer sent a frame.
+    Frame(NodeId, Payload),
+}
+
+impl<Payload> Event<Payload> {
+    /// Converts the payload of a frame.
+    pub fn map_payload<T>(self, convert: impl FnOnce(Payload) -> T) -> Event<T> {
+        match self {
+            Self::Connected(peer) => Event::Connected(peer),
+            Self::Disconnected(peer) => Event::Disconnected(peer),
+            Self::Frame(peer, payload) => Event::Frame(peer, convert(payload)),
+        }
+    }
 }
 
 /// Receives an endpoint's events.
 pub trait Handler: Send + Sync {
-    /// Runs on the connection's task with no transport lock held, so it may call the endpoint.
+    /// Runs on the endpoint's task with no transport lock held, so it may call the endpoint.
     /// It must not block.
     fn handle_event(&self, event: Event);
 }
@@ -101,7 +113,7 @@ pub(crate) struct Shared {
     /// In order of preference. The last is `protocol`.
     pub(crate) offered_protocols: Vec<&'static str>,
     pub(crate) runtime: Handle,
-    pub(crate) handler: Arc<dyn Handler>,
+    pub(crate) wake_list: Arc<WakeList>,
     pub(crate) server_config: Arc<ServerConfig>,
     pub(crate) connector: TlsConnector,
     pub(crate) secondary_protocol: Option<&'static str>,
@@ -112,7 +124,7 @@ pub(crate) struct Shared {
     pub(crate) links: RwLock<HashMap<NodeId, Arc<Link>>>,
     pub(crate) is_shut_down: AtomicBool,
     pub(crate) faults: Option<Faults>,
-    pub(crate) wake_timer: WakeTimer,
+    pub(crate) clock: TickClock,
     idle_timeout: watch::Sender<Duration>,
     /// Dropping a sender cancels the task that dials that target.
     dialers: Mutex<HashMap<(NodeId, String), watch::Sender<()>>>,
@@ -135,6 +147,17 @@ impl Endpoint {
         newer_protocols: &[&'static str],
         handler: Arc<dyn Handler>,
     ) -> Result<Self, StartError> {
+        let (endpoint, poller) = Self::start_with_poller(config, newer_protocols)?;
+        tokio::spawn(poller.deliver_events(handler));
+        Ok(endpoint)
+    }
+
+    /// Like [`Self::start_with_newer_protocols`], but no task transfers frames. The caller does that
+    /// with the [`Poller`], on the current runtime.
+    pub fn start_with_poller(
+        config: EndpointConfig,
+        newer_protocols: &[&'static str],
+    ) -> Result<(Self, Poller), StartError> {
         let local = config.local;
         let offered_protocols = [newer_protocols, &[config.protocol]].concat();
         let named = read_node_id(
@@ -157,6 +180,8 @@ impl Endpoint {
             bind_listener(address).map_err(|cause| StartError::Listen { address, cause })
         });
         let listener = listener.transpose()?;
+        let clock = TickClock::new();
+        let timer = WakeTimer::new(clock).map_err(StartError::Timer)?;
         let shared = Arc::new(Shared {
             local,
             local_address: listener
@@ -165,7 +190,7 @@ impl Endpoint {
             protocol: config.protocol,
             offered_protocols,
             runtime: Handle::current(),
-            handler,
+            wake_list: Arc::default(),
             server_config,
             connector,
             secondary_protocol: config.secondary_protocol,
@@ -174,7 +199,7 @@ impl Endpoint {
             links: RwLock::default(),
             is_shut_down: AtomicBool::new(false),
             faults: config.faults,
-            wake_timer: WakeTimer::new().map_err(StartError::Timer)?,
+            clock,
             idle_timeout: watch::Sender::new(DEFAULT_IDLE_TIMEOUT),
             dialers: Mutex::default(),
             dial_errors: Mutex::default(),
@@ -186,13 +211,11 @@ impl Endpoint {
             let mut tasks = shared.background_tasks.lock();
             tasks.spawn(shared.clone().close_idle_links());
             tasks.spawn(shared.clone().apply_faults());
-            let timer_owner = shared.clone();
-            tasks.spawn(async move { timer_owner.wake_timer.dispatch_wakes().await });
             if let Some(listener) = listener {
                 tasks.spawn(accept_connections(shared.clone(), listener));
             }
         }
-        Ok(Self(shared))
+        Ok((Self(shared.clone()), Poller::new(shared, timer)))
     }
 
     /// Makes this endpoint's listener pass connections that ask for another protocol to `secondary`,
@@ -209,7 +232,7 @@ impl Endpoint {
         assert!(result.is_ok(), "the listener is already shared");
     }
 
-    /// Queues `frame` for `peer` without blocking. All frames queued before the connection's task
+    /// Queues `frame` for `peer` without blocking. All frames queued before the endpoint's poller
     /// next runs leave in one system call.
     ///
     /// Returns false, and drops the frame, if the peer is not connected, the queue holds
@@ -224,35 +247,20 @@ impl Endpoint {
         &self,
         peer: NodeId,
         frame: Bytes,
-        mut deadline: Option<Instant>,
+        deadline: Option<Instant>,
     ) -> bool {
-        let shared = &*self.0;
-        if frame.len() > MAX_FRAME_BYTES {
-            tracing::error!(%peer, frame_bytes = frame.len(), "dropped an oversized frame");
-            return false;
-        }
-        let links = shared.links.read();
+        let links = self.0.links.read();
         let Some(link) = links.get(&peer) else {
             return false;
         };
-        let mut due_tick = 0;
-        let timer = &shared.wake_timer;
-        if let Some(faults) = &shared.faults {
-            faults.capture_frame(Direction::Sent, peer, shared.protocol, &frame);
-            let delay = link.outbound_delay.sample_delay() + faults.get_extra_delay();
-            due_tick = timer.compute_due_tick(delay);
-            // An injected delay stands for time on the wire, not in this queue.
-            deadline = deadline.map(|deadline| deadline + delay);
+        let Some(delay) = self.0.prepare_frame(link, &frame) else {
+            return false;
+        };
+        let result = self.0.queue_frame(link, frame, delay, deadline);
+        if result == Some(true) {
+            link.wake_poller();
         }
-        let result = link.queue_frame(frame, due_tick, deadline, timer);
-        if let Err(SendError::QueueFull) = result {
-            metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
-        }
-        shared
-            .get_counters(peer)
-            .frames_sent
-            .fetch_add(result.is_ok().into(), Relaxed);
-        result.is_ok()
+        result.is_some()
     }
 
     /// Replaces the set of peers to dial, each with its `host:port`. Unchanged targets keep their
@@ -304,6 +312,7 @@ impl Endpoint {
         for link in self.0.links.read().values() {
             link.close(ConnectionError::ClosedLocally);
         }
+        self.0.wake_list.wake_peer(self.0.local);
     }
 
     /// Returns the bound address, or `None` if the endpoint does not listen.
@@ -348,10 +357,43 @@ impl Shared {
         }
     }
 
+    /// Captures an outbound `frame` and returns its injected delay, or `None` if it is too large.
+    pub(crate) fn prepare_frame(&self, link: &Link, frame: &[u8]) -> Option<Duration> {
+        if frame.len() > MAX_FRAME_BYTES {
+            tracing::error!(peer = %link.peer, frame_bytes = frame.len(), "dropped an oversized frame");
+            return None;
+        }
+        Some(self.faults.as_ref().map_or(Duration::ZERO, |faults| {
+            faults.capture_frame(Direction::Sent, link.peer, self.protocol, frame);
+            link.outbound_delay.sample_delay() + faults.get_extra_delay()
+        }))
+    }
+
+    /// Queues a prepared `frame`. Returns `None` if it is dropped, and otherwise whether the poller must
+    /// attend to the link.
+    pub(crate) fn queue_frame(
+        &self,
+        link: &Link,
+        frame: Bytes,
+        delay: Duration,
+        deadline: Option<Instant>,
+    ) -> Option<bool> {
+        // An injected delay stands for time on the wire, not in this queue.
+        let deadline = deadline.map(|deadline| deadline + delay);
+        let result = link.queue_frame(frame, self.clock.compute_due_tick(delay), deadline);
+        if let Err(SendError::QueueFull) = result {
+            metrics::counter!("nilhaven_transport_dropped_frames_total").increment(1);
+        }
+        self.get_counters(link.peer)
+            .frames_sent
+            .fetch_add(result.is_ok().into(), Relaxed);
+        result.ok()
+    }
+
     pub(crate) fn compute_inbound_due_tick(&self, link: &Link) -> Tick {
         self.faults.as_ref().map_or(0, |faults| {
             let delay = link.inbound_delay.sample_delay() + faults.get_extra_delay();
-            self.wake_timer.compute_due_tick(delay)
+            self.clock.compute_due_tick(delay)
         })
     }
 
@@ -397,7 +439,10 @@ impl Shared {
 
         let mut changes = faults.subscribe_to_partitions();
         loop {
-            self.links.read().values().for_each(|link| link.wake_task());
+            self.links
+                .read()
+                .values()
+                .for_each(|link| link.wake_poller());
             if changes.changed().await.is_err() {
                 break;
             }

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use nilhaven_manifest::NodeId;
@@ -14,13 +13,13 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{Accepted, Acceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::certificates::format_node_name;
 use crate::connection::Connection;
-use crate::endpoint::{Event, Shared};
+use crate::endpoint::Shared;
 use crate::error::{ConnectionError, TrustError};
 use crate::framing::FRAMING_VERSION;
 use crate::link::Link;
@@ -300,7 +299,7 @@ fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'st
 async fn run_session(shared: &Shared, session: Session) {
     let Session {
         sequence,
-        mut socket,
+        socket,
         tls,
     } = session;
     let link = match register_link(shared, sequence, &tls).await {
@@ -312,12 +311,14 @@ async fn run_session(shared: &Shared, session: Session) {
         metrics::gauge!("nilhaven_transport_connections", "protocol" => shared.protocol);
     connections.increment(1);
     tracing::debug!(%peer, "connected");
-    shared.handler.handle_event(Event::Connected(peer));
-
-    let reason = Connection::new(shared, &link, &mut socket, tls)
-        .transfer_frames()
-        .await;
-
+    let (end_sender, end) = oneshot::channel();
+    let connection = Connection::new(link.clone(), socket, tls, end_sender);
+    shared.wake_list.add_connection(connection);
+    // The poller returns the socket after the `Disconnected` event, unless it is dropped itself.
+    let (reason, _socket) = match end.await {
+        Ok((reason, socket)) => (reason, Some(socket)),
+        Err(_) => (ConnectionError::ClosedLocally, None),
+    };
     if reason.is_rejection() {
         tracing::warn!(%peer, %reason, "disconnected");
     } else {
@@ -325,8 +326,8 @@ async fn run_session(shared: &Shared, session: Session) {
     }
     link.close(reason);
     connections.decrement(1);
-    shared.handler.handle_event(Event::Disconnected(peer));
     shared.links.write().remove(&peer);
+    link.wake_poller();
     let _ = link.finished.set(());
     // A partitioned node's FIN must not reach the peer.
     shared.wait_until_healed(Some(peer)).await;
@@ -344,14 +345,13 @@ async fn register_link(
         .faults
         .as_ref()
         .map(|faults| faults.get_link_delays(peer));
-    let waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let link = Arc::new(Link::new(
         peer,
         check_protocol(shared, tls)?,
         sequence,
         certificate,
         delay.unwrap_or_default(),
-        waker,
+        shared.wake_list.create_waker(peer),
     ));
     loop {
         let predecessor = {

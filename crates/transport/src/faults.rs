@@ -54,6 +54,9 @@ pub(crate) struct LinkDelay {
 
 impl LinkDelay {
     pub(crate) fn sample_delay(&self) -> Duration {
+        if self.max_jitter.is_zero() {
+            return self.base;
+        }
         self.base + self.max_jitter.mul_f64(rand::random())
     }
 }

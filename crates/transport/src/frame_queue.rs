@@ -1,12 +1,11 @@
 //! Frames that wait for the socket, or for an injected delay to pass.
 
 use std::collections::VecDeque;
-use std::task::Waker;
 use std::time::Instant;
 
 use bytes::Bytes;
 
-use crate::wake_timer::{Tick, WakeTimer};
+use crate::wake_timer::{Tick, TickClock};
 
 /// The size of the frames with a deadline above which a queue drops the expired ones. Less than this
 /// delays no later frame by much, so a link that is only briefly blocked loses nothing.
@@ -19,26 +18,16 @@ struct QueuedFrame {
     deadline: Option<Instant>,
 }
 
-/// Frames in order. While there are any, a wake is scheduled for the first one's due tick.
+/// Frames in order.
+#[derive(Default)]
 pub(crate) struct FrameQueue {
     frames: VecDeque<QueuedFrame>,
     payload_bytes: usize,
     /// The part of `payload_bytes` that has a deadline.
     expiring_bytes: usize,
-    /// The task that calls [`Self::release_frames`].
-    waker: Waker,
 }
 
 impl FrameQueue {
-    pub(crate) fn new(waker: Waker) -> Self {
-        Self {
-            frames: VecDeque::new(),
-            payload_bytes: 0,
-            expiring_bytes: 0,
-            waker,
-        }
-    }
-
     /// Counts the queue's own entries too, so that empty frames are bounded.
     pub(crate) fn get_size_bytes(&self) -> usize {
         self.payload_bytes + self.frames.len() * size_of::<QueuedFrame>()
@@ -48,16 +37,12 @@ impl FrameQueue {
         self.frames.is_empty()
     }
 
-    pub(crate) fn push_frame(
-        &mut self,
-        payload: Bytes,
-        due_tick: Tick,
-        deadline: Option<Instant>,
-        timer: &WakeTimer,
-    ) {
-        if self.is_empty() {
-            timer.schedule_wake(due_tick, &self.waker);
-        }
+    /// Returns when the first frame is due.
+    pub(crate) fn get_due_tick(&self) -> Option<Tick> {
+        Some(self.frames.front()?.due_tick)
+    }
+
+    pub(crate) fn push_frame(&mut self, payload: Bytes, due_tick: Tick, deadline: Option<Instant>) {
         self.payload_bytes += payload.len();
         self.expiring_bytes += deadline.map_or(0, |_| payload.len());
         self.frames.push_back(QueuedFrame {
@@ -69,7 +54,7 @@ impl FrameQueue {
 
     /// Drops the oldest frames with a deadline while that has passed, if such frames exceed
     /// [`MAX_EXPIRED_BYTES`].
-    pub(crate) fn drop_expired_frames(&mut self, timer: &WakeTimer) {
+    pub(crate) fn drop_expired_frames(&mut self) {
         if self.expiring_bytes <= MAX_EXPIRED_BYTES {
             return;
         }
@@ -88,35 +73,14 @@ impl FrameQueue {
         if self.frames.len() < initial_count {
             metrics::counter!("nilhaven_transport_expired_frames_total")
                 .increment((initial_count - self.frames.len()) as u64);
-            self.schedule_wake(timer);
         }
     }
 
-    fn schedule_wake(&self, timer: &WakeTimer) {
-        if let Some(frame) = self.frames.front() {
-            timer.schedule_wake(frame.due_tick, &self.waker);
-        }
-    }
-
-    /// Passes the due frames to `consume` for as long as it returns true.
-    pub(crate) fn release_frames(
-        &mut self,
-        timer: &WakeTimer,
-        mut consume: impl FnMut(Bytes) -> bool,
-    ) {
-        let initial_count = self.frames.len();
-        while let Some(frame) = self
-            .frames
-            .pop_front_if(|frame| timer.is_due(frame.due_tick))
-        {
-            self.payload_bytes -= frame.payload.len();
-            self.expiring_bytes -= frame.deadline.map_or(0, |_| frame.payload.len());
-            if !consume(frame.payload) {
-                break;
-            }
-        }
-        if self.frames.len() < initial_count {
-            self.schedule_wake(timer);
-        }
+    /// Removes the first frame if it is due.
+    pub(crate) fn pop_due_frame(&mut self, clock: TickClock) -> Option<Bytes> {
+        let frame = (self.frames).pop_front_if(|frame| clock.is_due(frame.due_tick))?;
+        self.payload_bytes -= frame.payload.len();
+        self.expiring_bytes -= frame.deadline.map_or(0, |_| frame.payload.len());
+        Some(frame.payload)
     }
 }

@@ -1,7 +1,7 @@
 //! The byte stream inside TLS: the accepting side sends [`FRAMING_VERSION`], then both sides send
 //! frames, each a 4-byte big-endian length followed by the payload.
 
-use bytes::{Buf, Bytes, BytesMut};
+use std::borrow::Cow;
 
 /// The version of this framing. Receiving it also tells the dialer that its certificate was accepted.
 pub const FRAMING_VERSION: u8 = 1;
@@ -9,7 +9,9 @@ pub const FRAMING_VERSION: u8 = 1;
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
-pub(crate) const HEADER_BYTES: usize = size_of::<u32>();
+const HEADER_BYTES: usize = size_of::<u32>();
+/// The most that is allocated on the strength of a header. Beyond it, memory grows only with bytes received.
+const MAX_INITIAL_CAPACITY: usize = 64 << 10;
 
 /// A frame header announced more than [`MAX_FRAME_BYTES`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,20 +25,56 @@ pub fn encode_frame(payload: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(payload);
 }
 
-/// Removes the first frame from `input` and returns its payload, or `None` if it is incomplete.
-///
-/// Nothing is allocated on the strength of a header, so memory grows only with bytes received.
-pub fn decode_frame(input: &mut BytesMut) -> Result<Option<Bytes>, OversizedFrame> {
-    let Some(header) = input.first_chunk::<HEADER_BYTES>() else {
-        return Ok(None);
-    };
-    let payload_bytes = u32::from_be_bytes(*header) as usize;
-    if payload_bytes > MAX_FRAME_BYTES {
-        return Err(OversizedFrame(payload_bytes));
+/// Splits a byte stream into frames. It copies only those that span several chunks.
+#[derive(Debug, Default)]
+pub struct FrameDecoder {
+    /// The first `header_length` bytes of the incomplete frame's header.
+    header: [u8; HEADER_BYTES],
+    header_length: usize,
+    /// The received part of that frame's payload.
+    payload: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Takes the stream's next `chunk`, and passes the payload of each frame that it completes to `deliver`.
+    pub fn decode_chunk(
+        &mut self,
+        mut chunk: &[u8],
+        mut deliver: impl FnMut(Cow<'_, [u8]>),
+    ) -> Result<(), OversizedFrame> {
+        loop {
+            while self.header_length < HEADER_BYTES {
+                let Some(&byte) = chunk.split_off_first() else {
+                    return Ok(());
+                };
+                self.header[self.header_length] = byte;
+                self.header_length += 1;
+            }
+            let payload_bytes = u32::from_be_bytes(self.header) as usize;
+            if payload_bytes > MAX_FRAME_BYTES {
+                return Err(OversizedFrame(payload_bytes));
+            }
+            let part;
+            (part, chunk) = chunk.split_at(chunk.len().min(payload_bytes - self.payload.len()));
+            if part.len() == payload_bytes {
+                deliver(Cow::Borrowed(part));
+            } else {
+                self.append_payload(part, payload_bytes);
+                if self.payload.len() < payload_bytes {
+                    return Ok(());
+                }
+                deliver(Cow::Owned(std::mem::take(&mut self.payload)));
+            }
+            self.header_length = 0;
+        }
     }
-    if input.len() < HEADER_BYTES + payload_bytes {
-        return Ok(None);
+
+    fn append_payload(&mut self, part: &[u8], payload_bytes: usize) {
+        let length = self.payload.len() + part.len();
+        if length > self.payload.capacity() {
+            let capacity = (2 * length).max(MAX_INITIAL_CAPACITY).min(payload_bytes);
+            self.payload.reserve_exact(capacity - self.payload.len());
+        }
+        self.payload.extend_from_slice(part);
     }
-    input.advance(HEADER_BYTES);
-    Ok(Some(input.split_to(payload_bytes).freeze()))
 }

@@ -1,6 +1,6 @@
-//! The state of one connection that senders share with the connection's task.
+//! The state of one connection that senders share with the endpoint's poller.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::error::ConnectionError;
 use crate::faults::LinkDelay;
 use crate::frame_queue::FrameQueue;
 use crate::framing::{MAX_FRAME_BYTES, encode_frame};
-use crate::wake_timer::{Tick, WakeTimer};
+use crate::wake_timer::{Tick, TickClock};
 
 /// The capacity of one connection's send queue: a frame of the largest size behind another, and
 /// room for small frames besides.
@@ -40,17 +40,19 @@ pub(crate) struct Link {
     /// Set after the `Disconnected` event.
     pub(crate) finished: SetOnce<()>,
     waker: Waker,
+    /// Written while `state` is locked.
+    is_closed: AtomicBool,
     state: Mutex<LinkState>,
 }
 
+#[derive(Default)]
 struct LinkState {
     outbound: FrameQueue,
-    is_closed: bool,
     close_reason: Option<ConnectionError>,
 }
 
 impl Link {
-    /// `waker` wakes the task that drives the connection.
+    /// `waker` makes the poller attend to the connection.
     pub(crate) fn new(
         peer: NodeId,
         protocol: &'static str,
@@ -68,70 +70,75 @@ impl Link {
             inbound_delay,
             idle_check_count: AtomicU32::new(0),
             finished: SetOnce::new(),
-            state: Mutex::new(LinkState {
-                outbound: FrameQueue::new(waker.clone()),
-                is_closed: false,
-                close_reason: None,
-            }),
+            is_closed: AtomicBool::new(false),
+            state: Mutex::default(),
             waker,
         }
     }
 
-    /// Queues `frame`, to be written at `due_tick` but not before earlier frames.
+    /// Queues `frame`, to be written at `due_tick` but not before earlier frames. Returns whether that has
+    /// changed when the queue's first frame is due, in which case the poller must attend to the link.
     pub(crate) fn queue_frame(
         &self,
         frame: Bytes,
         due_tick: Tick,
         deadline: Option<Instant>,
-        timer: &WakeTimer,
-    ) -> Result<(), SendError> {
-        let mut state = self.state.lock();
-        if state.is_closed {
+    ) -> Result<bool, SendError> {
+        let outbound = &mut self.state.lock().outbound;
+        if !self.is_open() {
             return Err(SendError::Closed);
         }
-        state.outbound.drop_expired_frames(timer);
-        if state.outbound.get_size_bytes() + frame.len() > MAX_QUEUED_BYTES {
+        let previous_tick = outbound.get_due_tick();
+        outbound.drop_expired_frames();
+        if outbound.get_size_bytes() + frame.len() > MAX_QUEUED_BYTES {
             return Err(SendError::QueueFull);
         }
-        state.outbound.push_frame(frame, due_tick, deadline, timer);
-        Ok(())
+        outbound.push_frame(frame, due_tick, deadline);
+        Ok(outbound.get_due_tick() != previous_tick)
     }
 
     /// Encodes the frames that are to be written now into `output`, until it holds `target_bytes`.
+    /// Returns when the next frame is due.
     pub(crate) fn encode_due_frames(
         &self,
-        timer: &WakeTimer,
+        clock: TickClock,
         target_bytes: usize,
         output: &mut Vec<u8>,
-    ) {
+    ) -> Option<Tick> {
         let outbound = &mut self.state.lock().outbound;
-        outbound.drop_expired_frames(timer);
-        outbound.release_frames(timer, |frame| {
+        outbound.drop_expired_frames();
+        while output.len() < target_bytes
+            && let Some(frame) = outbound.pop_due_frame(clock)
+        {
             encode_frame(&frame, output);
-            output.len() < target_bytes
-        });
+        }
+        outbound.get_due_tick()
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.state.lock().outbound.get_size_bytes()
     }
 
-    /// Refuses further frames and makes the task end the connection. The first reason is kept.
+    /// Refuses further frames and makes the poller end the connection. The first reason is kept.
     pub(crate) fn close(&self, reason: ConnectionError) {
         let mut state = self.state.lock();
-        if !state.is_closed {
-            state.is_closed = true;
-            state.close_reason = Some(reason);
-            state.outbound = FrameQueue::new(self.waker.clone());
+        if !self.is_closed.swap(true, Relaxed) {
+            *state = LinkState {
+                outbound: FrameQueue::default(),
+                close_reason: Some(reason),
+            };
             self.waker.wake_by_ref();
         }
     }
 
     pub(crate) fn is_open(&self) -> bool {
-        !self.state.lock().is_closed
+        !self.is_closed.load(Relaxed)
     }
 
     pub(crate) fn take_close_reason(&self) -> Option<ConnectionError> {
+        if self.is_open() {
+            return None;
+        }
         self.state.lock().close_reason.take()
     }
 
@@ -139,7 +146,7 @@ impl Link {
         &self.waker
     }
 
-    pub(crate) fn wake_task(&self) {
+    pub(crate) fn wake_poller(&self) {
         self.waker.wake_by_ref();
     }
 

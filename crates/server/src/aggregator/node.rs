@@ -125,12 +125,7 @@ impl Node {
         metrics::counter!(DISK_ERRORS_METRIC).increment(0);
         metrics::counter!(MISMATCHES_METRIC).increment(0);
 
-        let driver = Arc::clone(&node.driver);
-        node.driver
-            .network
-            .start(identity.tls, Some(config.listen), move |event| {
-                driver.handle_network_event(event)
-            })?;
+        let poller = (node.driver.network).start(identity.tls, Some(config.listen))?;
         node.standby.attach_to(node.driver.network.get_endpoint());
         let (follower, mut roster) = (Arc::clone(&node), manifest.roster);
         node.manifests.follow_versions(move |versions| {
@@ -157,6 +152,7 @@ impl Node {
         }
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(
+            poller,
             node.standby.cover_plan.clone(),
             |state, plan| state.set_cover_plan(plan),
             move |event| handler.handle_event(event),

@@ -169,11 +169,8 @@ impl Node {
         });
         metrics::counter!(crate::member::query::INVALID_VALUE_METRIC).increment(0);
 
-        let driver = Arc::clone(&node.driver);
         let network = &node.driver.network;
-        network.start(identity.tls, None, move |event| {
-            driver.handle_network_event(event)
-        })?;
+        let poller = network.start(identity.tls, None)?;
         let follower = Arc::clone(&node);
         node.manifests.follow_versions(move |versions| {
             let manifest = &versions.get_newest().manifest;
@@ -193,6 +190,7 @@ impl Node {
         (network.get_endpoint()).share_listener(&node.standby.endpoint);
         let handler = Arc::clone(&node);
         tokio::spawn(Arc::clone(&node.driver).run(
+            poller,
             node.standby.holdings.clone(),
             |state, holdings| state.set_holdings(holdings),
             move |event| handler.handle_event(event),

@@ -2,21 +2,29 @@
 
 use std::path::Path;
 
-use bytes::BytesMut;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::capture::read_capture;
-use nilhaven_transport::framing::{FRAMING_VERSION, decode_frame, encode_frame};
+use nilhaven_transport::framing::{FRAMING_VERSION, FrameDecoder, encode_frame};
 use proptest::collection::vec;
 use proptest::prelude::*;
+
+fn decode_stream(stream: &[u8], chunk_bytes: usize) -> Vec<Vec<u8>> {
+    let (mut decoder, mut payloads) = (FrameDecoder::default(), Vec::new());
+    for chunk in stream.chunks(chunk_bytes) {
+        let result = decoder.decode_chunk(chunk, |payload| payloads.push(payload.into_owned()));
+        result.unwrap();
+    }
+    payloads
+}
 
 #[test]
 fn framing_version_1_fixture_decodes_and_encodes() {
     let fixture = include_bytes!("../fixtures/framing-v1.bin");
-    let mut input = BytesMut::from(&fixture[1..]);
+    let expected = [b"hello".to_vec(), Vec::new(), (0..=255).collect()];
+    assert_eq!(decode_stream(&fixture[1..], usize::MAX), expected);
     let mut encoded = vec![FRAMING_VERSION];
-    for expected in [b"hello".to_vec(), Vec::new(), (0..=255).collect()] {
-        assert_eq!(decode_frame(&mut input).unwrap().unwrap(), expected);
-        encode_frame(&expected, &mut encoded);
+    for payload in expected {
+        encode_frame(&payload, &mut encoded);
     }
     assert_eq!(encoded, fixture);
 }
@@ -51,14 +59,6 @@ proptest! {
     ) {
         let mut stream = Vec::new();
         payloads.iter().for_each(|payload| encode_frame(payload, &mut stream));
-        let (mut input, mut decoded) = (BytesMut::new(), Vec::new());
-        for chunk in stream.chunks(chunk_bytes) {
-            input.extend_from_slice(chunk);
-            while let Some(frame) = decode_frame(&mut input).unwrap() {
-                decoded.push(frame.to_vec());
-            }
-        }
-        prop_assert_eq!(decoded, payloads);
-        prop_assert!(input.is_empty());
+        prop_assert_eq!(decode_stream(&stream, chunk_bytes), payloads);
     }
 }

@@ -3,6 +3,7 @@
 mod delivery;
 mod faults;
 mod formats;
+mod polling;
 mod rejection;
 mod shared_listener;
 mod support;
