@@ -11,12 +11,8 @@ use crate::member::Context;
 use crate::message::{MemberMessage, Status};
 use crate::minimum::{Session, SignedMinimum};
 use crate::store::LeaderTerm;
-use crate::timing::{Micros, SECOND};
 use crate::topology::get_relay_id;
 use crate::witness::Witness;
-
-/// After this long, a read also counts the minimums of relays that have not recovered.
-const RELAY_RECOVERY_TIMEOUT: Micros = 3 * SECOND;
 
 /// What one connection has shown.
 #[derive(Default)]
@@ -31,13 +27,12 @@ struct RelayState {
 #[derive(Default)]
 pub(crate) struct WitnessReader {
     relays: BTreeMap<u8, RelayState>,
-    /// `None` while no read is running.
-    started_at: Option<Micros>,
+    is_reading: bool,
 }
 
 impl WitnessReader {
-    pub fn start_read(&mut self, context: &mut Context, now: Micros) {
-        self.started_at = Some(now);
+    pub fn start_read(&mut self, context: &mut Context) {
+        self.is_reading = true;
         for state in self.relays.values_mut() {
             state.is_outdated = state.minimum.is_some();
         }
@@ -58,7 +53,7 @@ impl WitnessReader {
     /// Call this before each round of inventories.
     pub fn send_checks(&self, context: &mut Context) {
         for (&relay, state) in &self.relays {
-            if self.started_at.is_some() || state.minimum.is_none() {
+            if self.is_reading || state.minimum.is_none() {
                 self.send_check(relay, context);
             }
         }
@@ -84,21 +79,21 @@ impl WitnessReader {
         }
     }
 
-    /// Ends the read if a quorum has replied.
-    pub fn poll_witness(&mut self, context: &Context, now: Micros) -> Option<Witness> {
-        // Relays that restarted together recover only once all are up, which must not stop the member.
-        let is_overdue = now >= self.started_at? + RELAY_RECOVERY_TIMEOUT;
+    /// Ends the read if a quorum has replied. A relay that has not recovered may have an old disk,
+    /// so it counts only together with all others.
+    pub fn poll_witness(&mut self, context: &Context) -> Option<Witness> {
+        if !self.is_reading {
+            return None;
+        }
         let replies = (self.relays.values())
             .filter(|state| state.is_recovered.is_some() && !state.is_outdated);
-        let reliable_replies = replies.clone().filter(|state| {
-            state.is_recovered == Some(true) || (is_overdue && state.minimum.is_some())
-        });
+        let reliable_replies = (replies.clone()).filter(|state| state.is_recovered == Some(true));
         let (topology, majority) = (&context.topology, context.topology.majority as usize);
         if reliable_replies.count() < majority && replies.count() < topology.aggregator_count.into()
         {
             return None;
         }
-        self.started_at = None;
+        self.is_reading = false;
         let minimums = (self.relays.values())
             .filter_map(|state| state.minimum.as_ref())
             .filter(|signed| signed.minimum.owner == context.member);

@@ -160,14 +160,14 @@ impl StandbyMember {
     }
 
     /// Asks the relays for the witness of this member's highest minimum.
-    pub fn start_witness_read(&mut self, now: Micros) {
-        self.witness_reader.start_read(&mut self.context, now);
+    pub fn start_witness_read(&mut self) {
+        self.witness_reader.start_read(&mut self.context);
     }
 
     /// Returns the result of [`Self::start_witness_read`] once. It is the default if the member has
     /// never stored a minimum.
-    pub fn poll_witness(&mut self, now: Micros) -> Option<Witness> {
-        self.witness_reader.poll_witness(&self.context, now)
+    pub fn poll_witness(&mut self) -> Option<Witness> {
+        self.witness_reader.poll_witness(&self.context)
     }
 
     /// Returns the argument of the last [`Self::set_leader_term`].

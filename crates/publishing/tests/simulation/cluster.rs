@@ -303,7 +303,7 @@ impl Cluster {
         while self.now < deadline {
             self.run_for(MILLISECOND);
             if let Some(Process::Member(state, _)) = self.processes.get_mut(&node)
-                && let Some(witness) = state.poll_witness(self.now)
+                && let Some(witness) = state.poll_witness()
             {
                 return Some(witness);
             }
@@ -447,7 +447,7 @@ impl Cluster {
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
             Input::Topology => state.set_topology(self.topology.clone(), now),
             Input::LeaderTerm(term) => state.set_leader_term(term, now),
-            Input::WitnessRead => state.start_witness_read(now),
+            Input::WitnessRead => state.start_witness_read(),
             Input::Write(position, is_import) => {
                 state.handle_write(position, is_import, now);
                 state.handle_change_count(self.store.count_level_changes(), now);

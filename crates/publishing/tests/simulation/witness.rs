@@ -55,8 +55,27 @@ fn read_waits_for_a_relay_that_has_the_minimum() {
     cluster.restart_nodes(&relays[..3]);
     assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
 
-    // No majority can recover without the last relay, but the empty ones copy the minimum.
-    cluster.restart_nodes(&relays[3..4]);
+    cluster.restart_nodes(&relays[3..]);
+    assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
+}
+
+#[test]
+fn read_does_not_trust_relays_that_restarted_on_old_disks() {
+    let mut cluster = Cluster::start(5);
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    cluster.run_for(2 * SECOND);
+    let old_disks = cluster.disks.clone();
+    cluster.kill_nodes(&relays[..1]);
+    let index = write_and_restart_owner(&mut cluster);
+    cluster.kill_nodes(&relays[1..]);
+    // One relay missed the write, and two have bad disks.
+    for relay in &relays[1..3] {
+        cluster.disks.insert(*relay, old_disks[relay].clone());
+    }
+    cluster.restart_nodes(&relays[..3]);
+    assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
+
+    cluster.restart_nodes(&relays[3..]);
     assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
 }
 

@@ -263,7 +263,7 @@ impl Driver {
                 self.waiting_writes.push((position, reply));
             }
             Command::ReadWitness(reply) => {
-                self.state.start_witness_read(read_monotonic());
+                self.state.start_witness_read();
                 self.waiting_witness_reads
                     .retain(|reply| !reply.is_closed());
                 self.waiting_witness_reads.push(reply);
@@ -308,7 +308,7 @@ impl Driver {
         while let Some(request) = state.poll_store_request() {
             self.store_tasks.start_request(request);
         }
-        if let Some(witness) = state.poll_witness(now) {
+        if let Some(witness) = state.poll_witness() {
             for reply in self.waiting_witness_reads.drain(..) {
                 let _ = reply.send(witness);
             }
