@@ -45,6 +45,7 @@ Any text may be a device fingerprint, so each rule needs a known marker or a par
 |---|---|
 | 2,000,000 random IDs each in Base64, Base64url, base 36 and hexadecimal | none rejected |
 | 31,108 random valid numbers that start with their own calling code, over all countries and lengths | 27 rejected, all with 11 to 13 national digits, in Germany, Indonesia and Kosovo |
+| 97,844 random valid numbers of 20 calling codes, in the library's international format | 1 rejected as two numbers, with 13 national digits in Austria |
 | 24 example numbers outside +1 that were accepted with a doubled code | 4 still are, because both readings are assigned |
 
 These cannot be told from one value: a second number of up to four digits or after a hyphen, numbers in pairs of digits, and short IDs that

@@ -108,6 +108,25 @@ The two changes were not measured apart. Lowering hyper's `max_buf_size` was rej
 The 25 KiB of an idle connection are mostly hyper's two buffers, and are now documented. A query fits one read, and HTTP/2 is not
 limited; a batch of 4 MiB takes about 512 reads instead of 128.
 
+## Memory of unfinished headers
+
+The last row above needs no token, and neither does the first.
+
+| option | result |
+|---|---|
+| charge header bytes to a budget | rejected: hyper's two buffers alone take 200 MiB, and a full budget would block new clients |
+| a lower limit on all connections without a token | rejected: a pool that reconnects has thousands of them in the TLS handshake at once |
+| limit those that wait for their client after a first read, and evict the oldest (kept) | A client with a token is authenticated by its first read. TLS handshakes count only above 8 KiB |
+
+Peak growth of a member node in MiB with 8,000 connections, one run each (the earlier build was optimized, the later was not):
+
+| each connection has sent | before | at most 1,024 such connections |
+|---|---|---|
+| 30,000 bytes of a header | 392 | 56 |
+| 1,000 bytes of a header | 254 | 36 |
+
+A client with a valid token can still hold 50 KiB on each of its connections.
+
 ## Certificates
 
 `config check` only warns of an expired certificate. It runs before each start under systemd, and a failure would also take the node's

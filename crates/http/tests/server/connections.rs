@@ -46,19 +46,45 @@ async fn send_raw_query(node: &TestNode, headers: &str, body: &str) -> TcpStream
     stream
 }
 
-#[tokio::test]
-async fn both_versions_work_with_and_without_tls() {
+/// Returns a server's identity for `localhost`, and the PEM certificate of its authority.
+fn create_identity() -> (TlsIdentity, String) {
     let ca = generate_ca("test").unwrap();
     let leaf = issue_server_certificate(&ca, &["localhost".to_owned()]).unwrap();
     let identity = TlsIdentity {
         certificate_chain: parse_certificate_chain(&leaf.certificate_pem).unwrap(),
         private_key: parse_private_key(&leaf.private_key_pem).unwrap(),
     };
+    (identity, ca.certificate_pem.clone())
+}
+
+#[tokio::test]
+async fn large_unfinished_tls_handshakes_evict_the_oldest_below_the_connection_limit() {
+    let options = ServerOptions {
+        max_connections: 64,
+        header_timeout: TEST_TIMEOUT * 2,
+        ..ServerOptions::new(TOKEN)
+    };
+    let identity = Some(create_identity().0);
+    let node = TestNode::start_member_with(Default::default(), identity, options).await;
+    // The header of a handshake record of 16 KiB, and part of its content.
+    let partial_record = [&[0x16, 3, 1, 0x40, 0][..], &[1; 12_000]].concat();
+    let mut streams = Vec::new();
+    for _ in 0..32 {
+        let mut stream = node.connect().await;
+        stream.write_all(&partial_record).await.unwrap();
+        streams.push(stream);
+    }
+    assert_eq!(read_until_closed(streams.remove(0)).await, "");
+}
+
+#[tokio::test]
+async fn both_versions_work_with_and_without_tls() {
+    let (identity, ca_certificate_pem) = create_identity();
     let options = ServerOptions::new(TOKEN);
     let tls_node = TestNode::start_member_with(Default::default(), Some(identity), options).await;
     let plain_node = TestNode::start_member().await;
     let mut roots = rustls::RootCertStore::empty();
-    roots.add_parsable_certificates(parse_certificate_chain(&ca.certificate_pem).unwrap());
+    roots.add_parsable_certificates(parse_certificate_chain(&ca_certificate_pem).unwrap());
     let create_request = || build_request(ROUTE, Some(TOKEN), &create_query(json!({})).to_string());
 
     for (version, protocol) in [(Version::HTTP_11, "http/1.1"), (Version::HTTP_2, "h2")] {
