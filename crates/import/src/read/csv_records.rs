@@ -3,6 +3,7 @@
 use std::io::BufRead;
 
 use csv_core::ReadRecordResult;
+use memchr::{memchr_iter, memchr2_iter};
 
 use super::MAX_ROW_BYTES;
 use crate::{ImportError, spreadsheet::unescape_cell};
@@ -16,13 +17,29 @@ pub(super) struct Record {
     pub has_odd_quote_count: bool,
 }
 
+struct LineCounter {
+    /// The line of the next byte.
+    line: u64,
+    previous_byte: u8,
+}
+
+impl LineCounter {
+    /// Advances past `bytes`. A line ends with CR, LF or both.
+    fn count_lines(&mut self, bytes: &[u8]) {
+        for index in memchr2_iter(b'\r', b'\n', bytes) {
+            let previous_byte = *bytes[..index].last().unwrap_or(&self.previous_byte);
+            self.line += u64::from([previous_byte, bytes[index]] != *b"\r\n");
+        }
+        self.previous_byte = *bytes.last().unwrap_or(&self.previous_byte);
+    }
+}
+
 /// Splits text into records. `csv::Reader` is unsuitable: it buffers a record of any length, and
 /// its line numbers point before preceding empty lines.
 pub(super) struct RecordReader<R> {
     input: R,
     parser: csv_core::Reader,
-    line: u64,
-    previous_byte: u8,
+    lines: LineCounter,
     text: Vec<u8>,
     cell_ends: Vec<usize>,
 }
@@ -32,8 +49,10 @@ impl<R: BufRead> RecordReader<R> {
         Self {
             input,
             parser: csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
-            line: 1,
-            previous_byte: 0,
+            lines: LineCounter {
+                line: 1,
+                previous_byte: 0,
+            },
             text: vec![0; MAX_ROW_BYTES],
             cell_ends: vec![0; MAX_ROW_BYTES],
         }
@@ -54,19 +73,20 @@ impl<R: BufRead> RecordReader<R> {
                 &mut self.text[text_length..],
                 &mut self.cell_ends[cell_count..],
             );
-            for &byte in &buffer[..consumed] {
-                match (self.previous_byte, byte) {
-                    (b'\r', b'\n') => {}
-                    (_, b'\r' | b'\n') => self.line += 1,
-                    _ => start = start.or(Some((self.line, byte))),
-                }
-                has_odd_quote_count ^= byte == b'"';
-                self.previous_byte = byte;
+            let mut bytes = &buffer[..consumed];
+            if start.is_none()
+                && let Some(offset) = bytes.iter().position(|byte| !matches!(byte, b'\r' | b'\n'))
+            {
+                self.lines.count_lines(&bytes[..offset]);
+                start = Some((self.lines.line, bytes[offset]));
+                bytes = &bytes[offset..];
             }
+            self.lines.count_lines(bytes);
+            has_odd_quote_count ^= memchr_iter(b'"', bytes).count() % 2 == 1;
             self.input.consume(consumed);
             text_length += written;
             cell_count += ended;
-            let (line, first_byte) = start.unwrap_or((self.line, 0));
+            let (line, first_byte) = start.unwrap_or((self.lines.line, 0));
             match result {
                 ReadRecordResult::InputEmpty => {}
                 ReadRecordResult::End => return Ok(None),
@@ -96,6 +116,35 @@ impl<R: BufRead> RecordReader<R> {
                     }));
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::BufReader;
+
+    use super::*;
+
+    #[test]
+    fn lines_and_quotes_are_counted_across_buffer_boundaries() {
+        let text = "a\r\n\r\n\"b\nc\",d\r\re\"\n\n\"f";
+        for capacity in 1..=text.len() {
+            let input = BufReader::with_capacity(capacity, text.as_bytes());
+            let records = (RecordReader::new(input, b',').into_records()).map(|record| {
+                (
+                    record.line,
+                    record.starts_with_quote,
+                    record.has_odd_quote_count,
+                )
+            });
+            let expected = [
+                (1, false, false),
+                (3, true, false),
+                (6, false, true),
+                (8, true, true),
+            ];
+            assert_eq!(Vec::from_iter(records), expected, "capacity {capacity}");
         }
     }
 }
