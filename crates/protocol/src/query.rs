@@ -3,7 +3,7 @@
 use nilhaven_crypto::{FingerprintKey, Label};
 use nilhaven_manifest::{Manifest, MemberId};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 /// The most identifiers that one query may hold.
 pub const MAX_IDENTIFIERS: usize = 8;
@@ -56,18 +56,16 @@ impl QueryKey {
             return 0;
         }
         // Rendezvous hashing: each committee's weight is one word of the key's hash.
-        let mut weights = blake3::Hasher::new()
+        let mut weights: SmallVec<[[u8; 4]; 16]> = smallvec![[0; 4]; committee_count.into()];
+        // Each call of `fill` takes at least one compression.
+        blake3::Hasher::new()
             .update(b"nilhaven committee 1")
             .update(&self.query_id.0)
             .update(&self.member.0.to_le_bytes())
-            .finalize_xof();
-        let read_weight = |_: &u8| {
-            let mut weight = [0; 4];
-            weights.fill(&mut weight);
-            weight
-        };
+            .finalize_xof()
+            .fill(weights.as_flattened_mut());
         (0..committee_count)
-            .max_by_key(read_weight)
+            .max_by_key(|&committee| weights[usize::from(committee)])
             .unwrap_or_default()
     }
 
