@@ -7,7 +7,7 @@ use std::hint::black_box;
 use nilhaven_crypto::oprf::{BlindPool, Client, CombinedKey, Element, EvaluationLog, Verification};
 use nilhaven_crypto::sealing::{SealedToken, SealingKey};
 use nilhaven_crypto::sharing::{
-    FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share, reconstruct,
+    FieldElement, MaskHalf, MemberSeeds, Nonce, add_mask_shares, derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, dkg, get_backend_name};
 use rand::RngExt;
@@ -106,15 +106,10 @@ fn time_sharing() {
             &format!("derive mask shares ({RESPONDER_COUNT} members): {count} labels"),
             1,
             || {
-                for seeds in &aggregator_seeds {
-                    seeds.derive_mask_shares(
-                        &digest,
-                        nonce,
-                        &labels,
-                        MaskHalf::First,
-                        black_box(&mut values),
-                    );
-                }
+                let responses = aggregator_seeds.iter();
+                let responses =
+                    Vec::from_iter(responses.map(|seeds| seeds.bind_to_response(&digest, nonce)));
+                add_mask_shares(&responses, &labels, MaskHalf::First, black_box(&mut values));
             },
         );
         print_timing(&format!("unseal: {count} labels"), 1, || {

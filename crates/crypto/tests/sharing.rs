@@ -4,7 +4,8 @@ mod common;
 
 use common::{create_rng, list_subsets};
 use nilhaven_crypto::sharing::{
-    AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce, derive_zero_share, reconstruct,
+    AggregatorSeeds, FieldElement, MaskHalf, MemberSeeds, Nonce, add_mask_shares,
+    derive_zero_share, reconstruct,
 };
 use nilhaven_crypto::{Label, MAX_AGGREGATORS, get_threshold};
 use rand::RngExt;
@@ -285,5 +286,38 @@ fn mask_of_a_label_is_independent_of_its_batch() {
             compute_masks(&labels[..label_count]),
             expected[..label_count]
         );
+    }
+}
+
+#[test]
+fn shares_that_are_added_in_one_pass_open_to_the_sum_of_the_masks() {
+    let rng = &mut create_rng(1);
+    // More labels than one chunk holds.
+    let labels: Vec<Label> = (0..300).map(|_| Label(rng.random())).collect();
+    let members = Vec::from_iter((0..40).map(|_| {
+        let digest: [u8; 32] = rng.random();
+        (MemberSeeds::generate(5, rng), digest, Nonce::generate(rng))
+    }));
+    let mut expected_sums = vec![FieldElement::ONE; labels.len()];
+    for (seeds, digest, nonce) in &members {
+        seeds.add_masks(digest, *nonce, &labels, &mut expected_sums);
+    }
+    let shares = [0, 2, 4].map(|aggregator| {
+        let all_seeds =
+            Vec::from_iter(members.iter().map(|member| member.0.select_for(aggregator)));
+        let responses = (all_seeds.iter().zip(&members))
+            .map(|(seeds, (_, digest, nonce))| seeds.bind_to_response(digest, *nonce));
+        let mut sums = vec![FieldElement::ONE; labels.len()];
+        add_mask_shares(
+            &Vec::from_iter(responses),
+            &labels,
+            MaskHalf::First,
+            &mut sums,
+        );
+        (aggregator, sums)
+    });
+    for (index, expected) in expected_sums.into_iter().enumerate() {
+        let points = (shares.each_ref()).map(|(aggregator, sums)| (*aggregator, sums[index]));
+        assert_eq!(reconstruct(&points), expected, "label {index}");
     }
 }

@@ -126,22 +126,38 @@ impl<'a> WholeCohorts<'a> {
         sets: &[ResponderSet],
         sums: &mut [FieldElement],
     ) {
-        if self.member_count == self.consortium.cohort_indices.len() {
+        if self.are_all_whole() {
             return sums
                 .iter_mut()
                 .zip(values)
                 .for_each(|(sum, value)| *sum += value);
         }
+        let is_counted = self.create_membership_test(member_index);
+        for ((sum, set), value) in sums.iter_mut().zip(sets).zip(values) {
+            if is_counted(set) {
+                *sum += value;
+            }
+        }
+    }
+
+    /// Returns whether each of `sets` has the present member `member_index`.
+    pub fn is_counted_in_all(&self, member_index: usize, sets: &[ResponderSet]) -> bool {
+        self.are_all_whole() || sets.iter().all(self.create_membership_test(member_index))
+    }
+
+    fn are_all_whole(&self) -> bool {
+        self.member_count == self.consortium.cohort_indices.len()
+    }
+
+    /// Returns a test of whether a set has the present member `member_index`.
+    fn create_membership_test(&self, member_index: usize) -> impl Fn(&ResponderSet) -> bool {
         let cohort = self.consortium.cohort_indices[member_index];
         let is_whole = self.cohorts[cohort].missing_count == 0;
-        for ((sum, set), value) in sums.iter_mut().zip(sets).zip(values) {
-            let is_counted = if set.mate_cohorts.contains(&cohort) {
+        move |set| {
+            if set.mate_cohorts.contains(&cohort) {
                 set.is_mate_unit_whole || set.querier_index == member_index
             } else {
                 is_whole
-            };
-            if is_counted {
-                *sum += value;
             }
         }
     }

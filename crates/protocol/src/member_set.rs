@@ -23,7 +23,7 @@ impl MemberSet {
     }
 
     /// Iterates over the indices in ascending order.
-    pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
+    pub fn iter(&self) -> impl Iterator<Item = usize> + Clone + '_ {
         (0..self.0.len() * 8).filter(|&member_index| self.contains(member_index))
     }
 }

@@ -142,8 +142,9 @@ impl MemberSeeds {
         labels: &[Label],
         values: &mut [FieldElement],
     ) {
-        let terms = self.seeds.iter().map(|seed| (seed, FieldElement::ONE));
-        add_weighted_outputs(terms, digest, nonce, labels, MaskHalf::First, values);
+        let context = derive_context(digest, nonce);
+        let terms = (self.seeds.iter()).map(|seed| (seed, context, FieldElement::ONE));
+        add_weighted_outputs(terms, labels, MaskHalf::First, values);
     }
 }
 
@@ -178,9 +179,47 @@ impl AggregatorSeeds {
         output: &mut [FieldElement],
     ) {
         output.fill(FieldElement::ZERO);
-        let terms = self.seeds.iter().zip(self.weights.iter().copied());
-        add_weighted_outputs(terms, digest, nonce, labels, half, output);
+        add_mask_shares(
+            &[self.bind_to_response(digest, nonce)],
+            labels,
+            half,
+            output,
+        );
     }
+
+    /// Returns what determines this aggregator's shares of the masks of one response.
+    pub fn bind_to_response(&self, digest: &[u8; 32], nonce: Nonce) -> ResponseSeeds<'_> {
+        ResponseSeeds {
+            seeds: self,
+            context: derive_context(digest, nonce),
+        }
+    }
+}
+
+/// One aggregator's seeds of a member, bound to the digest and the nonce of one response.
+#[derive(Clone, Copy)]
+pub struct ResponseSeeds<'a> {
+    seeds: &'a AggregatorSeeds,
+    context: [u8; 16],
+}
+
+/// Adds to each of `sums` the shares of all `responses`' masks of the label at the same index.
+///
+/// # Panics
+/// If `labels` and `sums` differ in length.
+pub fn add_mask_shares(
+    responses: &[ResponseSeeds<'_>],
+    labels: &[Label],
+    half: MaskHalf,
+    sums: &mut [FieldElement],
+) {
+    let terms = responses
+        .iter()
+        .flat_map(|&ResponseSeeds { seeds, context }| {
+            let weighted_seeds = seeds.seeds.iter().zip(&seeds.weights);
+            weighted_seeds.map(move |(seed, &weight)| (seed, context, weight))
+        });
+    add_weighted_outputs(terms, labels, half, sums);
 }
 
 impl TryFrom<EncodedMemberSeeds> for MemberSeeds {
@@ -266,13 +305,17 @@ fn compute_weights(aggregator_count: u8, aggregator: u8) -> Vec<FieldElement> {
         .collect()
 }
 
-/// Adds to `sums` the PRF outputs of each seed in `terms`, multiplied by that seed's weight.
+/// Returns the first block of the PRF's input for one response.
+fn derive_context(digest: &[u8; 32], nonce: Nonce) -> [u8; 16] {
+    let hash = blake3::keyed_hash(digest, &nonce.0);
+    hash.as_bytes().as_chunks::<16>().0[0]
+}
+
+/// Adds to `sums` the PRF outputs of each seed and context in `terms`, multiplied by that term's weight.
 ///
-/// The PRF is AES-CBC-MAC of two blocks: a hash of `digest` and `nonce`, then the label.
+/// The PRF is AES-CBC-MAC of two blocks: the context, then the label.
 fn add_weighted_outputs<'a>(
-    terms: impl Iterator<Item = (&'a AesKey, FieldElement)> + Clone,
-    digest: &[u8; 32],
-    nonce: Nonce,
+    terms: impl Iterator<Item = (&'a AesKey, [u8; 16], FieldElement)> + Clone,
     labels: &[Label],
     half: MaskHalf,
     sums: &mut [FieldElement],
@@ -282,15 +325,13 @@ fn add_weighted_outputs<'a>(
         sums.len(),
         "labels and values differ in length"
     );
-    let hash = blake3::keyed_hash(digest, &nonce.0);
-    let context = hash.as_bytes().as_chunks::<16>().0[0];
     for (labels, sums) in labels
         .chunks(CHUNK_LENGTH)
         .zip(sums.chunks_mut(CHUNK_LENGTH))
     {
-        // At most 126 terms below 2^34 are added, so one reduction at the end suffices.
+        // A term is below 2^34, so one reduction suffices for 2^30 of them.
         let mut wide_sums = [[0u64; 2]; CHUNK_LENGTH];
-        for (seed, weight) in terms.clone() {
+        for (seed, context, weight) in terms.clone() {
             let wide_sums = &mut wide_sums;
             seed.compute_macs(context, labels, move |start, outputs| {
                 let wide_sums = wide_sums[start..].as_flattened_mut().iter_mut();

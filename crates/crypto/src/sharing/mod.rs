@@ -9,5 +9,7 @@ mod masks;
 mod shamir;
 
 pub use field::FieldElement;
-pub use masks::{AggregatorSeeds, InvalidSeeds, MaskHalf, MemberSeeds, Nonce};
+pub use masks::{
+    AggregatorSeeds, InvalidSeeds, MaskHalf, MemberSeeds, Nonce, ResponseSeeds, add_mask_shares,
+};
 pub use shamir::{derive_zero_share, reconstruct};

@@ -1,6 +1,7 @@
 //! Turns an accepted proposal into this aggregator's shares of its sums.
 
-use nilhaven_crypto::sharing::{FieldElement, MaskHalf, derive_zero_share};
+use nilhaven_crypto::Label;
+use nilhaven_crypto::sharing::{FieldElement, MaskHalf, add_mask_shares, derive_zero_share};
 use nilhaven_manifest::AggregatorSecrets;
 
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
@@ -92,44 +93,7 @@ impl<'a> CheckedAccept<'a> {
             sets.resize(labels.len(), self.sets[index].expect("the entry is valid"));
         }
 
-        let seeds = &self.version.secrets.seeds;
-        let mut mask_sums = vec![FieldElement::default(); labels.len()];
-        let mut masks = mask_sums.clone();
-        for (member_index, &nonce) in scoring.answered.iter().zip(&scoring.nonces) {
-            let derive_masks = |half, masks: &mut [_]| {
-                seeds[member_index].derive_mask_shares(&scoring.digest, nonce, &labels, half, masks)
-            };
-            derive_masks(MaskHalf::First, &mut masks);
-            cohorts.add_member(member_index, masks.iter().copied(), &sets, &mut mask_sums);
-            if scoring.is_version_1 {
-                // Adds the second mask to every sum, and takes it out of those in which the member counts.
-                derive_masks(MaskHalf::Second, &mut masks);
-                mask_sums
-                    .iter_mut()
-                    .zip(&masks)
-                    .for_each(|(sum, mask)| *sum += *mask);
-                cohorts.add_member(
-                    member_index,
-                    masks.iter().map(|mask| -*mask),
-                    &sets,
-                    &mut mask_sums,
-                );
-            }
-        }
-        for cover in &scoring.covers {
-            let owner_index = usize::from(cover.owner_index);
-            let owner = self.version.consortium.manifest.members[owner_index].id;
-            let digest = derive_standby_digest(&scoring.digest, owner);
-            seeds[usize::from(cover.key_holder_index)].derive_mask_shares(
-                &digest,
-                cover.nonce,
-                &labels,
-                MaskHalf::First,
-                &mut masks,
-            );
-            cohorts.add_member(owner_index, masks.iter().copied(), &sets, &mut mask_sums);
-        }
-
+        let mask_sums = self.sum_mask_shares(scoring, cohorts, &labels, &sets);
         let (accept, threshold) = (self.accept, self.version.consortium.manifest.threshold());
         let shares = results.iter_mut().flat_map(|result| &mut result.shares);
         for ((share, mask_sum), label) in shares.zip(mask_sums).zip(&labels) {
@@ -137,5 +101,53 @@ impl<'a> CheckedAccept<'a> {
             *share = *share - mask_sum + zero_share;
         }
         results
+    }
+
+    /// Returns, for each of `labels`, the share of the sum of the masks of its set in `sets`.
+    fn sum_mask_shares(
+        &self,
+        scoring: &Scoring,
+        cohorts: &WholeCohorts<'_>,
+        labels: &[Label],
+        sets: &[ResponderSet],
+    ) -> Vec<FieldElement> {
+        let seeds = &self.version.secrets.seeds;
+        let answered = scoring.answered.iter().zip(&scoring.nonces);
+        let live = answered
+            .map(|(index, &nonce)| (index, seeds[index].bind_to_response(&scoring.digest, nonce)));
+        let covered = scoring.covers.iter().map(|cover| {
+            let owner_index = usize::from(cover.owner_index);
+            let owner = self.version.consortium.manifest.members[owner_index].id;
+            let digest = derive_standby_digest(&scoring.digest, owner);
+            let seeds = &seeds[usize::from(cover.key_holder_index)];
+            (owner_index, seeds.bind_to_response(&digest, cover.nonce))
+        });
+
+        let mut sums = vec![FieldElement::ZERO; labels.len()];
+        let derive_shares = |response, half| {
+            let mut shares = vec![FieldElement::ZERO; labels.len()];
+            add_mask_shares(&[response], labels, half, &mut shares);
+            shares.into_iter()
+        };
+        // Nearly always every member counts in every set, and one pass adds all of them.
+        let mut common_responses = Vec::with_capacity(seeds.len());
+        for (index, response) in live.clone().chain(covered) {
+            if cohorts.is_counted_in_all(index, sets) {
+                common_responses.push(response);
+            } else {
+                let shares = derive_shares(response, MaskHalf::First);
+                cohorts.add_member(index, shares, sets, &mut sums);
+            }
+        }
+        add_mask_shares(&common_responses, labels, MaskHalf::First, &mut sums);
+        if scoring.is_version_1 {
+            // Adds the second mask to every sum, and takes it out of those in which the member counts.
+            for (index, response) in live {
+                add_mask_shares(&[response], labels, MaskHalf::Second, &mut sums);
+                let negated = derive_shares(response, MaskHalf::Second).map(|share| -share);
+                cohorts.add_member(index, negated, sets, &mut sums);
+            }
+        }
+        sums
     }
 }
