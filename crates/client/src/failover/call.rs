@@ -6,7 +6,7 @@ use futures::{FutureExt, Stream, StreamExt, stream::FuturesUnordered};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Disposition, NodePool, Probe, health::Health};
+use super::{Disposition, NodePool, Probe, health::Health, outliers};
 use crate::RetryPolicy;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
@@ -17,11 +17,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub struct CallOptions {
     /// The timeout and the hedge delay.
     pub policy: RetryPolicy,
-    /// Whether a silent node is probed, and hedged as soon as the probe fails.
+    /// Whether a silent node is probed, and hedged as soon as the probe fails, and whether misses count against a node.
     pub is_query: bool,
     /// Number of times that a provisional refusal is retried.
     pub provisional_retries: u32,
-    /// The node to try first, unless another is healthier.
+    /// The node to try first, unless it is an outlier or another is healthier.
     pub preferred_node: Option<usize>,
 }
 
@@ -52,7 +52,7 @@ impl<N: Probe> NodePool<N> {
                 let guard = call.is_watched().then(|| node.watch_attempt(now));
                 attempts.push(send_attempt(index, &node.client).map(move |result| {
                     drop(guard);
-                    (index, result)
+                    (index, now, result)
                 }));
             }
             let wake_at = call
@@ -68,12 +68,13 @@ impl<N: Probe> NodePool<N> {
                 () = sleep_until(wake_at) => None,
             };
             now = Instant::now();
-            if let Some((index, (result, disposition))) = completed {
+            if let Some((index, started_at, (result, disposition))) = completed {
                 let rank = rank_result(disposition);
                 if best.as_ref().is_none_or(|best| rank >= rank_result(best.1)) {
                     best = Some((result, disposition));
                 }
-                self.nodes[index].record_result(disposition, now);
+                let is_miss = options.is_query && outliers::is_miss(disposition, now - started_at);
+                self.nodes[index].record_result(disposition, is_miss, now);
                 if !call.schedule_retry(index, disposition, now) {
                     break;
                 }
@@ -84,7 +85,7 @@ impl<N: Probe> NodePool<N> {
         }
         Completion {
             result: best.map(|(result, _)| result),
-            remaining: attempts.map(|(_, (result, _))| result),
+            remaining: attempts.map(|(_, _, (result, _))| result),
         }
     }
 }
@@ -127,7 +128,7 @@ struct IdleNode {
 impl<'a, N: Probe> Call<'a, N> {
     fn new(pool: &'a NodePool<N>, options: CallOptions, now: Instant) -> Self {
         pool.budget.lock().record_call(now);
-        let indexes = pool.order_nodes(options.preferred_node);
+        let indexes = pool.order_nodes(options.preferred_node, now);
         Self {
             pool,
             options,

@@ -12,7 +12,10 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use super::{Disposition, Probe};
+use super::{
+    Disposition, Probe,
+    outliers::{Candidate, DecayingCount},
+};
 
 /// Time between probes of a node that is not healthy.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +41,8 @@ pub(super) struct MonitoredNode<N> {
 
 struct NodeState {
     health: Health,
+    miss_score: DecayingCount,
+    overload_score: DecayingCount,
     /// The last response, or the start of the current period with watched attempts if that is later.
     silent_since: Instant,
     watched_attempt_count: usize,
@@ -67,6 +72,8 @@ impl<N: Probe> MonitoredNode<N> {
             probe_delay,
             state: Mutex::new(NodeState {
                 health: Health::Healthy,
+                miss_score: DecayingCount::new(now),
+                overload_score: DecayingCount::new(now),
                 silent_since: now,
                 watched_attempt_count: 0,
                 recheck_at: now,
@@ -82,14 +89,19 @@ impl<N: Probe> MonitoredNode<N> {
         self.state.lock().health
     }
 
-    /// Returns the health for a new call, and schedules a probe unless the node is healthy.
-    pub(super) fn check_health(self: &Arc<Self>) -> Health {
+    /// Describes this node, number `index`, for a new call, and schedules a probe unless it is healthy.
+    pub(super) fn check_health(self: &Arc<Self>, index: usize, now: Instant) -> Candidate {
         let mut state = self.state.lock();
         if state.health != Health::Healthy {
             state.is_recheck_requested = true;
             self.start_prober(&mut state);
         }
-        state.health
+        Candidate {
+            index,
+            health: state.health,
+            miss_score: state.miss_score.get_value(now),
+            overload_score: state.overload_score.get_value(now),
+        }
     }
 
     pub(super) fn watch_attempt(self: &Arc<Self>, now: Instant) -> WatchGuard<'_> {
@@ -109,8 +121,13 @@ impl<N: Probe> MonitoredNode<N> {
         }
     }
 
-    pub(super) fn record_result(&self, disposition: Disposition, now: Instant) {
+    pub(super) fn record_result(&self, disposition: Disposition, is_miss: bool, now: Instant) {
         let mut state = self.state.lock();
+        if is_miss {
+            state.miss_score.record_event(now);
+        } else if disposition == Disposition::Overloaded {
+            state.overload_score.record_event(now);
+        }
         state.silent_since = now;
         let health = match disposition {
             // Avoiding an overloaded node would overload the others.
@@ -130,6 +147,10 @@ impl<N: Probe> MonitoredNode<N> {
     }
 
     fn set_health(&self, state: &mut NodeState, health: Health, now: Instant) {
+        let becomes_silent = health == Health::Silent && state.health != Health::Silent;
+        if becomes_silent && state.watched_attempt_count > 0 {
+            state.miss_score.record_event(now);
+        }
         state.health = health;
         state.recheck_at = now + RECHECK_INTERVAL;
         if health == Health::Silent {

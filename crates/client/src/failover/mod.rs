@@ -3,6 +3,7 @@
 mod budget;
 mod call;
 mod health;
+mod outliers;
 
 use std::{
     sync::Arc,
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use self::budget::AttemptBudget;
 pub use self::call::{CallOptions, Completion};
 use self::health::MonitoredNode;
+use self::outliers::exclude_outliers;
 
 /// A client for one node, as far as the pool itself uses it.
 pub trait Probe: Send + Sync + 'static {
@@ -85,16 +87,23 @@ impl<N: Probe> NodePool<N> {
         }
     }
 
-    /// Returns the node indexes by health. The healthiest start with `preferred_node`, or else rotate between calls.
-    fn order_nodes(&self, preferred_node: Option<usize>) -> impl Iterator<Item = usize> {
-        let healths = self.nodes.iter().map(MonitoredNode::check_health);
-        let mut nodes: SmallVec<[_; 8]> = healths.zip(0..).collect();
-        nodes.sort_unstable();
-        let best_count = nodes.partition_point(|node| node.0 == nodes[0].0);
-        let best = &mut nodes[..best_count];
-        let offset = (best.iter().position(|node| Some(node.1) == preferred_node))
-            .unwrap_or_else(|| self.next_offset.fetch_add(1, Ordering::Relaxed) % best_count);
+    /// Returns the node indexes by health, with outliers last among the healthiest. The others of those start with
+    /// `preferred_node`, or else rotate between calls.
+    fn order_nodes(
+        &self,
+        preferred_node: Option<usize>,
+        now: Instant,
+    ) -> impl Iterator<Item = usize> {
+        let mut nodes: SmallVec<[_; 8]> = (self.nodes.iter().enumerate())
+            .map(|(index, node)| node.check_health(index, now))
+            .collect();
+        nodes.sort_unstable_by_key(|node| (node.health, node.index));
+        let healthiest_count = nodes.partition_point(|node| node.health == nodes[0].health);
+        let best = exclude_outliers(&mut nodes[..healthiest_count], self.nodes.len());
+        let offset = (best.iter())
+            .position(|node| Some(node.index) == preferred_node)
+            .unwrap_or_else(|| self.next_offset.fetch_add(1, Ordering::Relaxed) % best.len());
         best.rotate_left(offset);
-        nodes.into_iter().map(|(_, index)| index)
+        nodes.into_iter().map(|node| node.index)
     }
 }

@@ -1,5 +1,7 @@
 //! Probes, early hedges and the attempt budget, on simulated nodes in virtual time.
 
+mod outliers;
+
 use std::{sync::Arc, time::Duration};
 
 use nilhaven_client::failover::{CallOptions, Disposition, NodePool, Probe};
@@ -8,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const DEADLINE: Duration = Duration::from_millis(200);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const RUN_LENGTH_MS: u64 = 10_000;
 
 #[derive(Clone, Copy)]
@@ -17,13 +20,25 @@ struct Behavior {
     disposition: Disposition,
     /// The start and the end of a pause.
     pause_ms: [u64; 2],
+    /// The pause recurs with this period.
+    period_ms: u64,
+    /// A query is refused as `overloaded` if it would wait more than `MAX_QUEUE_DELAY` at this cost per query.
+    service_ms: u64,
 }
 
+const QUERY: CallOptions = CallOptions {
+    policy: RetryPolicy::FOR_QUERIES,
+    is_query: true,
+    provisional_retries: 1,
+    preferred_node: None,
+};
 const HEALTHY: Behavior = Behavior {
     query_ms: 125,
     round_trip_ms: 1,
     disposition: Disposition::Final,
     pause_ms: [0; 2],
+    period_ms: u64::MAX,
+    service_ms: 0,
 };
 const PAUSED: Behavior = Behavior {
     pause_ms: [2000, 9000],
@@ -34,7 +49,10 @@ const PAUSED: Behavior = Behavior {
 struct RunRecord {
     /// The node and the start of each attempt.
     attempts: Vec<(usize, u64)>,
+    /// The first node and the start of each call.
+    calls: Vec<(usize, u64)>,
     probe_count: usize,
+    refused_call_count: usize,
     /// The start of each call that exceeded the deadline.
     late_calls_ms: Vec<u64>,
 }
@@ -42,16 +60,34 @@ struct RunRecord {
 struct SimulatedNode {
     behavior: Behavior,
     start: Instant,
+    busy_until: Mutex<Instant>,
     record: Arc<Mutex<RunRecord>>,
 }
 
 impl SimulatedNode {
+    async fn answer_query(&self) -> Disposition {
+        if !self.admit_query() {
+            return Disposition::Overloaded;
+        }
+        self.wait_for_response(self.behavior.query_ms).await;
+        self.behavior.disposition
+    }
+
+    fn admit_query(&self) -> bool {
+        let (mut busy_until, now) = (self.busy_until.lock(), Instant::now());
+        let is_admitted = *busy_until <= now + MAX_QUEUE_DELAY;
+        if is_admitted {
+            *busy_until = now.max(*busy_until) + Duration::from_millis(self.behavior.service_ms);
+        }
+        is_admitted
+    }
+
     async fn wait_for_response(&self, duration_ms: u64) {
         sleep(Duration::from_millis(duration_ms)).await;
-        let [start, end] =
-            (self.behavior.pause_ms).map(|time_ms| self.start + Duration::from_millis(time_ms));
-        if (start..end).contains(&Instant::now()) {
-            sleep_until(end).await;
+        let [start_ms, end_ms] = self.behavior.pause_ms;
+        let phase_ms = self.start.elapsed().as_millis() as u64 % self.behavior.period_ms;
+        if (start_ms..end_ms).contains(&phase_ms) {
+            sleep(Duration::from_millis(end_ms - phase_ms)).await;
         }
     }
 }
@@ -67,36 +103,46 @@ impl Probe for SimulatedNode {
 
 /// Starts one query every `interval_ms`, with the default settings.
 async fn run_queries(behaviors: [Behavior; 3], interval_ms: usize) -> RunRecord {
+    let calls = (0..RUN_LENGTH_MS).step_by(interval_ms);
+    run_calls(&behaviors, calls.map(|time_ms| (time_ms, QUERY))).await
+}
+
+/// Starts each of `calls` at its time in milliseconds.
+async fn run_calls(
+    behaviors: &[Behavior],
+    calls: impl Iterator<Item = (u64, CallOptions)>,
+) -> RunRecord {
     let (start, record) = (Instant::now(), Arc::<Mutex<RunRecord>>::default());
-    let nodes = behaviors.map(|behavior| SimulatedNode {
+    let nodes = behaviors.iter().map(|&behavior| SimulatedNode {
         behavior,
         start,
+        busy_until: Mutex::new(start),
         record: record.clone(),
     });
-    let pool = NodePool::new(nodes.into(), DEFAULT_PROBE_DELAY);
-    let options = CallOptions {
-        policy: RetryPolicy::FOR_QUERIES,
-        is_query: true,
-        provisional_retries: 1,
-        preferred_node: None,
-    };
-    let run_query = async |time_ms| {
+    let pool = NodePool::new(nodes.collect(), DEFAULT_PROBE_DELAY);
+    let run_call = async |(time_ms, options)| {
         let sent = start + Duration::from_millis(time_ms);
         sleep_until(sent).await;
-        let call = pool.execute_call(options, |index, node| async move {
-            node.record
-                .lock()
-                .attempts
-                .push((index, start.elapsed().as_millis() as u64));
-            node.wait_for_response(node.behavior.query_ms).await;
-            ((), node.behavior.disposition)
+        let mut is_first = true;
+        let call = pool.execute_call(options, |index, node| {
+            let attempt = (index, start.elapsed().as_millis() as u64);
+            let mut record = record.lock();
+            record.attempts.push(attempt);
+            if std::mem::take(&mut is_first) {
+                record.calls.push(attempt);
+            }
+            async move {
+                let disposition = node.answer_query().await;
+                (disposition, disposition)
+            }
         });
-        assert!(call.await.result.is_some());
+        let disposition = call.await.result.expect("the call timed out");
+        record.lock().refused_call_count += usize::from(disposition != Disposition::Final);
         if sent.elapsed() > DEADLINE {
             record.lock().late_calls_ms.push(time_ms);
         }
     };
-    futures::future::join_all((0..RUN_LENGTH_MS).step_by(interval_ms).map(run_query)).await;
+    futures::future::join_all(calls.map(run_call)).await;
     sleep(Duration::from_secs(2)).await;
     let result = std::mem::take(&mut *record.lock());
     sleep(Duration::from_secs(60)).await;
