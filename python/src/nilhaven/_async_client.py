@@ -14,6 +14,7 @@ from ._failover import NodePool, RetryPolicy
 from ._models import (
     Identifier,
     Refusal,
+    RefusalCause,
     Report,
     ReportOutcome,
     ReportPage,
@@ -113,7 +114,7 @@ class AsyncClient:
             Request("POST", "/v1/verdicts", decode_query_response, drop_none(body)),
             self._query_policy,
             is_query=True,
-            is_final=lambda response: isinstance(response, VerdictResponse) or response.final,
+            get_provisional_cause=get_provisional_cause,
             provisional_retries=self._provisional_refusal_retries,
         )
 
@@ -214,6 +215,10 @@ class AsyncClient:
             reports, after = await self._fetch_page(create_request(after))
             for report in reports:
                 yield report
+
+
+def get_provisional_cause(response: VerdictResponse | Refusal) -> RefusalCause | None:
+    return response.cause if isinstance(response, Refusal) and not response.final else None
 
 
 def create_export_request(after: str) -> Request[ReportPage]:

@@ -6,10 +6,12 @@ import math
 import random
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from ._errors import NilhavenError, ProblemError, UnavailableError
+from ._models import RefusalCause
+from ._outliers import DecayingCount, find_outliers
 from ._transport import Request, Response, Transport, check_url
 
 T = TypeVar("T")
@@ -21,7 +23,8 @@ SUSPICION_PERIOD_S = 5.0
 PROBE_INTERVAL_S = 0.5
 INITIAL_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1.0
-# A running node answers a query within 200 ms.
+# A running node answers a query within this time.
+QUERY_DEADLINE_S = 0.2
 QUERY_HEDGE_DELAY_S = 0.22
 # A query takes over half of that, so its own silence shows a paused node too late. A node that is
 # silent for this long gets a probe, and has this long again, plus two round trips, to answer.
@@ -51,6 +54,10 @@ class Node:
     last_response_at: float = 0.0
     last_probe_at: float = 0.0
     round_trip_s: float = 0.0
+    # Queries that were late, were refused provisionally, or found the node silent.
+    miss_score: DecayingCount = field(default_factory=DecayingCount)
+    # Queries that were refused as `overloaded`, which is not a miss.
+    overload_score: DecayingCount = field(default_factory=DecayingCount)
 
 
 class NodePool:
@@ -77,17 +84,20 @@ class NodePool:
         policy: RetryPolicy,
         *,
         is_query: bool = False,
-        is_final: Callable[[T], bool] = lambda _: True,
+        get_provisional_cause: Callable[[T], RefusalCause | None] = lambda _: None,
         provisional_retries: int = 0,
     ) -> T:
         """Send `request` until a response is accepted, an error is permanent, or time runs out.
 
-        At most one attempt per node is in flight. A response for which `is_final` is false is
-        retried `provisional_retries` times, and is the result if no final one arrives.
+        At most one attempt per node is in flight. A response for which `get_provisional_cause`
+        returns a cause is retried `provisional_retries` times, and is the result if no final one
+        arrives.
         """
         body = None if request.body is None else json.dumps(request.body).encode()
+        sent_at: dict[Node, float] = {}
 
         async def send_attempt(node: Node) -> Outcome:
+            sent_at[node] = time.monotonic()
             return await self._send_request(
                 node, request.method, request.path, body, policy.attempt_timeout_s
             )
@@ -99,14 +109,23 @@ class NodePool:
                 return min(started_at + QUERY_HEDGE_DELAY_S, self._watch_node(node, started_at))
             return math.inf
 
+        def record_silence(node: Node, now: float) -> None:
+            if is_query and not node.is_unreachable:
+                node.miss_score.record_event(now)
+            node.is_unreachable = True
+
         schedule = AttemptSchedule(
-            self._order_nodes(), send_attempt, find_hedge_time, policy.timeout_s
+            self._order_nodes(), send_attempt, find_hedge_time, record_silence, policy.timeout_s
         )
         provisional: list[T] = []
         last_error: Exception | None = None
         try:
             while completed := await schedule.wait_for_outcome():
                 node, outcome = completed
+                now = time.monotonic()
+                is_late = is_query and now - sent_at[node] > QUERY_DEADLINE_S
+                if is_late:
+                    node.miss_score.record_event(now)
                 if isinstance(outcome, ConnectionError):
                     # A running node's problem document explains more than a stopped node's error.
                     if not isinstance(last_error, ProblemError):
@@ -115,7 +134,12 @@ class NodePool:
                     continue
                 try:
                     result = outcome.decode_body(request.decode)
-                    if is_final(result) or len(provisional) >= provisional_retries:
+                    refusal_cause = get_provisional_cause(result)
+                    if refusal_cause and not is_late:
+                        is_overloaded = refusal_cause == "overloaded"
+                        score = node.overload_score if is_overloaded else node.miss_score
+                        score.record_event(now)
+                    if refusal_cause is None or len(provisional) >= provisional_retries:
                         return result
                     provisional.append(result)
                 except NilhavenError as error:
@@ -155,7 +179,7 @@ class NodePool:
         return node.last_probe_at + SILENCE_LIMIT_S + 2 * node.round_trip_s
 
     def _order_nodes(self) -> list[Node]:
-        """Return the healthy nodes in round-robin order, the suspected, then the unreachable.
+        """Return the healthy nodes in rotation, the outliers, the suspected, then the unreachable.
 
         Probes the unreachable ones, so that no call has to find out whether they are back.
         """
@@ -169,9 +193,16 @@ class NodePool:
             else:
                 healthy.append(node)
         others.sort(key=lambda node: (node.is_unreachable, node.suspected_until))
+        outlier_indexes = find_outliers(
+            [node.miss_score.get_value(now) for node in healthy],
+            [node.overload_score.get_value(now) for node in healthy],
+            len(self._nodes),
+        )
+        outliers = [healthy[index] for index in outlier_indexes]
+        healthy = [node for node in healthy if node not in outliers]
         self._offset += 1
         offset = self._offset % max(len(healthy), 1)
-        return healthy[offset:] + healthy[:offset] + others
+        return healthy[offset:] + healthy[:offset] + outliers + others
 
     def _start_probe(self, node: Node) -> None:
         node.last_probe_at = time.monotonic()
@@ -193,6 +224,7 @@ class AttemptSchedule:
     """Starts the attempts of one call: at once after a failure, or as a hedge.
 
     `find_hedge_time` gets the node and the start of the latest attempt, again at each wake-up.
+    `record_silence` gets the time and each node whose attempt is in flight when another starts.
     """
 
     def __init__(
@@ -200,11 +232,13 @@ class AttemptSchedule:
         nodes: Sequence[Node],
         send_attempt: Callable[[Node], Coroutine[None, None, Outcome]],
         find_hedge_time: Callable[[Node, float], float],
+        record_silence: Callable[[Node, float], None],
         timeout_s: float,
     ) -> None:
         self._send_attempt = send_attempt
         self._deadline = time.monotonic() + timeout_s
         self._find_hedge_time = find_hedge_time
+        self._record_silence = record_silence
         self._latest_attempt: tuple[Node, float] | None = None
         # The earliest next attempt at each node that has none in flight.
         self._not_before = dict.fromkeys(nodes, 0.0)
@@ -222,7 +256,7 @@ class AttemptSchedule:
                 wake_at = min(wake_at, max(self._not_before[node], hedge_at))
             if node is not None and wake_at <= now:
                 for overdue in self._attempts.values():
-                    overdue.is_unreachable = True
+                    self._record_silence(overdue, now)
                 del self._not_before[node]
                 self._latest_attempt = node, now
                 self._attempts[asyncio.create_task(self._send_attempt(node))] = node

@@ -59,7 +59,6 @@ async fn node_that_stalls_every_second_loses_few_queries() {
         let calls = schedule_calls(0..120_000, interval_ms, QUERY);
         let record = run_calls(&[STALLING, HEALTHY, HEALTHY], calls).await;
         let lost_fraction = record.late_calls_ms.len() as f64 / record.calls.len() as f64;
-        println!("interval_ms {interval_ms}: lost_fraction {lost_fraction:.4}");
         // Rotation over all nodes loses a third of 30 ms in each second: 0.01.
         assert!(lost_fraction < 0.003, "{interval_ms} ms: {lost_fraction}");
     }

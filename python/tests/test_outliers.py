@@ -1,0 +1,164 @@
+"""Outlier avoidance, on simulated nodes in virtual time."""
+
+import asyncio
+import json
+import selectors
+from collections import Counter
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+import pytest
+
+from nilhaven import AsyncClient, Identifier, Refusal
+from nilhaven._outliers import DecayingCount, find_outliers
+from nilhaven._transport import Response
+
+DEVICE = [Identifier("device", "d-17")]
+DEADLINE_S = 0.2
+MAX_QUEUE_DELAY_S = 0.02
+
+
+class VirtualTimeSelector(selectors.DefaultSelector):
+    """Advances `now` instead of waiting."""
+
+    now = 0.0
+
+    def select(self, timeout=None):
+        # The extra nanosecond passes a timer's time despite rounding.
+        self.now += timeout + 1e-9
+        return []
+
+
+@dataclass
+class SimulatedNode:
+    query_s: float = 0.125
+    # The node stalls for this long in the middle of every second.
+    stall_s: float = 0.0
+    # A query is refused as `overloaded` if it would wait more than `MAX_QUEUE_DELAY_S`.
+    service_s: float = 0.0
+    provisional_cause: str | None = None
+    busy_until: float = 0.0
+
+    async def wait_for_response(self, duration_s):
+        await asyncio.sleep(duration_s)
+        phase_s = (asyncio.get_running_loop().time() - 0.5) % 1
+        await asyncio.sleep(max(self.stall_s - phase_s, 0))
+
+    async def answer_query(self):
+        """Return the cause of a provisional refusal, or `None` for a final answer."""
+        now = asyncio.get_running_loop().time()
+        if self.busy_until > now + MAX_QUEUE_DELAY_S:
+            return "overloaded"
+        self.busy_until = max(self.busy_until, now) + self.service_s
+        await self.wait_for_response(self.query_s)
+        return self.provisional_cause
+
+
+@dataclass
+class SimulatedTransport:
+    nodes: dict[str, SimulatedNode]
+    # The URL and the time of the first attempt, by query ID.
+    first_attempts: dict[str, tuple[str, float]] = field(default_factory=dict)
+
+    async def send_request(self, method, url, path, body, timeout_s):
+        if path == "/readyz":
+            await self.nodes[url].wait_for_response(0.001)
+            return Response(url, 200, 0, b"")
+        query_id = json.loads(body)["query_id"]
+        self.first_attempts.setdefault(query_id, (url, asyncio.get_running_loop().time()))
+        cause = await self.nodes[url].answer_query()
+        answer = {"query_id": query_id, "status": "not_enough_members", "min_responders": 2}
+        answer |= {"final": cause is None, "cause": cause or "too_few_responders"}
+        return Response(url, 200, 0, json.dumps(answer).encode())
+
+    async def close(self):
+        pass
+
+
+@pytest.fixture
+def run_queries(monkeypatch):
+    """Returns the lost fraction, and how many queries tried each node first after 2 s."""
+    selector = VirtualTimeSelector()
+    loop = asyncio.SelectorEventLoop(selector)
+    loop.time = lambda: selector.now
+    monkeypatch.setattr("nilhaven._failover.time", SimpleNamespace(monotonic=loop.time))
+    monkeypatch.setattr("nilhaven._failover.random.randrange", lambda _: 0)
+
+    async def is_query_lost(client, start):
+        await asyncio.sleep(start)
+        response = await client.query(DEVICE)
+        assert isinstance(response, Refusal)
+        return not response.final or loop.time() - start > DEADLINE_S
+
+    async def run(nodes, interval_s, query_count):
+        urls = [f"https://node{index}.invalid" for index in range(len(nodes))]
+        transport = SimulatedTransport(dict(zip(urls, nodes, strict=True)))
+        monkeypatch.setattr("nilhaven._async_client.Transport", lambda *_: transport)
+        async with AsyncClient(urls, "token", provisional_refusal_retries=0) as client:
+            queries = [is_query_lost(client, index * interval_s) for index in range(query_count)]
+            lost_count = sum(await asyncio.gather(*queries))
+        counts = Counter(url for url, time in transport.first_attempts.values() if time >= 2)
+        return lost_count / query_count, [counts[url] for url in urls]
+
+    yield lambda *arguments: loop.run_until_complete(run(*arguments))
+    loop.close()
+
+
+def test_a_node_that_stalls_every_second_loses_few_queries(run_queries):
+    nodes = [SimulatedNode(query_s=0.15, stall_s=0.08), SimulatedNode(), SimulatedNode()]
+    lost_fraction, _ = run_queries(nodes, 0.031, 2000)
+    # Rotation over all nodes loses a third of 30 ms in each second: 0.01.
+    assert lost_fraction < 0.003
+
+
+@pytest.mark.parametrize(
+    ("behavior", "expected"),
+    [
+        ({"query_s": 0.21}, [0, 150, 150]),
+        ({"provisional_cause": "quorum_unreachable"}, [0, 150, 150]),
+        ({"stall_s": 0.4}, [0, 150, 150]),
+        ({"provisional_cause": "overloaded"}, [100, 100, 100]),
+    ],
+)
+def test_misses_move_a_nodes_queries_evenly_to_the_others(run_queries, behavior, expected):
+    _, counts = run_queries(
+        [SimulatedNode(**behavior), SimulatedNode(), SimulatedNode()], 0.01, 500
+    )
+    assert counts == expected
+
+
+@pytest.mark.parametrize("interval_s", [0.02, 1, 10])
+def test_a_client_that_is_far_from_all_nodes_uses_them_evenly(run_queries, interval_s):
+    _, counts = run_queries([SimulatedNode(query_s=0.21) for _ in range(3)], interval_s, 300)
+    assert max(counts) - min(counts) <= 2
+
+
+def test_an_outlier_returns_when_the_others_cannot_carry_its_load(run_queries):
+    # Three nodes are 83% busy, and two would refuse a fifth of the queries.
+    nodes = [SimulatedNode(0.15, stall_s, service_s=0.01) for stall_s in (0.08, 0, 0)]
+    lost_fraction, _ = run_queries(nodes, 0.004, 2500)
+    assert lost_fraction < 0.1
+
+
+@pytest.mark.parametrize(
+    ("miss_scores", "node_count", "expected"),
+    [
+        ([9], 1, []),
+        ([9, 0], 2, []),
+        ([9, 0], 3, []),
+        ([], 3, []),
+        ([0, 9, 0], 3, [1]),
+        ([9, 9, 0], 3, []),
+        ([9, 8, 0, 0, 0], 5, [1, 0]),
+        ([9, 8, 0, 0], 5, [0]),
+    ],
+)
+def test_a_majority_of_the_nodes_stays_in_rotation(miss_scores, node_count, expected):
+    assert find_outliers(miss_scores, [0] * len(miss_scores), node_count) == expected
+
+
+def test_a_score_decays_to_1_within_a_minute():
+    score = DecayingCount()
+    for _ in range(20_000):
+        score.record_event(0)
+    assert score.get_value(60) == 1
