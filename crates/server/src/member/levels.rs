@@ -1,7 +1,7 @@
 //! The member's store as the responder sees it, with any injected delay.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use nilhaven_crypto::Token;
 use nilhaven_protocol::member::LevelSource;
@@ -18,8 +18,6 @@ const READINESS_CACHE_TIME: Micros = 50 * MILLISECOND;
 /// What the node changes while the responder runs.
 #[derive(Default)]
 pub struct ResponderControls {
-    /// Whether the node is shutting down, so that coordinators should ask its siblings.
-    pub is_draining: AtomicBool,
     /// The injected delay of every reply, beyond the sampled one.
     pub extra_delay: AtomicU64,
     /// Until when the store counts as ready without being asked.
@@ -44,7 +42,7 @@ impl LevelSource for StoredLevels {
                 .ready_until
                 .store(now + READINESS_CACHE_TIME, Relaxed);
         }
-        !controls.is_draining.load(Relaxed)
+        true
     }
 
     fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> bool {

@@ -1,7 +1,6 @@
 //! Starts a member node, and handles its state machine's events.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use nilhaven_config::MemberConfig;
@@ -10,7 +9,7 @@ use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{MemberEvent, MemberNode};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::query::QueryId;
-use nilhaven_protocol::timing::QUERY_DEADLINE;
+use nilhaven_protocol::timing::{MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::DelaySampler;
 use nilhaven_store::{Store, StoreConfig, StoreOptions};
@@ -254,11 +253,18 @@ impl Node {
         }
     }
 
-    /// Tells coordinators to use the member's other nodes, and answers the batches still on their way.
+    /// Tells coordinators and siblings to use the member's other nodes, answers the batches still on their way,
+    /// and finishes the siblings' queries.
     pub async fn drain(&self) {
-        self.driver
-            .update_node(|_| self.responder.is_draining.store(true, Ordering::Relaxed));
+        self.driver.update_node(MemberNode::start_draining);
+        let deadline = Instant::now() + 2 * Duration::from_micros(QUERY_DEADLINE);
         tokio::time::sleep(Duration::from_micros(QUERY_DEADLINE / 2)).await;
+        let mut has_queries = true;
+        // The sleep after the last query lets its outcome leave.
+        while has_queries && Instant::now() < deadline {
+            has_queries = self.driver.lock_node().has_queries();
+            tokio::time::sleep(Duration::from_micros(MIN_MARGIN)).await;
+        }
     }
 }
 

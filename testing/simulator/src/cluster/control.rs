@@ -210,6 +210,14 @@ impl Cluster {
         }
     }
 
+    /// Starts the graceful shutdown of a running member node, which then keeps running.
+    pub fn drain_node(&mut self, node: NodeId) {
+        if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
+            process.driver.node.start_draining();
+            self.request_step(node, 0);
+        }
+    }
+
     /// Tells the proposer of `receiver` the usable epoch of `sender`, as a heartbeat would.
     pub fn share_epoch(&mut self, sender: NodeId, receiver: NodeId) {
         let epoch = self

@@ -22,7 +22,7 @@ const COVERED: MemberCounts = MemberCounts {
 const SERIAL: u16 = 8;
 
 /// Starts seven members with k = 4 and three aggregators, and waits until every member has published.
-fn start_system(seed: u64) -> Cluster {
+pub fn start_system(seed: u64) -> Cluster {
     let scenario = Scenario {
         mode: Mode::System,
         aggregator_count: 3,

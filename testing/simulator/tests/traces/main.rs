@@ -2,6 +2,7 @@
 
 mod attestation;
 mod covering;
+mod gateway;
 mod handover;
 mod recovery;
 mod voting;

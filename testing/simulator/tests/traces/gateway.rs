@@ -1,0 +1,123 @@
+//! Uplink nodes that refuse queries or stop, and refusals that must leave before the deadline.
+
+use nilhaven_manifest::MemberId;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::{MemberMessage, Rejection, SiblingMessage};
+use nilhaven_protocol::timing::{GATEWAY_TIMEOUT, MAX_SLACK, QUERY_DEADLINE};
+
+use crate::covering::start_system;
+use crate::*;
+
+const UPLINK: NodeId = get_node(0);
+const FORWARDER: NodeId = get_node(1);
+const UNAVAILABLE: Outcome = Outcome::Rejected(Rejection::Unavailable);
+
+const fn get_node(node: u8) -> NodeId {
+    let member = MemberId(0);
+    NodeId::Member { member, node }
+}
+
+fn is_forwarded_query(frame: &Frame) -> bool {
+    matches!(frame.message, Message::Sibling(SiblingMessage::Query(..)))
+}
+
+/// Sends a new query to [`FORWARDER`]. Returns whether it was forwarded, and its outcome.
+fn run_query_at_forwarder(cluster: &mut Cluster, serial: u16) -> (bool, Outcome) {
+    cluster.submit_request(create_request(cluster, serial), 1);
+    let forwarding = cluster.run_until_frame(QUERY_DEADLINE, is_forwarded_query);
+    cluster.run_for(QUERY_DEADLINE);
+    assert_eq!(cluster.check_history(), Ok(()));
+    (forwarding.is_some(), cluster.answers.pop().unwrap().outcome)
+}
+
+/// Runs until the only query in flight has ended. Returns its outcome, and how long that took.
+fn wait_for_answer(cluster: &mut Cluster) -> (Outcome, Micros) {
+    let started_at = cluster.get_time();
+    cluster.run_for(QUERY_DEADLINE);
+    let answer = cluster.answers.pop().unwrap();
+    (answer.outcome, answer.sent_at - started_at)
+}
+
+/// Makes every query of [`UPLINK`] time out, and sends 1,000 queries/s to each of `nodes` for a second.
+/// Returns the outcomes of those that [`FORWARDER`] gets in the next 10 ms.
+fn overload_uplink(nodes: &[u8]) -> Vec<Outcome> {
+    let mut cluster = start_system(1);
+    cluster.hold_frames(|frame| {
+        frame.sender == UPLINK && matches!(frame.message, Message::Member(MemberMessage::Submit(_)))
+    });
+    let mut requests = Vec::new();
+    for time_ms in 0..1_010 {
+        for &node in if time_ms < 1_000 { nodes } else { &[0, 1] } {
+            let request = create_request(&cluster, node.into());
+            cluster.submit_request(request, node);
+            requests.extend((time_ms >= 1_000 && node == 1).then_some(request));
+        }
+        cluster.run_for(MILLISECOND);
+    }
+    cluster.run_for(QUERY_DEADLINE);
+    assert_eq!(cluster.check_history(), Ok(()));
+    let answers = cluster.answers.into_iter();
+    answers
+        .filter(|answer| requests.contains(&answer.request))
+        .map(|answer| answer.outcome)
+        .collect()
+}
+
+#[test]
+fn an_uplink_node_that_its_own_clients_overload_returns_the_queries_of_its_siblings() {
+    let outcomes = overload_uplink(&[0]);
+    let is_verdict = |outcome: &&Outcome| matches!(outcome, Outcome::Verdict { .. });
+    // The rate limit may admit one, which then times out.
+    assert!(
+        outcomes.iter().filter(is_verdict).count() >= 9,
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn siblings_do_not_bypass_the_rate_limit_in_an_overload_that_they_share() {
+    let outcomes = overload_uplink(&[0, 1]);
+    let is_shed = |outcome: &&Outcome| **outcome == Outcome::Rejected(Rejection::Overloaded);
+    assert!(outcomes.iter().filter(is_shed).count() >= 5, "{outcomes:?}");
+}
+
+#[test]
+fn a_draining_uplink_node_gets_no_more_queries() {
+    let mut cluster = start_system(1);
+    assert!(run_query_at_forwarder(&mut cluster, 1).0);
+    cluster.drain_node(UPLINK);
+    cluster.run_for(BALLOT_TIME);
+    let result = run_query_at_forwarder(&mut cluster, 2);
+    assert!(
+        matches!(result, (false, Outcome::Verdict { .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn a_query_without_tokens_is_refused_well_before_its_deadline() {
+    let mut cluster = start_system(1);
+    cluster.kill_node(FORWARDER);
+    cluster.hold_frames(|frame| frame.sender == UPLINK);
+    cluster.submit_request(create_request(&cluster, 1), 0);
+    let (outcome, time) = wait_for_answer(&mut cluster);
+    assert_eq!(outcome, UNAVAILABLE);
+    assert!(time <= GATEWAY_TIMEOUT - MAX_SLACK, "{time}");
+}
+
+#[test]
+fn the_deadline_of_a_request_that_waited_for_a_paused_node_allows_for_that_wait() {
+    let mut cluster = start_system(1);
+    cluster.kill_node(FORWARDER);
+    cluster.hold_frames(is_accept);
+    cluster.pause_node(UPLINK, 700 * MILLISECOND);
+    cluster.submit_request(create_request(&cluster, 1), 0);
+    cluster.run_for(700 * MILLISECOND);
+    let (outcome, time) = wait_for_answer(&mut cluster);
+    assert_eq!(outcome, UNAVAILABLE);
+    assert!(time <= GATEWAY_TIMEOUT - MAX_SLACK + MILLISECOND, "{time}");
+
+    cluster.submit_request(create_request(&cluster, 2), 0);
+    let (_, time) = wait_for_answer(&mut cluster);
+    assert!(time > GATEWAY_TIMEOUT - MAX_SLACK / 2, "{time}");
+}
