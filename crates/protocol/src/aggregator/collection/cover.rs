@@ -32,12 +32,16 @@ struct Holder {
 }
 
 /// The holders of one kind that have the version.
-struct HolderGroup(Vec<Holder>);
+struct HolderGroup {
+    holders: Vec<Holder>,
+    /// The votes of the words that `select_words(None)` returns, or 0. Every poll of the batch reads it.
+    vote_count: usize,
+}
 
 impl HolderGroup {
     fn count_votes(&self, hash: [u8; 32], excluded_index: Option<usize>) -> usize {
         let voters = self
-            .0
+            .holders
             .iter()
             .filter(|holder| Some(holder.member_index) != excluded_index);
         voters.filter(|holder| holder.hash == Some(hash)).count()
@@ -46,23 +50,26 @@ impl HolderGroup {
     /// Returns the position of a holder whose words have more votes than any other hash, and those votes.
     /// The member `excluded_index` has no vote.
     fn select_words(&self, excluded_index: Option<usize>) -> Option<(usize, usize)> {
-        let hashes = self.0.iter().filter_map(|holder| holder.hash);
-        self.0.iter().enumerate().find_map(|(position, holder)| {
-            let hash = holder.hash.filter(|_| holder.words.is_some())?;
-            let vote_count = self.count_votes(hash, excluded_index);
-            let is_outvoted =
-                |other| other == hash || self.count_votes(other, excluded_index) < vote_count;
-            (vote_count > 0 && hashes.clone().all(is_outvoted)).then_some((position, vote_count))
-        })
+        let hashes = self.holders.iter().filter_map(|holder| holder.hash);
+        self.holders
+            .iter()
+            .enumerate()
+            .find_map(|(position, holder)| {
+                let hash = holder.hash.filter(|_| holder.words.is_some())?;
+                let vote_count = self.count_votes(hash, excluded_index);
+                let is_outvoted =
+                    |other| other == hash || self.count_votes(other, excluded_index) < vote_count;
+                (vote_count > 0 && hashes.clone().all(is_outvoted))
+                    .then_some((position, vote_count))
+            })
     }
 
     fn is_confirmed(&self) -> bool {
-        self.select_words(None)
-            .is_some_and(|(_, vote_count)| vote_count >= 2)
+        self.vote_count >= 2
     }
 
     fn has_mismatch(&self) -> bool {
-        let mut hashes = self.0.iter().filter_map(|holder| holder.hash);
+        let mut hashes = self.holders.iter().filter_map(|holder| holder.hash);
         hashes
             .next()
             .is_some_and(|first| hashes.any(|hash| hash != first))
@@ -76,14 +83,14 @@ impl HolderGroup {
             None
         } else if self.has_mismatch()
             || !self
-                .0
+                .holders
                 .iter()
                 .any(|holder| holder.words.is_some() || is_supplying(holder))
         {
             Some(Part::Words)
         } else {
             let voters = self
-                .0
+                .holders
                 .iter()
                 .filter(|holder| holder.hash.is_some() || is_on_time(holder));
             (voters.count() < 2).then_some(Part::Hash)
@@ -132,8 +139,10 @@ impl CoverProgress {
             owner: members[owner_index].id,
             owner_index,
             version_id: plan.version_id,
-            groups: [&holders.table, &holders.key]
-                .map(|indices| HolderGroup(indices.iter().filter_map(create_holder).collect())),
+            groups: [&holders.table, &holders.key].map(|indices| HolderGroup {
+                holders: indices.iter().filter_map(create_holder).collect(),
+                vote_count: 0,
+            }),
             decoded: Vec::new(),
             has_reported_mismatch: false,
         }
@@ -142,6 +151,11 @@ impl CoverProgress {
     /// Returns whether two holders of each kind agree, so that every query can use the words.
     pub fn is_confirmed(&self) -> bool {
         self.groups.iter().all(HolderGroup::is_confirmed)
+    }
+
+    /// Returns whether there are words of each kind, which all queries but their holders' own can use.
+    pub fn has_words(&self) -> bool {
+        self.groups.iter().all(|group| group.vote_count > 0)
     }
 
     /// Adds the requests that are due. Returns whether an answer that may still arrive would help.
@@ -168,13 +182,13 @@ impl CoverProgress {
                 group.get_needed_part(|holder| get_timeliness(holder) == Timeliness::OnTime)
             {
                 let is_replacement = group
-                    .0
+                    .holders
                     .iter()
                     .filter(|holder| holder.asked.is_some())
                     .count()
                     >= 2;
                 let candidates = group
-                    .0
+                    .holders
                     .iter_mut()
                     .filter(|holder| holder.asked < Some(part))
                     .filter_map(|holder| {
@@ -207,13 +221,14 @@ impl CoverProgress {
             }
             if !is_denied
                 && !group
-                    .0
+                    .holders
                     .iter()
                     .any(|holder| holder.words.is_some() || may_answer(holder))
             {
                 return false;
             }
-            is_waiting |= is_denied || (!group.is_confirmed() && group.0.iter().any(may_answer));
+            is_waiting |=
+                is_denied || (!group.is_confirmed() && group.holders.iter().any(may_answer));
         }
         is_waiting
     }
@@ -223,9 +238,16 @@ impl CoverProgress {
     /// So do words that were not requested. Their sender could be asked again, and could then attach
     /// another holder's vote to them by replying with the correct hash.
     pub fn add_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
+        self.record_reply(member, reply, token_count);
+        for group in &mut self.groups {
+            group.vote_count = group.select_words(None).map_or(0, |(_, count)| count);
+        }
+    }
+
+    fn record_reply(&mut self, member: MemberId, reply: StandbyReply, token_count: usize) {
         let groups = self.groups.iter_mut().zip(HOLDER_KINDS);
-        let mut holders =
-            groups.flat_map(|(group, kind)| group.0.iter_mut().map(move |holder| (holder, kind)));
+        let mut holders = groups
+            .flat_map(|(group, kind)| group.holders.iter_mut().map(move |holder| (holder, kind)));
         let Some((holder, kind)) =
             holders.find(|(holder, _)| holder.member == member && holder.pending.is_some())
         else {
@@ -258,7 +280,7 @@ impl CoverProgress {
 
     /// Returns whether the member `member_index` has voted, so that its own queries may differ.
     pub fn has_vote(&self, member_index: usize) -> bool {
-        let mut holders = self.groups.iter().flat_map(|group| &group.0);
+        let mut holders = self.groups.iter().flat_map(|group| &group.holders);
         holders.any(|holder| holder.member_index == member_index && holder.hash.is_some())
     }
 
@@ -277,9 +299,9 @@ impl CoverProgress {
         {
             return Some(position);
         }
-        let key_holder = &keys.0[positions[1]];
+        let key_holder = &keys.holders[positions[1]];
         let (table_words, key_words) = (
-            tables.0[positions[0]].words.as_ref()?,
+            tables.holders[positions[0]].words.as_ref()?,
             key_holder.words.as_ref()?,
         );
         let blinds = key_words.negated_blinds.as_ref()?;
@@ -308,9 +330,9 @@ impl CoverProgress {
         let suspects = Vec::from_iter(groups.flat_map(|group| {
             let winner = group
                 .select_words(None)
-                .and_then(|(position, _)| group.0[position].hash);
+                .and_then(|(position, _)| group.holders[position].hash);
             let outvoted = group
-                .0
+                .holders
                 .iter()
                 .filter(move |holder| holder.hash.is_some() && holder.hash != winner);
             outvoted.map(|holder| holder.member)
