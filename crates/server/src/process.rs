@@ -1,5 +1,6 @@
 //! Starting and stopping a node's process.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -10,9 +11,18 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Gives a query thread nine times the share of a contended core that other threads get. Half of that
+/// difference still lost queries while other processes started (journal/member-restarts.md).
+const QUERY_NICENESS_OFFSET: i32 = -10;
+
+/// The niceness with which the process was started.
+pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
+    LazyLock::new(|| rustix::process::getpriority_process(None).unwrap_or_default());
+
 /// Prepares the process, and builds a runtime of `worker_threads` threads that each wake at most
 /// once per wake interval while busy.
 pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
+    LazyLock::force(&INITIAL_NICENESS);
     crate::scheduling::request_low_latency();
     crate::huge_pages::request_huge_code_pages();
     nilhaven_http::install_metrics_recorder();
@@ -21,8 +31,19 @@ pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
         _ => Builder::new_multi_thread(),
     };
     crate::wake_pacing::pace_wakes(&mut builder);
+    builder.on_thread_start(request_query_priority);
     let runtime = builder.worker_threads(worker_threads).enable_all().build();
     runtime.context("cannot start the runtime")
+}
+
+/// Lets the calling thread, and those that it starts later, run ahead of the store, publishing and other processes.
+/// Without `CAP_SYS_NICE` or a sufficient `RLIMIT_NICE`, nothing changes.
+pub(crate) fn request_query_priority() {
+    // On Linux this applies to the calling thread alone.
+    let niceness = *INITIAL_NICENESS + QUERY_NICENESS_OFFSET;
+    if let Err(error) = rustix::process::setpriority_process(None, niceness) {
+        tracing::debug!(%error, niceness, "cannot raise the priority of a query thread");
+    }
 }
 
 /// Parses and checks a configuration's `[tuning]` table.

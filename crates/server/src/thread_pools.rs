@@ -5,7 +5,10 @@ mod quota_pacing;
 
 use std::sync::LazyLock;
 
+use rustix::process::setpriority_process;
 use tokio::runtime::{Builder, Runtime};
+
+use crate::process::{INITIAL_NICENESS, request_query_priority};
 
 const MAX_THREAD_COUNT: usize = 8;
 /// With fewer cores to choose from, a thread waits for a busy one.
@@ -29,7 +32,9 @@ fn create_pool(name: &str, niceness: i32, quota_cores: Option<f64>) -> Runtime {
                 (core_count / CORES_PER_THREAD).clamp(1, MAX_THREAD_COUNT),
             );
             // On Linux this applies to the calling thread alone.
-            if let Err(error) = rustix::process::nice(niceness) {
+            if niceness == 0 {
+                request_query_priority();
+            } else if let Err(error) = setpriority_process(None, *INITIAL_NICENESS + niceness) {
                 tracing::warn!(%error, "cannot lower the priority of a thread");
             }
             if let Some(cores) = quota_cores

@@ -20,7 +20,9 @@ mod waiters;
 use std::sync::Arc;
 
 use crate::http_certificate::CertificateReloader;
-use crate::process::{bind_http, build_runtime, listen_for_shutdown, parse_tuning};
+use crate::process::{
+    bind_http, build_runtime, listen_for_shutdown, parse_tuning, request_query_priority,
+};
 use nilhaven_config::MemberConfig;
 
 use crate::member::node::Node;
@@ -34,6 +36,7 @@ pub fn run_node(config: MemberConfig) -> anyhow::Result<()> {
         nilhaven_identifier::warm_up();
         let node = Node::start(&config, &tuning)?;
         node.wait_for_start().await;
+        request_query_priority();
         let (listener, tls, options) = bind_http(&config.http).await?;
         let server = nilhaven_http::serve_member(listener, tls, Arc::clone(&node), options)?;
         reloader.start(&server);

@@ -10,8 +10,8 @@ use crate::BenchError;
 
 /// The resolution of tokio's timers.
 const TICK: Duration = Duration::from_millis(1);
-/// Gives a generator thread 28 times the scheduler weight of a node's thread.
-const NICE_VALUE: i32 = -15;
+/// Gives a generator thread nine times the scheduler weight of a node's query thread.
+const NICE_VALUE: i32 = -20;
 
 thread_local! {
     /// Just after the creation of this thread's runtime, from which tokio counts its ticks.
