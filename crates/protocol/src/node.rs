@@ -79,6 +79,21 @@ pub struct Job<T> {
     pub run: Box<dyn FnOnce(Micros) -> T + Send>,
 }
 
+/// Queued work that a node has dropped. To its sender that is like a lost frame, so it affects no safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DroppedWork {
+    /// A gateway's curve job that has waited longer than its queries.
+    ExpiredCurveJob,
+    /// A query or a report that has found the tokenizer's queue full.
+    ExcessTokenization,
+    /// A batch whose coordinator has sent another a deadline later.
+    ExpiredBatch,
+    /// A prepare or an accept that has waited longer than its coordinator remembers a query.
+    ExpiredAcceptorMessage,
+    /// A message that has found the acceptor's queue full.
+    ExcessAcceptorMessage,
+}
+
 /// A peer's part in spreading manifests, which the driver verifies and stores.
 #[derive(Debug)]
 pub enum ManifestEvent {

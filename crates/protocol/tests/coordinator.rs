@@ -1,4 +1,4 @@
-//! What one coordinator sends to members.
+//! What one aggregator node sends to members and to its peers.
 
 use std::collections::BTreeSet;
 
@@ -9,14 +9,15 @@ use nilhaven_protocol::aggregator::{AggregatorNode, Position};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::decision_store::MemoryStore;
 use nilhaven_protocol::message::{
-    AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS, MemberMessage, MemberQuery,
-    Message, MessageError, Ping, Status, Submit,
+    AcceptorMessage, AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS,
+    MemberMessage, MemberQuery, Message, MessageError, Ping, Prepare, Status, Submit,
 };
 use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, Now, SECOND};
-use nilhaven_protocol::timing::QUERY_DEADLINE;
+use nilhaven_protocol::timing::{QUERY_DEADLINE, QUERY_LIFETIME};
 use nilhaven_protocol::tuning::Tuning;
+use nilhaven_protocol::value::Ballot;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
@@ -175,4 +176,37 @@ fn status_with_more_round_trips_than_aggregators_is_refused() {
     });
     let result = decode_at_member(&Message::from(status).encode());
     assert!(matches!(result, Err(MessageError::Invalid(_))));
+}
+
+/// Returns whether a peer's prepare gets a promise after it has waited `wait` for the acceptor's job.
+fn is_prepare_answered(wait: Micros) -> bool {
+    let (mut node, peer) = (start_coordinator(), POSITION.get_node(1));
+    let prepare = Message::from(AcceptorMessage::Prepare(Prepare {
+        roster: u32::MAX,
+        ballot: Ballot::default(),
+        preempts: false,
+        keys: Vec::new(),
+    }));
+    (node.handle_frame(peer, &prepare.encode(), create_now(READY_AT))).unwrap();
+    let now = create_now(READY_AT + wait);
+    node.handle_timeout(now);
+    while let Some(job) = node.poll_job() {
+        node.handle_job_output((job.run)(now.monotonic), now);
+    }
+    node.handle_timeout(create_now(now.monotonic + QUERY_DEADLINE));
+    let mut frames = std::iter::from_fn(|| node.poll_transmit());
+    frames.any(|frame| {
+        Message::decode_frame(POSITION.get_node(0), peer, &frame.bytes).any(|message| {
+            matches!(
+                message,
+                Ok(Message::Coordinator(CoordinatorMessage::Promise(_)))
+            )
+        })
+    })
+}
+
+#[test]
+fn an_acceptor_drops_a_prepare_that_has_outlived_its_queries() {
+    assert!(is_prepare_answered(QUERY_LIFETIME - 1));
+    assert!(!is_prepare_answered(QUERY_LIFETIME));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use metrics::{Counter, Histogram, counter, gauge, histogram};
 use nilhaven_protocol::aggregator::{AggregatorStage, CoordinatorLoad};
 use nilhaven_protocol::member::{GatewayLoad, QueryTrace, Stage};
+use nilhaven_protocol::node::DroppedWork;
 use nilhaven_protocol::time::{Micros, convert_to_seconds};
 
 const STAGE_METRIC: &str = "nilhaven_query_stage_seconds";
@@ -20,6 +21,18 @@ fn get_timeout_counter(stage: Stage) -> Counter {
         Stage::Opening => "opening",
     };
     counter!("nilhaven_query_timeouts_total", "stage" => label)
+}
+
+/// Counts one dropped item.
+pub fn record_dropped_work(work: DroppedWork) {
+    let (queue, cause) = match work {
+        DroppedWork::ExpiredCurveJob => ("tokenizer", "expired"),
+        DroppedWork::ExcessTokenization => ("tokenizer", "full"),
+        DroppedWork::ExpiredBatch => ("responder", "expired"),
+        DroppedWork::ExpiredAcceptorMessage => ("acceptor", "expired"),
+        DroppedWork::ExcessAcceptorMessage => ("acceptor", "full"),
+    };
+    counter!("nilhaven_dropped_work_total", "queue" => queue, "cause" => cause).increment(1);
 }
 
 /// The histograms of a gateway's stages, in the order of a query.

@@ -13,9 +13,9 @@ use crate::consortium::Versions;
 use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
 use crate::message::{AcceptorMessage, Outbox};
-use crate::node::{Job, JobKind};
+use crate::node::{DroppedWork, Job, JobKind};
 use crate::time::Micros;
-use crate::timing::{MAX_SLACK, REFRESH_INTERVAL};
+use crate::timing::{MAX_SLACK, QUERY_LIFETIME, REFRESH_INTERVAL};
 
 /// Several seconds of messages at peak. Further ones are dropped, like frames on a full link.
 const MAX_QUEUED_MESSAGES: usize = 8_192;
@@ -30,21 +30,34 @@ pub struct AcceptorOutput<S> {
     pages: io::Result<Vec<PendingPage>>,
 }
 
+struct QueuedMessage {
+    sender: AggregatorAddress,
+    message: AcceptorMessage,
+    queued_at: Micros,
+}
+
+impl QueuedMessage {
+    fn has_expired(&self, now: Micros) -> bool {
+        matches!(
+            self.message,
+            AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
+        ) && now >= self.queued_at + QUERY_LIFETIME
+    }
+}
+
 pub(super) struct AcceptorQueue<S> {
     /// `None` while a job has it, or there is no store.
     acceptor: Option<Box<Acceptor<S>>>,
     is_attached: bool,
     has_new_attestation: bool,
-    messages: Vec<(AggregatorAddress, AcceptorMessage)>,
+    messages: Vec<QueuedMessage>,
     new_versions: Option<Versions<AggregatorSecrets>>,
     synced_sequence: Sequence,
     error: Option<io::Error>,
     state: AcceptorState,
     unread_page_count: usize,
     next_job_at: Micros,
-    /// When the oldest of `messages` arrived.
-    queued_at: Micros,
-    /// The same for the messages of the running job, if it has any.
+    /// When the oldest message of the running job arrived, if the job votes.
     job_queued_at: Option<Micros>,
     /// The same for each finished job whose last write is not yet synced, with that write.
     unsynced_jobs: VecDeque<(Sequence, Micros)>,
@@ -63,7 +76,6 @@ impl<S> Default for AcceptorQueue<S> {
             state: AcceptorState::default(),
             unread_page_count: 0,
             next_job_at: 0,
-            queued_at: 0,
             job_queued_at: None,
             unsynced_jobs: VecDeque::new(),
         }
@@ -95,13 +107,19 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         &mut self,
         sender: AggregatorAddress,
         message: AcceptorMessage,
+        events: &mut VecDeque<AggregatorEvent>,
         now: Micros,
     ) {
-        if self.messages.is_empty() {
-            self.queued_at = now;
-        }
-        if self.is_attached && self.messages.len() < MAX_QUEUED_MESSAGES {
-            self.messages.push((sender, message));
+        if self.messages.len() >= MAX_QUEUED_MESSAGES {
+            events.push_back(AggregatorEvent::WorkDropped(
+                DroppedWork::ExcessAcceptorMessage,
+            ));
+        } else if self.is_attached {
+            self.messages.push(QueuedMessage {
+                sender,
+                message,
+                queued_at: now,
+            });
         }
     }
 
@@ -202,6 +220,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
     pub fn start_job(
         &mut self,
         committee_unix_ms: Option<u64>,
+        events: &mut VecDeque<AggregatorEvent>,
         now: Micros,
     ) -> Option<Job<AggregatorJobOutput<S>>> {
         let mut acceptor = self
@@ -219,13 +238,18 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
         if std::mem::take(&mut self.has_new_attestation) {
             acceptor.attest_disk();
         }
-        let messages = std::mem::take(&mut self.messages);
-        let count_registers = |(_, message): &(_, AcceptorMessage)| match message {
+        let mut messages = std::mem::take(&mut self.messages);
+        let expired = messages.extract_if(.., |queued| queued.has_expired(now));
+        events.extend(
+            expired.map(|_| AggregatorEvent::WorkDropped(DroppedWork::ExpiredAcceptorMessage)),
+        );
+        let count_registers = |queued: &QueuedMessage| match &queued.message {
             AcceptorMessage::Accept(accept) => accept.proposal.entries.len(),
             _ => 0,
         };
         let item_count = messages.iter().map(count_registers).sum();
-        self.job_queued_at = (item_count > 0 && self.state.is_voting).then_some(self.queued_at);
+        self.job_queued_at =
+            (item_count > 0 && self.state.is_voting).then(|| messages[0].queued_at);
         Some(Job {
             kind: JobKind::Vote,
             item_count,
@@ -234,11 +258,15 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 let mut outbox = Outbox::default();
                 let pages = messages
                     .into_iter()
-                    .filter_map(|(sender, message)| {
-                        acceptor
-                            .handle_message(sender, message, now, &mut outbox)
-                            .transpose()
-                    })
+                    .filter_map(
+                        |QueuedMessage {
+                             sender, message, ..
+                         }| {
+                            acceptor
+                                .handle_message(sender, message, now, &mut outbox)
+                                .transpose()
+                        },
+                    )
                     .collect::<io::Result<_>>()
                     .and_then(|pages| {
                         acceptor

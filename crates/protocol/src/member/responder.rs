@@ -13,8 +13,10 @@ use crate::message::{
     Batch, BatchReply, BatchRequest, MaskedValues, MemberMessage, Outbox, Part, StandbyReply,
     StandbyRequest, Words, derive_standby_digest,
 };
+use crate::node::DroppedWork;
 use crate::tally::encode_level;
-use crate::time::{Micros, Now};
+use crate::time::{MILLISECOND, Micros, Now};
+use crate::timing::QUERY_DEADLINE;
 
 /// How far a batch's timestamp may be from the committee's clock. It limits replay.
 const MAX_BATCH_SKEW_MS: u64 = 30_000;
@@ -58,6 +60,8 @@ pub enum DeclineCause {
 pub(super) struct Responder {
     pub levels: Box<dyn LevelSource>,
     pub holdings: Holdings,
+    /// The batches of the current step, in order of arrival, with their coordinators.
+    batches: Vec<(NodeId, BatchRequest)>,
     /// Replies by the time at which their injected delay ends.
     delayed: BTreeMap<Micros, Outbox>,
 }
@@ -67,11 +71,36 @@ impl Responder {
         Self {
             levels,
             holdings: Holdings::default(),
+            batches: Vec::new(),
             delayed: BTreeMap::new(),
         }
     }
 
-    pub fn handle_batch(
+    pub fn queue_batch(&mut self, coordinator: NodeId, request: BatchRequest) {
+        self.batches.push((coordinator, request));
+    }
+
+    /// Answers the batches of this step, unless they have expired.
+    ///
+    /// A batch has no deadline, but a later one of its coordinator shows its age. Comparing only those two
+    /// timestamps makes a skew of wall clocks harmless, and limits the effect of a jump to one step.
+    fn answer_batches(&mut self, context: &mut Context, now: Now) {
+        let mut batches = std::mem::take(&mut self.batches);
+        for (coordinator, request) in &batches {
+            let mut later_batches = batches.iter().rev();
+            let last = later_batches.find(|batch| batch.0 == *coordinator);
+            let last_ms = last.map_or(0, |batch| batch.1.batch.unix_ms);
+            if last_ms.saturating_sub(request.batch.unix_ms) > QUERY_DEADLINE / MILLISECOND {
+                (context.events).push_back(MemberEvent::WorkDropped(DroppedWork::ExpiredBatch));
+            } else {
+                self.handle_batch(*coordinator, request, context, now);
+            }
+        }
+        batches.clear();
+        self.batches = batches;
+    }
+
+    fn handle_batch(
         &mut self,
         coordinator: NodeId,
         request: &BatchRequest,
@@ -150,10 +179,11 @@ impl Responder {
         Ok(replies)
     }
 
-    /// Sends the replies whose injected delay has ended.
-    pub fn handle_timeout(&mut self, outbox: &mut Outbox, now: Micros) {
-        for (_, replies) in self.delayed.extract_if(..=now, |_, _| true) {
-            outbox.append(replies);
+    /// Answers the queued batches, and sends the replies whose injected delay has ended.
+    pub fn handle_timeout(&mut self, context: &mut Context, now: Now) {
+        self.answer_batches(context, now);
+        for (_, replies) in self.delayed.extract_if(..=now.monotonic, |_, _| true) {
+            context.outbox.append(replies);
         }
     }
 

@@ -21,7 +21,7 @@ use crate::attestation::{log_waits, prepare_runtime_directory};
 use crate::clock::read_monotonic;
 use crate::driver::Driver;
 use crate::faults::FaultDetector;
-use crate::query_metrics::{AggregatorMetrics, export_coordinator_load};
+use crate::query_metrics::{AggregatorMetrics, export_coordinator_load, record_dropped_work};
 use crate::standby::AggregatorStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -185,6 +185,7 @@ impl Node {
                 }
                 self.metrics.record_stage(stage, time)
             }
+            AggregatorEvent::WorkDropped(work) => record_dropped_work(work),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
             AggregatorEvent::HoldersDisagree { owner, suspects } => {
                 self.report_mismatch(owner, &suspects)

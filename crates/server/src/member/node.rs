@@ -29,7 +29,7 @@ use crate::clock::{read_clocks, read_monotonic};
 use crate::data_owner::format_owner;
 use crate::driver::Driver;
 use crate::manifest_approval::get_publishing_manifest;
-use crate::query_metrics::{GatewayMetrics, export_gateway_load};
+use crate::query_metrics::{GatewayMetrics, export_gateway_load, record_dropped_work};
 use crate::standby::MemberStandby;
 use crate::{Manifests, Network, claim_data_directory};
 
@@ -227,6 +227,7 @@ impl Node {
                     .lock()
                     .record_decline(coordinator, cause, read_monotonic())
             }
+            MemberEvent::WorkDropped(work) => record_dropped_work(work),
             MemberEvent::ServerExcluded(server) => {
                 tracing::error!(server = %NodeId::from(server), "excluding an OPRF server with a wrong key share");
                 let versions = self.manifests.get_versions();

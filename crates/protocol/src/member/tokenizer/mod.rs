@@ -28,6 +28,7 @@ use super::gateway::Ticket;
 use super::links::{AggregatorAddress, KeyState};
 use super::node::{Context, MemberEvent};
 use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
+use crate::node::DroppedWork;
 use crate::query::PerIdentifier;
 use crate::time::Micros;
 use crate::timing::GATEWAY_TIMEOUT;
@@ -36,6 +37,10 @@ use crate::tuning::Tuning;
 
 /// Enough for the identifiers that are being reported many times a second.
 const REPORT_CACHE_CAPACITY: usize = 1_024;
+
+/// The most callers that wait for tokens, which also bounds the requests and their jobs. It is reached only
+/// if the curve threads stall, since a query's request then outlives it.
+const MAX_LOOKUP_COUNT: usize = 65_536;
 
 /// A normalized identifier: the OPRF's input.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +170,10 @@ impl Tokenizer {
         purpose: Purpose,
         context: &mut Context,
     ) {
+        if self.lookups.len() >= MAX_LOOKUP_COUNT {
+            (context.events).push_back(MemberEvent::WorkDropped(DroppedWork::ExcessTokenization));
+            return (self.finished).push_back((ticket, purpose, Err(Rejection::Overloaded)));
+        }
         let source = &mut self.sources[purpose as usize];
         let mut lookup = Lookup {
             tokens: smallvec::smallvec![Token([0; 16]); identifiers.len()],

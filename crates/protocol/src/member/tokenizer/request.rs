@@ -14,9 +14,9 @@ use super::verifier::PendingChallenge;
 use super::{CacheKey, Identifier, JobOutput, Purpose, TokenizerOutput};
 use crate::member::gateway::Ticket;
 use crate::member::links::{AggregatorAddress, Links};
-use crate::member::node::Context;
+use crate::member::node::{Context, MemberEvent};
 use crate::message::{Allowance, Evaluate, MAX_MERGED_ELEMENTS, Rejection};
-use crate::node::{Job, JobKind};
+use crate::node::{DroppedWork, Job, JobKind};
 use crate::time::{Micros, SECOND};
 use crate::timing::GATEWAY_TIMEOUT;
 
@@ -32,6 +32,8 @@ pub(super) struct RequestOutput {
 }
 
 enum JobResult {
+    /// The job has waited too long, and has done nothing.
+    Expired,
     Blinded(Blinds, Vec<Element>),
     /// An error names the server whose evaluation is wrong.
     Finalized(Result<(Vec<Token>, Box<VerifierInput>), Option<AggregatorAddress>>),
@@ -60,6 +62,7 @@ enum Stage {
     Evaluating(Blinds, Evaluation),
     /// A server's evaluation was invalid.
     Rejected,
+    Expired,
     Finished(Result<Vec<Token>, Rejection>),
 }
 
@@ -168,6 +171,7 @@ impl Request {
                 };
                 Stage::Evaluating(blinds, Evaluation::new(message))
             }
+            JobResult::Expired => Stage::Expired,
             JobResult::Finalized(Err(Some(server))) => {
                 self.stage = Stage::Rejected;
                 return Err(server);
@@ -189,11 +193,11 @@ impl Request {
         now: Micros,
     ) -> Progress {
         match std::mem::replace(&mut self.stage, Stage::InJob) {
-            Stage::Unsent => self.start_blinding(query_verification, context),
+            Stage::Unsent => self.start_blinding(query_verification, context, now),
             Stage::InJob => {}
             Stage::Evaluating(blinds, mut evaluation) => {
                 match evaluation.poll(&mut context.links, now, &mut context.outbox) {
-                    Some(Ok(partials)) => self.start_finalizing(blinds, partials, context),
+                    Some(Ok(partials)) => self.start_finalizing(blinds, partials, context, now),
                     Some(Err(rejection)) => return Progress::Finished(Err(rejection)),
                     None => {
                         let timeout = evaluation.get_timeout();
@@ -202,6 +206,10 @@ impl Request {
                     }
                 }
             }
+            Stage::Expired => {
+                (context.events).push_back(MemberEvent::WorkDropped(DroppedWork::ExpiredCurveJob));
+                return Progress::Finished(Err(Rejection::Unavailable));
+            }
             Stage::Rejected => return Progress::MustRestart,
             Stage::Finished(_) if self.may_be_wrong => return Progress::MustRestart,
             Stage::Finished(result) => return Progress::Finished(result),
@@ -209,7 +217,12 @@ impl Request {
         Progress::WaitUntil(Micros::MAX)
     }
 
-    fn start_blinding(&mut self, query_verification: Verification, context: &mut Context) {
+    fn start_blinding(
+        &mut self,
+        query_verification: Verification,
+        context: &mut Context,
+        now: Micros,
+    ) {
         self.may_be_wrong = false;
         let verification = match self.purpose {
             Purpose::Query => query_verification,
@@ -218,16 +231,22 @@ impl Request {
         self.verification = verification;
         let mut rng = StdRng::from_rng(&mut context.rng);
         let pool = Arc::clone(&self.pool);
-        self.start_job(JobKind::Blind, context, move |inputs| {
+        self.start_job(JobKind::Blind, context, now, move |inputs| {
             let (blinds, elements) = pool.blind(inputs, verification, &mut rng);
             JobResult::Blinded(blinds, elements)
         });
     }
 
-    fn start_finalizing(&mut self, blinds: Blinds, partials: Partials, context: &mut Context) {
+    fn start_finalizing(
+        &mut self,
+        blinds: Blinds,
+        partials: Partials,
+        context: &mut Context,
+        now: Micros,
+    ) {
         let (challenge, mut rng) = (self.challenge.clone(), StdRng::from_rng(&mut context.rng));
         let pool = Arc::clone(&self.pool);
-        self.start_job(JobKind::Finalize, context, move |inputs| {
+        self.start_job(JobKind::Finalize, context, now, move |inputs| {
             let result = finalize_request(
                 &pool,
                 &blinds,
@@ -247,17 +266,24 @@ impl Request {
         &mut self,
         kind: JobKind,
         context: &mut Context,
+        now: Micros,
         work: impl FnOnce(&[&[u8]]) -> JobResult + Send + 'static,
     ) {
         let (request_id, identifiers) = (self.request_id, std::mem::take(&mut self.identifiers));
+        // A report's caller waits for as long as its job does.
+        let expires_at = (self.purpose == Purpose::Query).then_some(now + GATEWAY_TIMEOUT);
         context.jobs.push_back(Job {
             kind,
             item_count: identifiers.len(),
             is_bulk: identifiers.len() >= MAX_MERGED_ELEMENTS,
-            run: Box::new(move |_| {
-                let result = work(&Vec::from_iter(
-                    identifiers.iter().map(|identifier| &identifier.0[..]),
-                ));
+            run: Box::new(move |started_at| {
+                let result = if expires_at.is_some_and(|expires_at| started_at >= expires_at) {
+                    JobResult::Expired
+                } else {
+                    work(&Vec::from_iter(
+                        identifiers.iter().map(|identifier| &identifier.0[..]),
+                    ))
+                };
                 TokenizerOutput(JobOutput::Request(RequestOutput {
                     request_id,
                     identifiers,

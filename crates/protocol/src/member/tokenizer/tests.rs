@@ -345,3 +345,37 @@ fn a_queue_of_curve_jobs_is_a_standing_delay_even_if_steps_run_some_jobs_themsel
     assert_eq!(measure_job_delay(0), 0);
     assert!(measure_job_delay(5) >= 2 * 5 * STEP_TIME);
 }
+
+/// Runs the first job of `purpose` after a query's deadline, and returns the request's result, if it has ended.
+fn run_late_job(purpose: Purpose) -> Option<Result<Tokens, Rejection>> {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    fixture.request_tokens(0..1, purpose);
+    (fixture.tokenizer).handle_timeout(&mut fixture.context, fixture.now);
+    fixture.now += GATEWAY_TIMEOUT;
+    fixture.run_step();
+    let finished = fixture.tokenizer.finished.pop_front();
+    finished.map(|(_, _, result)| result)
+}
+
+#[test]
+fn a_queued_job_expires_with_its_queries_but_not_with_its_reports() {
+    let result = run_late_job(Purpose::Query);
+    assert!(matches!(result, Some(Err(Rejection::Unavailable))));
+    assert!(run_late_job(Purpose::Report).is_none());
+}
+
+#[test]
+fn callers_are_refused_while_too_many_wait_for_stalled_jobs() {
+    let mut fixture = Fixture::new(5);
+    let (tokenizer, context) = (&mut fixture.tokenizer, &mut fixture.context);
+    for ticket in 0..=MAX_LOOKUP_COUNT as u64 {
+        let identifiers = [Identifier::from(&ticket.to_le_bytes()[..])];
+        tokenizer.request_tokens(ticket, &identifiers, Purpose::Query, context);
+    }
+    assert_eq!(tokenizer.lookups.len(), MAX_LOOKUP_COUNT);
+    assert!(matches!(
+        tokenizer.finished.make_contiguous(),
+        [(_, _, Err(Rejection::Overloaded))]
+    ));
+}

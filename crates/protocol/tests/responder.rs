@@ -1,0 +1,98 @@
+//! Which of a step's batches a member node answers.
+
+use std::sync::Arc;
+
+use nilhaven_crypto::{FingerprintKey, Token};
+use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_protocol::consortium::{Consortium, Version, Versions};
+use nilhaven_protocol::member::{LevelSource, MemberNode};
+use nilhaven_protocol::message::{AggregatorMessage, Batch, BatchRequest, MemberMessage, Message};
+use nilhaven_protocol::node::Node as _;
+use nilhaven_protocol::time::{Now, SECOND};
+use nilhaven_protocol::tuning::Tuning;
+
+const LOCAL_NODE: NodeId = NodeId::Member {
+    member: MemberId(0),
+    node: 0,
+};
+
+struct EmptyLevels;
+
+impl LevelSource for EmptyLevels {
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn look_up_levels(&self, _tokens: &[Token], _levels: &mut [u8]) -> bool {
+        true
+    }
+}
+
+/// Runs one step for each of `steps`, which list the coordinator and the timestamp of each batch. Returns the
+/// timestamps of the batches that get a reply, in ascending order.
+fn list_answered_batches(steps: &[&[(u8, u64)]]) -> Vec<u64> {
+    let mut consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+    let versions = Versions::new(Version {
+        consortium: Consortium::new(consortium.manifest),
+        secrets: consortium.member_secrets.remove(0),
+        installed_at: None,
+    });
+    let (key, levels) = (FingerprintKey::from_bytes([1; 32]), Box::new(EmptyLevels));
+    let mut node = MemberNode::new(
+        MemberId(0),
+        0,
+        &Tuning::default(),
+        versions,
+        key,
+        levels,
+        [0; 32],
+    );
+    let mut timestamps = Vec::new();
+    for (second, batches) in (1..).zip(steps) {
+        let now = Now {
+            monotonic: second * SECOND,
+            unix_ms: 0,
+        };
+        for &(aggregator, unix_ms) in *batches {
+            let message = Message::from(AggregatorMessage::Batch(BatchRequest {
+                needs_scores: true,
+                standby_requests: Vec::new(),
+                batch: Arc::new(Batch {
+                    batch_id: unix_ms,
+                    manifest_version: 1,
+                    unix_ms,
+                    labels: Vec::new(),
+                    sealed_tokens: Vec::new(),
+                }),
+            }));
+            let sender = NodeId::Aggregator {
+                aggregator,
+                committee: 0,
+            };
+            node.handle_frame(sender, &message.encode(), now).unwrap();
+        }
+        node.handle_timeout(now);
+        while let Some(frame) = node.poll_transmit() {
+            for message in Message::decode_frame(LOCAL_NODE, frame.destination, &frame.bytes) {
+                if let Ok(Message::Member(MemberMessage::BatchReply { batch_id, .. })) = message {
+                    timestamps.push(batch_id);
+                }
+            }
+        }
+    }
+    timestamps.sort_unstable();
+    timestamps
+}
+
+#[test]
+fn a_backlog_of_batches_is_answered_only_for_its_last_deadline() {
+    let backlog = [(0, 1_000), (0, 1_799), (0, 1_800), (0, 2_000)];
+    assert_eq!(list_answered_batches(&[&backlog]), [1_800, 2_000]);
+}
+
+#[test]
+fn a_skewed_or_corrected_clock_expires_no_batch() {
+    let steps: [&[_]; 2] = [&[(0, 1_000), (1, 9_000), (1, 2_000)], &[(1, 3_000)]];
+    assert_eq!(list_answered_batches(&steps), [1_000, 2_000, 3_000, 9_000]);
+}
