@@ -9,12 +9,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::{Mutex, RwLock};
-use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsConnector;
 
 use crate::capture::Direction;
 use crate::counters::Counters;
@@ -115,7 +114,7 @@ pub(crate) struct Shared {
     pub(crate) runtime: Handle,
     pub(crate) wake_list: Arc<WakeList>,
     pub(crate) server_config: Arc<ServerConfig>,
-    pub(crate) connector: TlsConnector,
+    pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) secondary_protocol: Option<&'static str>,
     /// Gets the accepted connections that ask for none of `offered_protocols`.
     pub(crate) secondary_endpoint: SetOnce<Arc<Shared>>,
@@ -170,7 +169,8 @@ impl Endpoint {
             return Err(StartError::WrongCertificate { named, local });
         }
         let trust = Arc::new(RwLock::new(config.trust));
-        let (server_config, connector) = crate::tls::configure_tls(
+        let (server_config, client_config) = crate::tls::configure_tls(
+            crate::tls::get_crypto_provider(),
             config.certificate_chain,
             config.private_key,
             &offered_protocols,
@@ -192,7 +192,7 @@ impl Endpoint {
             runtime: Handle::current(),
             wake_list: Arc::default(),
             server_config,
-            connector,
+            client_config,
             secondary_protocol: config.secondary_protocol,
             secondary_endpoint: SetOnce::new(),
             trust,

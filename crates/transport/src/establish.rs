@@ -9,19 +9,18 @@ use std::time::{Duration, Instant};
 use nilhaven_manifest::NodeId;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::{Accepted, Acceptor};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use rustls::pki_types::ServerName;
+use rustls::server::Accepted;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::certificates::format_node_name;
 use crate::connection::Connection;
 use crate::endpoint::Shared;
-use crate::error::{ConnectionError, TrustError};
+use crate::error::ConnectionError;
 use crate::framing::FRAMING_VERSION;
+use crate::handshake::{self, TlsSession, accept_tls, connect_tls};
 use crate::link::Link;
 use crate::socket::create_socket;
 use crate::trust::read_node_id;
@@ -44,7 +43,7 @@ static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 struct Session {
     sequence: u64,
     socket: TcpStream,
-    tls: rustls::Connection,
+    tls: TlsSession,
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -130,19 +129,22 @@ fn log_accept_error(log_limiter: &Mutex<LogLimiter>, address: SocketAddr, error:
 /// A connection whose ClientHello has arrived. Its socket is not registered with any runtime.
 struct ReceivedHello {
     accepted: Accepted,
+    /// The bytes that have been read.
+    incoming: Vec<u8>,
     socket: std::net::TcpStream,
 }
 
 async fn read_client_hello(
     shared: &Shared,
-    socket: TcpStream,
+    mut socket: TcpStream,
 ) -> Result<ReceivedHello, ConnectionError> {
     shared.wait_until_healed(None).await;
     socket.set_nodelay(true)?;
-    let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    let (accepted, incoming) = handshake::read_client_hello(&mut socket).await?;
     Ok(ReceivedHello {
-        accepted: handshake.accepted,
-        socket: handshake.io.into_std()?,
+        accepted,
+        incoming,
+        socket: socket.into_std()?,
     })
 }
 
@@ -158,19 +160,16 @@ async fn accept_session(
     hello: ReceivedHello,
     sequence: u64,
 ) -> Result<Session, ConnectionError> {
-    let mut stream = StartHandshake::from_parts(hello.accepted, TcpStream::from_std(hello.socket)?)
-        .into_stream(shared.server_config.clone())
-        .await?;
-    let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
+    let mut socket = TcpStream::from_std(hello.socket)?;
+    let mut tls = accept_tls(shared.server_config.clone(), &mut socket, hello.incoming).await?;
+    let peer = read_node_id(&tls.certificate)?;
     shared.wait_until_healed(Some(peer)).await;
-    check_protocol(shared, stream.get_ref().1)?;
-    stream.write_u8(FRAMING_VERSION).await?;
-    stream.flush().await?;
-    let (socket, tls) = stream.into_inner();
+    check_protocol(shared, &tls)?;
+    tls.write_byte(&mut socket, FRAMING_VERSION).await?;
     Ok(Session {
         sequence,
         socket,
-        tls: tls.into(),
+        tls,
     })
 }
 
@@ -231,22 +230,21 @@ async fn dial_session(
     address: &str,
 ) -> Result<Session, ConnectionError> {
     shared.wait_until_healed(Some(peer)).await;
-    let socket = connect_socket(address).await?;
+    let mut socket = connect_socket(address).await?;
     socket.set_nodelay(true)?;
     let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
     let name = ServerName::try_from(format_node_name(peer)).expect("node names are DNS names");
     complete_handshake(shared, async {
-        let mut stream = shared.connector.connect(name, socket).await?;
-        check_protocol(shared, stream.get_ref().1)?;
-        let version = stream.read_u8().await?;
+        let mut tls = connect_tls(shared.client_config.clone(), name, &mut socket).await?;
+        check_protocol(shared, &tls)?;
+        let version = tls.read_byte(&mut socket).await?;
         if version != FRAMING_VERSION {
             return Err(ConnectionError::WrongFramingVersion(version));
         }
-        let (socket, tls) = stream.into_inner();
         Ok(Session {
             sequence,
             socket,
-            tls: tls.into(),
+            tls,
         })
     })
     .await
@@ -282,18 +280,10 @@ async fn complete_handshake<T>(
 }
 
 /// rustls completes a handshake with a peer that sends no ALPN extension at all.
-fn check_protocol(
-    shared: &Shared,
-    tls: &rustls::CommonState,
-) -> Result<&'static str, ConnectionError> {
+fn check_protocol(shared: &Shared, tls: &TlsSession) -> Result<&'static str, ConnectionError> {
     let mut protocols = shared.offered_protocols.iter().copied();
-    (protocols.find(|protocol| tls.alpn_protocol() == Some(protocol.as_bytes())))
+    (protocols.find(|protocol| tls.alpn_protocol.as_deref() == Some(protocol.as_bytes())))
         .ok_or(ConnectionError::WrongProtocol(shared.protocol))
-}
-
-fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'static>, TrustError> {
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    certificate.ok_or(TrustError::Missing)
 }
 
 async fn run_session(shared: &Shared, session: Session) {
@@ -337,9 +327,9 @@ async fn run_session(shared: &Shared, session: Session) {
 async fn register_link(
     shared: &Shared,
     sequence: u64,
-    tls: &rustls::Connection,
+    tls: &TlsSession,
 ) -> Result<Arc<Link>, ConnectionError> {
-    let certificate = get_peer_certificate(tls)?.clone();
+    let certificate = tls.certificate.clone();
     let peer = read_node_id(&certificate)?;
     let delay = shared
         .faults
