@@ -6,8 +6,8 @@ A claim that a private verdict is cheaper than a plaintext fan-out is only as go
 traffic and delays, and be built as well as a competent team would build it.
 
 ```sh
-cargo build --release -p nilhaven-peers --example nilhaven-peers
-peers=target/release/examples/nilhaven-peers
+cargo build --release -p nilhaven-baselines --example nilhaven-baselines
+peers=target/release/examples/nilhaven-baselines
 $peers unary --workload workloads/steady.toml --rates 4000,8000,12000,16000 --json unary.json
 $peers batched --workload workloads/steady.toml --rates 12000,24000,48000,96000 --json batched.json
 $peers cryptography --workload workloads/peak.toml --json cryptography.json
