@@ -31,7 +31,7 @@ packets, which is what the virtual network charges for. So the step is short, an
 **Spreading queries in proportion to the rate lost.** Each further coordinator that a gateway uses adds a batch for every member, and so more frames.
 
 **A second aggregator thread showed no gain**, here or on one machine (0.987 at 40,000/s). With link encryption and sockets on one thread and the step
-on another, each frame waits for one more wake-up. It was deleted. Sharding the coordinator and the acceptor by query ID was not built.
+on another, each frame waits for one more wake-up. It was deleted. [The aggregator's step](aggregator-step.md) has the other design.
 
 The uplink node gave 0.9980 against 0.9968 without it at 17,000/s, which is within the noise. It is kept for its packet count, and only below 1,000 queries/s per member.
 

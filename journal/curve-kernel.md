@@ -90,11 +90,50 @@ above is sampling: a server's fastest evaluation on `avx2-fma` was 15.6 us in th
 Rejected by operation count: affine tables through one inversion per batch (13,000 operations saved per vector, and 8,000 plus
 the inversion spent), and seven limbs whose low 32 bits come from integer multiplication (the conversions cancel the gain).
 
+## A third pass: 27 limb products
+
+With AVX2 the curve was still a third of a query's CPU time. Each ratio below is to the kernel above, from 1,500 alternating calls in one process on Zen 5 at
+load averages of 20 to 120. Other work slowed the core for some calls: "fast" is the median ratio of the fastest eighth, and "slow" of nearly the slowest.
+**Nothing was measured on Zen 3.**
+
+With u = 2^85, the even and the odd limbs are two polynomials in u, and a product is a 2 x 2 Toeplitz matrix times a vector. That takes three
+polynomial products instead of four. Karatsuba's form had been rejected because it adds both parts of every column afterwards. In this form the
+shared product is only the initial value of the other two sums. A multiplication falls from 171 operations to 150.
+
+| variant | instructions in a multiplication | variable base, fast | slow | kept |
+|---|---|---|---|---|
+| the kernel above | 249 | 1 | 1 | |
+| 27 products, right factors in memory | 250 | 1.04, over all calls | | no |
+| 27 products, right factors in registers | 252 | 1.00, over all calls | | no |
+| that with intrinsics and empty barriers | 246 | 0.97, over all calls | | no |
+| 27 products and the squaring as assembly text | 224 | 0.97 | 0.91 | yes |
+| and the multiplication inlined | | as the row above, over all calls | | no |
+| and a table addition that writes its result in place, and each square used at once | 224 | 0.93 to 0.94 | 0.85 to 0.91 | yes |
+
+The compiler spent the saved operations on spills. The text therefore names its registers, and the interval proof interprets that text. In three runs of the final code,
+fixed-base products took 0.89 to 0.94, weighted sums 0.87 to 0.89, and hashing to the group 0.91 to 0.92. **Compression takes 1.06 to 1.09**, 0.1 us more: its chain of
+squarings now passes through memory. With IFMA, weighted sums take 0.95, and the rest 0.94 to 1.02. Valgrind and the timing test pass.
+
+`llvm-mca` gives 72 cycles for a prototype of the text on Zen 3, against 88, and 85 against 95 on Ice Lake. Its figures are near the measured latencies, not the throughput.
+
+**Roofline.** Four points now take about 336,000 operations, which is 6.6 us per point at four per cycle and 3.2 GHz. The fastest samples are 9.4. A stream of independent
+products reaches 3.8 operations per cycle, but every real multiplication about 3.0, with 210 instructions or 246. I guessed that the carry's latency was the cause, and it is not:
+
+| attempt, on a multiplication alone | cycles |
+|---|---|
+| the kernel above; 27 products with three chains at a time; with six | 56; 51; 52 |
+| the previous product's carry interleaved with the next one's products | 52 to 56, against 53 in that run |
+| a random search over instruction orders for 40 s | 1 to 2% fewer |
+
+Interleaving two vectors was therefore not built. Only fewer operations help, and by count little is left: sharing a prepared factor between two products 1.4%, and cancelling biases 1.2%.
+The table scan is 4.5%; a load by the lanes' common index would reveal the key share through the cache. Decoding and encoding are 3%, and have no square root. The servers' lanes were 92 to 96% full in
+overloaded runs. Holding requests back to fill them would delay those by a step.
+
 ## Limb bounds
 
-The fields are generic over their vector type, so a test runs the real formulas on intervals. The margin is as thin as the
-prototype's estimate: factors that are sums of 3 and 4 terms, as in a doubling, are exact, and 4 and 4 are not provably so. That
-case is the test's control.
+The fields are generic over their vector type, so a test runs the real formulas on intervals. The margin is thin. Intervals do not see that the terms of
+the shared product cancel, and bound a product of sums of 3 and 4 terms by 1,030 where 1,024 is exact. A doubling therefore doubles z^2 before its carry, at no cost, and
+multiplies two sums of 3 terms. Sums of 4 terms are the test's controls.
 
 ## The fallback
 

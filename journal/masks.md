@@ -49,6 +49,19 @@ A member's masks went from 4.5 to 2.4 us for 200 labels, and from 0.32 to 0.42 f
 they occur at low rates. In the cluster the acceptors' share fell to 9 us per query ([acceptor cost](acceptor-cost.md)).
 About a fifth of the samples in the cipher are on its first loads of a seed's key schedule, which has left the cache.
 
+## All members in one pass
+
+An acceptor cleared, reduced and added a vector for each member. Members that count in every set of a proposal now share one vector of unreduced sums.
+For 40 members, the median of 1,000 alternating calls on Zen 5, in us:
+
+| design | 10 labels | 55 | 150 | 400 |
+|---|---|---|---|---|
+| a vector for each member | 23.9 | 32.9 | 68.3 | 156 |
+| **one vector** | 20.8 | 27.5 | 57.9 | 131 |
+
+The AES rounds are only a third of the cipher's loop. Padded inputs, loops of constant length and aligned buffers removed its mismatched loads and stores,
+added as much setup, and showed no gain.
+
 ## Share conversion
 
 Sending replicated shares would take 6 field elements per identifier and acceptor. Converting them to a Shamir share
