@@ -51,6 +51,10 @@ Every run of Raft checks for itself. A verified flag in the replicated state wou
 Admission compared only the applied entry. After a power loss a real directory can have the witness in its log alone, so an unverified
 leader compares the whole log.
 
+A real disk and a group on empty disks can have the same term and the same leading node. If the real leader's random ID was the higher, that disk
+seemed to have applied every read index of the other group. Its node held a lease, so it never started a recovery. A read now also needs the
+last applied entry to be from the leader that gave the index.
+
 ## Restores and quarantines
 
 A replicated "restoring" state would have let the bank's live writes be acknowledged while the holders still answer from the old tables. So only

@@ -91,10 +91,18 @@ pub(crate) async fn read_current_state(
         .call_leader(|leader| node.links.call(leader, request, READ_INDEX_TIMEOUT))
         .await?;
     replica.record_leader_contact();
-    let applied = replica.storage.machine.wait_until_applied(read_index);
+    let mut applied_leader = None;
+    let applied = replica.storage.machine.wait_for_state(|current| {
+        applied_leader = current.progress.applied.map(|log_id| log_id.leader_id);
+        current.progress.applied >= Some(read_index)
+    });
     let state = tokio::time::timeout(LEASE_DURATION, applied)
         .await
         .map_err(|_| Unavailability::Recovering)?;
+    // A higher log ID of another leader proves nothing: the disk may be from another history.
+    if applied_leader != Some(read_index.leader_id) {
+        return Err(Unavailability::Recovering);
+    }
     node.api_tokens.confirm_table(&state.api_tokens.load());
     Ok(state)
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use nilhaven_store::{HistoryError, RetractOutcome, SaveOutcome, StoreError};
+use nilhaven_store::{HistoryError, LogPosition, RetractOutcome, SaveOutcome, StoreError};
 
 use crate::harness::{Group, create_reports, look_up_level, save_with_retries, wait_until};
 
@@ -114,6 +114,54 @@ async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
         member.compact_stores().await;
         assert!(!(0..size).any(has_quarantine));
     }
+}
+
+/// Such a disk names the same node as its leader, and its log IDs exceed those of the running group.
+#[tokio::test]
+async fn real_disk_replaces_a_group_with_the_same_term_and_leader_node() {
+    let mut group = Group::new(3);
+    let mut earlier_groups = Vec::new();
+    // Raft IDs are random, so groups are founded until one resembles an earlier one in that way.
+    let (leader, real_index, witness) = loop {
+        group.start_all().await;
+        save_with_retries(group.get_store(0), create_reports(0..1)).await;
+        let leader = group.find_leader().await;
+        let position = group.get_store(leader).confirm_leadership().await.unwrap();
+        let is_real = |(node, real, _): &(usize, LogPosition, _)| {
+            (*node, real.term) == (leader, position.term) && real.leader > position.leader
+        };
+        if let Some(index) = earlier_groups.iter().position(is_real) {
+            break (leader, index, earlier_groups[index].2);
+        }
+        save_with_retries(group.get_store(0), create_reports(1..2)).await;
+        group.wait_for_report_count(1, 1).await;
+        let witness = group.get_store(leader).get_leader_witness().unwrap();
+        group.kill_all();
+        for node in 0..3 {
+            let path = group.get_data_directory(node);
+            fs::rename(&path, path.with_extension(earlier_groups.len().to_string())).unwrap();
+        }
+        earlier_groups.push((leader, position, witness));
+    };
+    group.witness.send_replace(Some(witness));
+    let store = group.get_store(leader);
+    store
+        .advance_past(LogPosition::default())
+        .await
+        .unwrap_err();
+    wait_until("the leader is behind", || {
+        store.check_history() == Err(HistoryError::Behind)
+    })
+    .await;
+
+    let follower = (leader + 1) % 3;
+    let path = group.get_data_directory(follower);
+    let real_path = path.with_extension(real_index.to_string());
+    fs::rename(real_path, path.with_extension("real")).unwrap();
+    let mut member = Member { group };
+    member.return_real_disk(follower);
+    member.group.wait_until_ready().await;
+    member.group.wait_for_report_count(1, 1).await;
 }
 
 #[tokio::test]
