@@ -1,8 +1,11 @@
 //! Uplink nodes that refuse queries or stop, and refusals that must leave before the deadline.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::{MemberMessage, Rejection, SiblingMessage};
+use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection, SiblingMessage};
 use nilhaven_protocol::timing::{GATEWAY_TIMEOUT, MAX_SLACK, QUERY_DEADLINE};
 
 use crate::covering::start_system;
@@ -120,4 +123,41 @@ fn the_deadline_of_a_request_that_waited_for_a_paused_node_allows_for_that_wait(
     cluster.submit_request(create_request(&cluster, 2), 0);
     let (_, time) = wait_for_answer(&mut cluster);
     assert!(time > GATEWAY_TIMEOUT - MAX_SLACK / 2, "{time}");
+}
+
+#[test]
+fn a_server_that_sends_batches_but_receives_nothing_is_avoided_after_one_request() {
+    let is_evaluate = |frame: &Frame| {
+        frame.sender == UPLINK
+            && matches!(frame.message, Message::Member(MemberMessage::Evaluate(_)))
+    };
+    let mut cluster = start_system(1);
+    cluster.submit_request(create_request(&cluster, 1), 0);
+    let (_, server) = cluster
+        .run_until_frame(QUERY_DEADLINE, is_evaluate)
+        .unwrap();
+    cluster.run_for(QUERY_DEADLINE);
+
+    let request_count = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&request_count);
+    cluster.alter_frames(move |frame| {
+        counter.set(counter.get() + u32::from(is_evaluate(frame) && frame.receiver == server));
+    });
+    cluster.hold_frames(move |frame| frame.sender == UPLINK && frame.receiver == server);
+    for serial in 0..5 {
+        cluster.submit_request(create_request(&cluster, 8 * serial + 1), 0);
+        for _ in 0..20 {
+            // Stands for the batches of other members' queries.
+            cluster.inject_frame(Frame {
+                sender: server,
+                receiver: UPLINK,
+                message: Message::Aggregator(AggregatorMessage::Rejected {
+                    query_id: create_request(&cluster, 0).key.query_id,
+                    rejection: Rejection::Unavailable,
+                }),
+            });
+            cluster.run_for(5 * MILLISECOND);
+        }
+    }
+    assert_eq!(request_count.get(), 1);
 }
