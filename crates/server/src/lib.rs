@@ -4,6 +4,7 @@ pub mod aggregator;
 mod attestation;
 pub mod budget_metrics;
 mod clock;
+mod core_contention;
 mod data_owner;
 mod driver;
 mod faults;

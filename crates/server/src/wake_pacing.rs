@@ -76,5 +76,6 @@ pub fn take_waits(last_call_at: Micros, now: Micros) -> ThreadWaits {
     ThreadWaits {
         input: busy_time.min(now - last_call_at),
         core: crate::scheduling::measure_core_wait(now),
+        contention_percent: crate::core_contention::measure_contention_percent(now),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! - This file derives every fixed duration from the deadline.
 //! - [`estimators`] has the three ways in which a node measures time.
-//! - [`Pacing`] sets the intervals of steps, frames and batches. Only a wait for a core lengthens them.
+//! - [`Pacing`] sets the intervals of steps, frames and batches. Only scarce cores lengthen them.
 //! - [`congestion`] has the one controller that refuses queries.
 //! - [`hedge_budget`] limits speculative work.
 //!

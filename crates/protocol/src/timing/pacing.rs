@@ -7,10 +7,13 @@ use crate::tuning::Tuning;
 /// The number of members above which batch frames, not queries, decide a coordinator's cost.
 const LARGE_CONSORTIUM_SIZE: Micros = 80;
 
-/// The mean wait for a core from which cores are scarce.
-const SCARCE_CORE_WAIT: Micros = 100;
-/// The wait from which steps are longest.
-const MAX_CORE_WAIT: Micros = 300;
+/// The mean waits for a core from which cores are scarce, and from which steps are longest.
+const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
+/// The same for the percentage of the cores that other processes use. With many cores, waits only grow
+/// at about 80%, when queries already miss their deadline (journal/scarce-cores.md).
+const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
+/// How many times longer than with idle cores the longest steps are.
+const MAX_SCALE: u64 = 3;
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -66,6 +69,8 @@ pub struct ThreadWaits {
     /// How long the thread has waited behind other threads for a core. Its own work would grow with its
     /// interval, and time that a hypervisor takes does not shrink with it, so neither counts.
     pub core: Micros,
+    /// How much of the node's cores other processes use, which predicts that wait.
+    pub contention_percent: u64,
 }
 
 /// A node's intervals. A packet or a wake-up costs far more than the queries in it, so each interval
@@ -93,6 +98,7 @@ impl Pacing {
     pub fn observe_waits(&mut self, waits: ThreadWaits) {
         self.waits.input = (7 * self.waits.input + waits.input.min(2 * MIN_MARGIN)) / 8;
         self.waits.core = (31 * self.waits.core + waits.core.min(MIN_MARGIN / 2)) / 32;
+        self.waits.contention_percent = waits.contention_percent;
     }
 
     /// Returns how long a gateway may work on a query that has passed through `node_count` nodes of its
@@ -111,8 +117,14 @@ impl Pacing {
     /// Returns the base interval, or a multiple of it while cores are scarce. Fewer steps then shorten
     /// every wait for a core by more than they add.
     fn get_scaled_interval(&self) -> Micros {
-        self.get_base_interval() * self.waits.core.clamp(SCARCE_CORE_WAIT, MAX_CORE_WAIT)
-            / SCARCE_CORE_WAIT
+        let base = self.get_base_interval();
+        let get_growth = |signal: u64, [low, high]: [u64; 2]| {
+            base * (MAX_SCALE - 1) * (signal.clamp(low, high) - low) / (high - low)
+        };
+        base + get_growth(self.waits.core, SCARCE_CORE_WAITS).max(get_growth(
+            self.waits.contention_percent,
+            SCARCE_CONTENTION_PERCENTS,
+        ))
     }
 
     /// Returns the detour that a query may take so that fewer coordinators send batches. It is 0 unless cores are scarce.
@@ -153,11 +165,29 @@ mod tests {
     fn steps_grow_with_the_wait_for_a_core_and_not_with_their_own_work() {
         let get_interval = |input, core| {
             let mut pacing = Pacing::new(&Tuning::default());
-            (0..500).for_each(|_| pacing.observe_waits(ThreadWaits { input, core }));
+            let waits = ThreadWaits {
+                input,
+                core,
+                contention_percent: 0,
+            };
+            (0..500).for_each(|_| pacing.observe_waits(waits));
             pacing.get_member_interval()
         };
         assert_eq!([get_interval(0, 0), get_interval(5_000, 0)], [1_000; 2]);
         assert!((2_900..=3_000).contains(&get_interval(5_000, 5_000)));
+    }
+
+    #[test]
+    fn steps_grow_with_the_load_of_other_processes_before_a_thread_waits() {
+        let intervals = [45, 55, 70, 100].map(|contention_percent| {
+            let mut pacing = Pacing::new(&Tuning::default());
+            pacing.observe_waits(ThreadWaits {
+                contention_percent,
+                ..ThreadWaits::default()
+            });
+            pacing.get_member_interval()
+        });
+        assert_eq!(intervals, [1_000, 1_800, 3_000, 3_000]);
     }
 
     #[test]
