@@ -117,3 +117,50 @@ although the reallocations had 5% of the thread's samples. About 6.5 µs bounds 
 
 Untried: applying the next transaction while `fjall` writes the previous one, which would leave about 4 µs, but every read of the apply would
 need an overlay of the unwritten rows. Discarding the shards sooner in an import would save about a second, whatever its size.
+
+## A pipeline in each replica
+
+A timeline of each stage, in steps of half a second, showed that the serial apply was only one of four losses:
+
+| loss | per million rows | change |
+|---|---|---|
+| `fjall`'s journal and memtable, after each transaction | 2.5 s | A transaction of 256 rows or more is written while the next is applied. |
+| 262,144 level changes, tracked and then deleted in one transaction that stalled the log | 0.9 s | The publisher discards the shards once the import has made twice the changes that a delta holds. It would rebuild them all anyway. |
+| the pass over the file before anything is sent | 0.64 s of CPU | `memchr` replaces a loop over each byte: 0.43 s, twice each. |
+| the pacer gave no credit for a stall, so the quota of 250,000/s capped each moment and not the average | not isolated | a token bucket of half a second |
+
+I had expected the deferred write to need an overlay in every read of the apply. It needs one in the database's point read. Scans, syncs
+and other writes complete the deferred write first, so no caller can miss a row. The read-ahead now also loads the tallies and existing
+records, on up to two threads. No stored format or Raft message changed.
+
+**Roofline.** The writer takes about 2.5 µs per report, which is `fjall`'s single-writer limit of 400,000/s. The apply and the commit take 3.5 µs,
+or 285,000/s. The quota allows a million rows in 3.5 s. With 0.5 s for the check, the bound is about 245,000/s. The 80 µs of CPU time in all
+would allow 400,000/s on 32 cores. With the first change alone and an idle machine, half-second steps had 184,000 to 296,000 reports/s.
+
+**200,000/s is not shown.** The machine was shared, with load averages of 35 to 140, and the rate follows the free cores more than the code.
+Seconds for a million rows, in alternating pairs, with the cores that other work used; the new builds had four readers:
+
+| file | bb5dcd5 | new |
+|---|---|---|
+| `measure_bulk_commands.py`, without the `memchr` change | 24.4 (26), 14.7 (27) | 12.1 (25), 9.2 (22) |
+| the same, 7f8cb62 | 17.5 (27), 11.7 (20), 21.6 (28), 8.1 (14), 16.4 (26) | 49.3 (30), 13.8 (24), 30.6 (29), 27.5 (28), 8.1 (16) |
+| UUIDs, cards, IP addresses, US accounts, emails, up to 3 identifiers a report, hot identifiers, expiry times and 5% duplicates, with 10 million identifiers preloaded | 20.0 (24), 12.3 (3) | 31.7 (26), 17.2 (21) |
+
+The new build lost most of these pairs, each time with more competing work. They cannot rule out that it is slower on a saturated machine,
+where a transaction waits for more threads to be scheduled. Single runs, each with one change switched off:
+
+| variant | seconds (other cores) | CPU of all nodes |
+|---|---|---|
+| bb5dcd5 | 7.9 (6) | 67 |
+| all changes | 7.0 (15) | 72 |
+| no deferred write | 6.9 (17) | 66 |
+| one reader | 8.3 (21) | 66 |
+| no early discard | 10.4 (23) | 76 |
+| no credit in the pacer | 13.9 (26) | 74 |
+| deferred write, readers and pacer only; two readers | 6.2 (9) | 71 |
+| the same with four readers, 8 batches per node and 64 in the client | 5.9 (1) | 76 |
+
+These do not isolate any change's gain. Four readers took 5.6 µs of CPU per report where one had taken 2.3, because they share `fjall`'s
+version lock and the same filter blocks. In one more pair, two readers took 7.5 s and 64 s of CPU against 8.6 and 72, so the limit is two.
+More batches in flight were not kept, because they tripled the wait in the log, which live writes share. A second `fjall` worker was not
+tried: by its source, the first one requeues compaction requests in a loop while the second is busy.

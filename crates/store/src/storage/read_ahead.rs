@@ -19,7 +19,8 @@ use crate::report::StoredReport;
 pub(super) const MIN_PARALLEL_ITEMS: usize = 256;
 /// Results in one message. The apply waits for the first, so it is short.
 const CHUNK_REPORTS: usize = 32;
-const MAX_READER_COUNT: usize = 4;
+/// More readers contend for `fjall`'s locks and block cache, and showed no gain.
+const MAX_READER_COUNT: usize = 2;
 /// The readers leave the other cores to queries.
 const CORES_PER_READER: usize = 4;
 
