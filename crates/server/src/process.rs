@@ -14,6 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Gives a query thread nine times the share of a contended core that other threads get. Half of that
 /// difference still lost queries while other processes started (journal/member-restarts.md).
 const QUERY_NICENESS_OFFSET: i32 = -10;
+/// Every query waits for an aggregator's step thread, which the threads that it wakes would otherwise preempt
+/// while no core is idle.
+const AGGREGATOR_STEP_NICENESS_OFFSET: i32 = -19;
 
 /// The niceness with which the process was started.
 pub(crate) static INITIAL_NICENESS: LazyLock<i32> =
@@ -39,8 +42,18 @@ pub fn build_runtime(worker_threads: usize) -> anyhow::Result<Runtime> {
 /// Lets the calling thread, and those that it starts later, run ahead of the store, publishing and other processes.
 /// Without `CAP_SYS_NICE` or a sufficient `RLIMIT_NICE`, nothing changes.
 pub(crate) fn request_query_priority() {
+    request_niceness(QUERY_NICENESS_OFFSET);
+}
+
+/// Lets the calling thread run ahead of other query threads too, as far as the process's limits allow.
+pub(crate) fn request_aggregator_step_priority() {
+    request_query_priority();
+    request_niceness(AGGREGATOR_STEP_NICENESS_OFFSET);
+}
+
+fn request_niceness(offset: i32) {
     // On Linux this applies to the calling thread alone.
-    let niceness = *INITIAL_NICENESS + QUERY_NICENESS_OFFSET;
+    let niceness = *INITIAL_NICENESS + offset;
     if let Err(error) = rustix::process::setpriority_process(None, niceness) {
         tracing::debug!(%error, niceness, "cannot raise the priority of a query thread");
     }

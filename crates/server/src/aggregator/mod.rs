@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use crate::http_certificate::CertificateReloader;
 use crate::process::{
-    bind_http, build_runtime, listen_for_shutdown, parse_tuning, request_query_priority,
+    bind_http, build_runtime, listen_for_shutdown, parse_tuning, request_aggregator_step_priority,
 };
 use futures::FutureExt as _;
 use nilhaven_config::AggregatorConfig;
@@ -30,7 +30,7 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         let reloader = CertificateReloader::install(&config.http)?;
         let (listener, tls, options) = bind_http(&config.http).await?;
         let node = Node::start(&config, &tuning)?;
-        request_query_priority();
+        request_aggregator_step_priority();
         let server = nilhaven_http::serve_aggregator(listener, tls, Arc::clone(&node), options)?;
         reloader.start(&server);
         tracing::info!(node = %config.node_id(), "aggregator node started");
