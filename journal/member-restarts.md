@@ -48,3 +48,31 @@ nodes from empty disks lost 1,760 queries with the cluster's directory on the di
 Without admission control it lost 2,407, and without the allocator's huge pages 604 and 1,174, so neither is the cause.
 A starting node creates two databases and installs a snapshot, with many syncs, on the device that all five acceptors wait for.
 Which of those syncs matter was not traced. Aggregators in a real network share no disk with members.
+
+## Starts starve the aggregators' step threads
+
+In 0.4.0, `maintenance.toml` and `faults.toml` still lost 500 to 2,500 queries within 300 ms of each start of 10 or 15 member nodes, also on tmpfs.
+A temporary probe logged every run of a query thread above 8 ms with its CPU time and its preemptions. An aggregator's step thread ran for 50 to 150 ms
+without going idle, got 35 to 50% of its core, and was preempted 1,500 to 2,000 times a second. It needs 55% at this load.
+
+A start takes 245 ms of CPU time, and 60% of that clears huge pages. While the new processes occupy the idle cores, the member threads that an aggregator
+wakes start on the aggregator's own core.
+
+Each row is one run of `maintenance.toml` cut to 14 s, with two starts of 15 nodes. Builds kept the machine's load average between 35 and 150, so rows differ by
+noise too. They ran in other scheduler autogroups, where `SCHED_IDLE` does not make them yield; the benchmark therefore got its own autogroup at nice -20.
+
+| variant | queries lost around the two starts |
+|---|---|
+| unchanged | 1,590 and 1,202; 1,537 and 1,320 |
+| `MIMALLOC_ALLOW_THP=0`, which halves the start's CPU time (before batches stopped waiting for slow members) | 2,005 and 227 |
+| start-up, the store and publishing at nice 5, which needs no privilege | 2,092 and 1 |
+| query threads at nice -5 | 495 and 322 |
+| only the aggregators' step threads at nice -10 | 0 and 294 |
+| **query threads at nice -10** | 0 and 0; 316 and 56; 64 and 2 |
+
+One further run of the last variant collapsed from its first second (0.63), before any start. It was not explained, and did not repeat.
+The first run of that variant was on the disk, and lost 3,200 queries at other times, while votes took up to 143 ms beside the builds. Later runs used tmpfs.
+
+With four restarts of ten nodes from empty disks, nice -10 lost 207 queries at the starts, and 1,529 at one start in another run. With the aggregators' step threads at
+nice -19 it lost 10. Both priorities were kept. They need `CAP_SYS_NICE` or `RLIMIT_NICE`, which the systemd units grant and the container manifests do not.
+Aggregators that have machines of their own do not depend on them.

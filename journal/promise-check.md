@@ -329,3 +329,22 @@ Commit 6e65601 ran on five 4-core machines without injected round trips. Power l
 all five at 35, 105 and 142 s, the last with disks limited to 400 operations a second. After those at 60 and 105 s, one machine started from an old
 disk and one from an empty disk. Four of 31,250 new verdicts were incomplete, and said so. The disk scan must follow the audit, whose compaction erases
 retracted identifiers; an earlier scan reports them all.
+
+### 16. Findings 13 and 14 again
+
+**Late refusals.** A query without tokens cannot finish in its last 25 ms, and is now refused that much earlier. So are requests that a node reads within
+25 ms after a step that was 25 ms late. A first version shortened the deadline after any step that was 4 ms late, and took the node's next timer from its outbox, which
+is 0 while frames are ready. Every wake-up of an idle node then looked like a pause, and two silent coordinators cost 3.3 queries instead of under 2.
+A submitted query is still refused at 196 ms, because its verdict may arrive until then.
+
+Three clusters ran seven scenarios and two rolling upgrades from 0.3.0 at load averages of 110 to 165. They gave 635 provisional refusals, and no late response,
+also after pauses of 8 s; three were late only by a stall of the client. One node took 5.9 s to start, before its first log line, and so refused 5 connections too
+late. That was not explained. The upgrades had no incomplete verdict in 1,334, which is too few to show a change.
+
+**Incomplete verdicts.** In `partition_member_links` their evaluation had taken 82 ms instead of 37. An aggregator that no longer heard a gateway still sent it
+batches, so the link never counted as silent, and every request waited for a hedge until the status expired after 1.3 s. A server is now avoided once it leaves a hedged request unanswered. With
+a first version of that, 11 of 2,503 verdicts were incomplete, against 10 of 1,282.
+
+Eight of those were the first queries after a failure. A hedge costs 45 ms, and they close at their cut-off, 28 ms before the deadline and about 10 ms before their farthest members answer.
+Three had a cover without a confirmation, and were presumably its holder's own queries. A gateway also keeps submitting to a coordinator that no longer hears it, unless that is one
+of its OPRF servers; those queries get provisional refusals for up to 1.3 s. None of this is fixed.
