@@ -2,7 +2,9 @@
 //! only costs speed (journal/timing-model.md).
 
 use std::cell::Cell;
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt as _;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use nilhaven_protocol::time::Micros;
@@ -36,13 +38,16 @@ pub fn measure_core_wait(now: Micros) -> Micros {
     thread_local! {
         /// When the counters were last read, their values then, and the result.
         static LAST: Cell<(Micros, [u64; 2], Micros)> = const { Cell::new((0, [0; 2], 0)) };
+        static FILE: Option<File> = File::open("/proc/thread-self/schedstat").ok();
     }
     let (read_at, previous, mean_wait) = LAST.get();
     if now < read_at + REFRESH_INTERVAL {
         return mean_wait;
     }
     // The running time and the waiting time in nanoseconds, and the number of time slices.
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let mut buffer = [0; 64];
+    let length = FILE.with(|file| file.as_ref()?.read_at(&mut buffer, 0).ok());
+    let text = str::from_utf8(&buffer[..length.unwrap_or(0)]).unwrap_or_default();
     let mut fields = text.split_whitespace().skip(1);
     let counters = previous.map(|value| {
         fields
