@@ -18,6 +18,15 @@ const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 15;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+// Extends the code segment to the next multiple of 2 MiB. Its last part, which holds the standard library and Tokio,
+// can then be mapped with a huge page too.
+std::arch::global_asm!(
+    ".pushsection .code_padding,\"axR\"",
+    ".balign 2097152",
+    ".long 0",
+    ".popsection"
+);
+
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let backend = nilhaven_crypto::get_backend_name();
     let version = env!("CARGO_PKG_VERSION");
