@@ -22,6 +22,8 @@ pub const WIRE_PROTOCOL: &str = "nilhaven-query/3";
 /// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
 /// message's size.
 const MAX_MEMBER_MESSAGE_BYTES: usize = 1 << 20;
+/// Holds most frames, so that their buffers do not grow.
+const INITIAL_FRAME_CAPACITY: usize = 512;
 /// The first byte of an encoded [`Message::Manifest`].
 const MANIFEST_TAG: u8 = 4;
 
@@ -104,7 +106,7 @@ impl Message {
     }
 
     fn append_to(&self, frame: &mut Vec<u8>) {
-        frame.reserve(postcard::serialized_size(self).expect("a message is serializable"));
+        frame.reserve(INITIAL_FRAME_CAPACITY.saturating_sub(frame.len()));
         postcard::to_extend(self, frame).expect("a message is serializable");
     }
 

@@ -43,8 +43,22 @@ const REPORT_CACHE_CAPACITY: usize = 1_024;
 const MAX_LOOKUP_COUNT: usize = 65_536;
 
 /// A normalized identifier: the OPRF's input.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Deserialize)]
+#[serde(from = "&[u8]")]
 pub struct Identifier(pub SmallVec<[u8; 40]>);
+
+// `SmallVec` clones and serializes one byte at a time.
+impl Clone for Identifier {
+    fn clone(&self) -> Self {
+        self.0[..].into()
+    }
+}
+
+impl Serialize for Identifier {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
 
 impl From<&[u8]> for Identifier {
     fn from(bytes: &[u8]) -> Self {
