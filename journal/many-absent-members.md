@@ -31,3 +31,15 @@ Together, on one machine, the median with ten members down fell from 177 to 141 
 
 Adding 12 ms to the percentile instead of a floor gave 0.9984 to 0.9990 with 0.1% packet loss, against 0.9996; the seeds' spread is about as large. A higher
 percentile was not tried: with the same step it would take minutes to fall after a fault.
+
+## Whole runs
+
+One run each, on tmpfs with 1 million identifiers. Builds and simulations used 10 to 20 of the 32 cores, so steps were at their longest. Neither had a violation.
+
+| workload | verdicts | late at a running node | recall | median, ms | lost |
+|---|---|---|---|---|---|
+| `maintenance.toml` | 0.99992 | 0 | 0.9917 | 148 | 58 timeouts |
+| `faults.toml` | 0.9956 | 205 | 0.988 | 159 | 6,655 timeouts, 119 late verdicts, 68 by the generator's lag |
+
+`faults.toml` misses its targets, and needs a run on an idle machine. About 2,000 of its queries were lost within a second of an aggregator's failure or return, and 480 within
+a second of a member node's. The others were lost in seconds without an event, 2,318 of them in the last one, which was not explained.
