@@ -41,5 +41,5 @@ One run each, on tmpfs with 1 million identifiers. Builds and simulations used 1
 | `maintenance.toml` | 0.99992 | 0 | 0.9917 | 148 | 58 timeouts |
 | `faults.toml` | 0.9956 | 205 | 0.988 | 159 | 6,655 timeouts, 119 late verdicts, 68 by the generator's lag |
 
-`faults.toml` misses its targets, and needs a run on an idle machine. About 2,000 of its queries were lost within a second of an aggregator's failure or return, and 480 within
+`faults.toml` misses its targets, and needs a run on an idle machine. About 1,800 of its queries were lost within a second of an aggregator's failure or return, and 410 within
 a second of a member node's. The others were lost in seconds without an event, 2,318 of them in the last one, which was not explained.
