@@ -37,6 +37,8 @@ two mimalloc baselines below differ by 1.7%, so differences under 2% mean nothin
   and delays differ from the benchmark's. The script took 274 s while other builds ran. It is not the default because
   `cargo build` cannot run a cluster, and a committed profile goes stale with every change of the code or the compiler.
   The script's second training run, for the other HTTP version, was added after this measurement.
+  The script now compiles the cryptography without the profile. A backend that the training machine lacks would be cold code, and branch weights
+  let LLVM turn a selection into a branch. Neither effect was measured; the gain without those crates is 7.2% ([member-step-cost.md](member-step-cost.md)).
 - **One codegen unit** is now the default. It beat the baseline in all five repetitions. A clean build takes 126 s on 32 idle
   cores; beside five other builds it took 401 s against 324 s, and 10% less CPU time.
 - **Function splitting** (`-Cllvm-args=-enable-split-machine-functions`, `-z keep-text-section-prefix`) adds nothing

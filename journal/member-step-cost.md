@@ -60,7 +60,7 @@ fallback that was kept: evict the pages and read them again after `MADV_HUGEPAGE
 pairs show nothing. Whether each "before" run really had small pages was not checked. Pages that another process maps cannot be evicted, so `bench`
 and `cluster` do this before they start their nodes.
 
-Not built, because the profile bounds the gain:
+Not built in this pass, because the profile bounds the gain:
 
 - **One event loop without Tokio.** All of Tokio on members' query threads is 2 to 3% of the total, and a loop of our own would keep part of it.
 - **Fewer copies of a frame.** By call stacks, the transport's and rustls's `memmove` is about 2 us per query over all nodes. Two of a frame's
@@ -69,6 +69,48 @@ Not built, because the profile bounds the gain:
 - **The curve kernel.** A server's product is about 19 us under load. By instruction count, a ladder and 5-bit windows both tie with the current code.
 
 Profile-guided optimization was not measured again.
+
+## Second pass: one poller, records in place, and a profile
+
+The goal was half of the 53 and 163 us above. **It was missed: without profile-guided optimization, these changes save about 2% of a cluster's
+CPU time.** That optimization saves a further 7%.
+
+The machine had 32 Zen 5 cores, forced to `avx2-fma`, and Linux 7.3. Builds and simulations kept it at a load average of 40 to 120, and one executable
+varied by 20% between runs. Each pair of figures is therefore from **two or three clusters that ran at the same time**: `steady.toml` for 6 s with 13 members,
+200,000 identifiers and 9,000 queries/s, or 12,000 for the first row. The wait for a core was fixed at 250 us, so that the intervals could not absorb a gain.
+A pair still varies by about 3%. Pairs in which the machine starved the clusters, so that most queries were refused, are left out. No run had a violation.
+
+| change | all nodes' us per query, before and after | by symbols or counts | kept |
+|---|---|---|---|
+| one poller for all links, called by the step | 666, 695; 761, 755; with adaptive intervals 634, 627; 650, 645; 627, 662; 600, 626 | Tokio 18.4 to 14.4 us at members, 5.4 to 2.9 at aggregators; members' `epoll_wait` 1.97 to 1.62 per query | yes |
+| records encrypted in place (3c65948) | 712, 683; 644, 655; 641, 651; 598, 583 | TLS 12.3 to 6.0 us at members, 7.2 to 3.6 at aggregators; `memmove` and mimalloc 4.7 less | yes |
+| the same with 40 members at 10,000/s | 1,171, 1,112; and 1,014, 1,082 with verdict fractions of 0.56 and 0.91 | TLS 26.2 to 11.8 and 12.2 to 5.8; in a second pair 24.5 to 13.0 and 9.3 to 5.1 | |
+| a per-thread LIFO cache before mimalloc | 683, 674; 693, 671; 682, 667; 612, 612; 666, 663; 704, 713; 688, 684 | mimalloc 18.8 to 4.5 us at members, but the thread's total stayed at 285 | no |
+| three small changes, not measured apart | 630, 610; 671, 672; 610, 605; 604, 572 | see below; other commits came between these two builds, so the totals are not theirs alone | yes |
+| profile-guided optimization | 607, 569; 688, 633; 630, 574; 572, 540 | members 10% less, aggregators 4%, the load generator 10% | as a script |
+| the same executables with IFMA, which the training did not run | 539, 506 | aggregators 226 and 224 | |
+
+- **The poller** shows no gain in the totals. It removes a task, two queues and a copy from each frame, and the record layer uses its shared buffers. Readiness
+  still comes from Tokio: each socket's waker adds its peer to one list. Tokio 1.55 polls the sockets after a park hook has woken a task, so the step's own
+  yield was a second `epoll_wait`. The price: with several `worker_threads`, links no longer run beside the step.
+- **The record layer** saves 1.5 to 2% by symbols, and 3% of an aggregator's step thread. The totals are too noisy to confirm that. It costs about 450 lines
+  of security-relevant code: rustls yields its keys, and later key updates, only after a handshake through its unbuffered API. Tests run it against rustls's own data path.
+- **The LIFO cache** confirms that the allocator's time is mostly the first touch of a block. The miss moves to the code that fills the block. For the
+  same reason, single allocations were not removed from the HTTP path, the gateway or the responder.
+- **The small changes.** Reading `schedstat` takes one system call instead of five, ten times a second. A message is serialized once instead of twice, and an identifier
+  is copied in bulk. The last megabyte of code was outside the huge pages, and a member node touched 40 of its pages in 30 ms; the segment is now padded.
+- **The profile** excludes the cryptography ([build-settings.md](build-settings.md)).
+
+What remains, in us per query at 40,000/s with 40 members, from one profile before these changes, in which 71% of the queries got a verdict:
+
+| | us | why it was left |
+|---|---|---|
+| members' query threads, kernel | 58 | For each query of the smaller cluster, they made 3.1 `send`, 3.2 `recv`, 1.6 `epoll_wait` and 1.3 sleep calls, and were switched out 1.8 times. Only fewer packets and steps lower that. |
+| hyper, routes, JSON and normalization | 16 | No function exceeds 1.2. HTTP requests still have their own tasks, on the step's thread. |
+| index, standby words, AES and BLAKE3 | 12 | The lookups of a batch already overlap their cache misses. |
+| members' stores, publishing on both roles, status requests | 17 | Spread over six kinds of thread. |
+| load generator | 31 | 18 are in the kernel. |
+| Prometheus histograms | 0.9 | Buckets of our own would need their own exposition. |
 
 ## Refusing queries
 

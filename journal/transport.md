@@ -94,6 +94,9 @@ io_uring is slower: the cost is in TCP, not in entering the kernel. In the profi
 196 us per query, pure ACKs 1.8 and `timerfd_settime` 1.0, so those two were left alone. Only fewer packets and wake-ups
 remain as a large gain.
 
+Both were built later, as one poller for each endpoint and a record layer on rustls's API for kernel TLS. [member-step-cost.md](member-step-cost.md) has
+their figures. The section on the data path above describes the earlier design.
+
 ## Congestion control
 
 The expected problem was slow start after idle. The larger one was BBR, which is the default of some kernels. The figures
