@@ -63,6 +63,8 @@ batch interval therefore grows with the number of members above 80. Its cap at t
 
 ## Admission
 
+A [window](admission-window.md) has since replaced the rate limit of this section.
+
 In the simulator, a proportional-integral controller on the delay that aggregators report left 0.2 to 0.3 of the queries a verdict: the
 reports wait in the queue that they describe. The gateway now limits its own rate from what it sees itself, a standing delay of 25 ms together with timeouts.
 A first version took its baseline from the first samples, so a cluster that started under overload with retrying clients had no verdicts.

@@ -5,6 +5,9 @@
 use crate::node::{Job, JobKind, Node};
 use crate::time::{Micros, Now};
 
+/// The most clients' queries that one step takes. Beyond a node's capacity each step would otherwise be longer
+/// than the last, and neither timers nor admission would run.
+pub const MAX_QUERIES_PER_STEP: usize = 256;
 /// The most OPRF elements that a step processes itself. Waking another thread costs more than a few.
 const INLINE_ELEMENT_LIMIT: usize = 64;
 /// How many elements a server's evaluation counts as. It is slower, and delays every link of an aggregator.

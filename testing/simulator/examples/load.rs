@@ -29,7 +29,7 @@ struct Arguments {
     /// Print the messages of this many lost queries of each seed.
     #[arg(long, default_value_t = 0)]
     trace: usize,
-    /// Print each seed's verdict fraction in every 200 ms.
+    /// Print each seed's verdict fraction and late queries in every 200 ms.
     #[arg(long)]
     timeline: bool,
     /// The `[tuning]` table, in TOML.
@@ -142,10 +142,12 @@ fn print_traces(seed: u64, result: &LoadResult, count: usize) {
 
 fn print_timeline(seed: u64, result: &LoadResult) {
     let intervals = result.split_queries(200 * MILLISECOND).map(|queries| {
-        let lost_count = queries.iter().filter(|query| query.is_lost()).count();
-        1.0 - lost_count as f64 / queries.len() as f64
+        let verdict_count = queries.iter().filter(|query| !query.is_lost()).count();
+        let late_queries = queries.iter().filter(|query| query.response.is_none());
+        let fraction = verdict_count as f64 / queries.len() as f64;
+        format!("{fraction:.3}/{}", late_queries.count())
     });
-    println!("  seed {seed}: {:.3}", intervals.format(" "));
+    println!("  seed {seed}: {}", intervals.format(" "));
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -1,5 +1,6 @@
 //! Rough times of the server's operations on one machine.
 
+use nilhaven_protocol::driver::MAX_QUERIES_PER_STEP;
 use nilhaven_protocol::node::JobKind;
 use nilhaven_protocol::time::{Micros, SECOND};
 
@@ -47,12 +48,17 @@ impl Costs {
 
     /// Returns the same for a query that is refused as overloaded.
     pub fn get_refusal_cost(&self) -> Micros {
-        let cost = if self.hardware.has_large_gateways {
-            0.2
-        } else {
-            20.0
-        };
-        self.apply_slowdown(cost * self.get_query_weight())
+        self.apply_slowdown(20.0 * self.get_query_weight())
+    }
+
+    /// Returns whether the admission filter runs beside the steps, on further worker threads.
+    pub fn has_http_threads(&self) -> bool {
+        self.hardware.has_large_gateways
+    }
+
+    /// Returns the most simulated queries that one step takes.
+    pub fn get_step_query_limit(&self) -> usize {
+        (MAX_QUERIES_PER_STEP as f64 / self.get_query_weight()).ceil() as usize
     }
 
     fn get_query_weight(&self) -> f64 {

@@ -7,6 +7,7 @@ use nilhaven_protocol::decision_store::{
     BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, Marks, MemoryStore, Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
+use nilhaven_protocol::time::Micros;
 use nilhaven_protocol::value::{Accepted, Ballot, Proposal};
 use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
@@ -71,6 +72,8 @@ pub(crate) struct Disk {
     /// Whether the disk has lost synced writes, and no recovery has completed since.
     pub is_bad: bool,
     pub is_stalled: bool,
+    /// What each sync takes beyond the usual delay.
+    pub sync_delay: Micros,
 }
 
 impl Disk {

@@ -26,6 +26,8 @@ pub(crate) enum Input {
 pub(crate) struct StepOutput {
     pub frames: Vec<message::Frame>,
     pub outcomes: Vec<(Request, Outcome)>,
+    /// The requests that an HTTP thread is to refuse as overloaded.
+    pub refused_requests: Vec<Request>,
     /// The ID and the CPU time of each job for another thread.
     pub jobs: Vec<(u64, Micros)>,
     /// Without the costs of frames, which the cluster adds.

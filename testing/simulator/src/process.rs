@@ -1,6 +1,6 @@
 //! What runs on a simulated machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use nilhaven_protocol::aggregator::{Acceptor, AggregatorNode, Proposer};
@@ -25,6 +25,8 @@ pub(crate) struct MemberProcess {
     pub driver: Driver<MemberNode>,
     /// The requests that the next step reads.
     pub unread_requests: Vec<Request>,
+    /// The requests that have passed the admission filter, and when they were read.
+    queued_requests: VecDeque<(Request, Micros)>,
     /// The request of each query in flight, and when it was read.
     requests: BTreeMap<Ticket, (Request, Micros)>,
 }
@@ -34,23 +36,40 @@ impl MemberProcess {
         Self {
             driver: Driver::new(node, costs),
             unread_requests: Vec::new(),
+            queued_requests: VecDeque::new(),
             requests: BTreeMap::new(),
         }
     }
 
+    /// Queues `request` for a step, or returns false if the admission filter refuses it.
+    pub fn read_request(&mut self, request: Request, now: Micros) -> bool {
+        let has_passed = self.driver.node.get_admission_filter().pass_query();
+        self.queued_requests
+            .extend(has_passed.then_some((request, now)));
+        has_passed
+    }
+
     pub fn start_queries(&mut self, now: Now, output: &mut StepOutput) {
+        let mut refused = std::mem::take(&mut self.unread_requests);
+        refused.retain(|&request| !self.read_request(request, now.monotonic));
         let Driver { node, costs, .. } = &mut self.driver;
-        for request in self.unread_requests.drain(..) {
-            if node.admit_query(now.monotonic) {
+        let count = self.queued_requests.len().min(costs.get_step_query_limit());
+        for (request, received_at) in self.queued_requests.drain(..count) {
+            if node.admit_query(received_at, now.monotonic) {
                 output.cpu_time += costs.get_query_cost();
-                let ticket = node.start_query(request.create_query(), now.monotonic, now);
-                self.requests.insert(ticket, (request, now.monotonic));
+                let ticket = node.start_query(request.create_query(), received_at, now);
+                self.requests.insert(ticket, (request, received_at));
             } else {
-                output.cpu_time += costs.get_refusal_cost();
-                output
-                    .outcomes
-                    .push((request, Outcome::Rejected(Rejection::Overloaded)));
+                refused.push(request);
             }
+        }
+        if costs.has_http_threads() {
+            output.refused_requests.append(&mut refused);
+        }
+        for request in refused {
+            output.cpu_time += costs.get_refusal_cost();
+            let outcome = Outcome::Rejected(Rejection::Overloaded);
+            output.outcomes.push((request, outcome));
         }
     }
 
@@ -61,6 +80,9 @@ impl MemberProcess {
         may_be_late: bool,
         output: &mut StepOutput,
     ) -> Result<(), Violation> {
+        if !self.queued_requests.is_empty() {
+            output.timeout = now;
+        }
         let find_overdue = |requests: &BTreeMap<_, (Request, Micros)>, timeout| {
             let (request, received_at) = requests.values().next()?;
             (now >= received_at + timeout).then_some(Violation::MissedDeadline(request.key))

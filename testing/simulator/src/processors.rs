@@ -6,15 +6,26 @@ use nilhaven_manifest::NodeId;
 use nilhaven_protocol::time::Micros;
 
 use crate::hardware::StolenInterval;
-use crate::{SimulationRng, Steal};
+use crate::{Request, SimulationRng, Steal};
 
 /// Work that needs a core.
 #[derive(Clone, Copy)]
 pub(crate) struct Task {
     pub node: NodeId,
     pub run: u32,
-    /// A job's ID and CPU time; `None` for a step.
-    pub job: Option<(u64, Micros)>,
+    pub work: Work,
+}
+
+/// What a task does.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    Step,
+    /// A job's ID and CPU time.
+    Job(u64, Micros),
+    /// Passes a client's request through the admission filter.
+    Request(Request),
+    /// Answers a request that a step has not admitted.
+    Refusal(Request),
 }
 
 /// Gives cores to tasks in order of arrival, without preemption.

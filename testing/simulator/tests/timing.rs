@@ -8,10 +8,6 @@
 //! | high load | verdict fraction 0.999, recall 0.995 | 0.995, 0.993 |
 //! | isolation of a coordinator | under 100 lost queries | 250 |
 //! | packet loss | verdict fraction 0.9999 | 0.9995 |
-//! | below capacity | no `Overloaded` refusal | under 0.0001 |
-//! | overload | under 0.001 late | 0.02 |
-//!
-//! The load `gateway-overload` has no test: the simulated gateway gives no verdict in time under it.
 
 use std::sync::LazyLock;
 
@@ -22,7 +18,7 @@ use nilhaven_simulator::{Load, LoadResult, Summary, list_named_loads, run_seeds}
 const SCALE: f64 = 4.0;
 const SEED_COUNT: u64 = 8;
 /// Each seed of an overload has many more queries, and its limits are coarser.
-const OVERLOAD_SEED_COUNT: u64 = 2;
+const OVERLOAD_SEED_COUNT: u64 = 4;
 
 /// The runs at 45,000 queries/s, which one committee must serve.
 static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| {
@@ -31,12 +27,9 @@ static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| {
     measure_load(&load, 6)
 });
 
-/// The committee's best verdict rate: its target, or more if it serves more when offered a third more.
-static BEST_VERDICT_RATE: LazyLock<f64> = LazyLock::new(|| {
-    let load = get_load("near-capacity", SCALE);
-    let target = load.measured.rate;
-    measure_verdict_rate(load, target * 4.0 / 3.0).max(target)
-});
+/// The committee's best verdict rate. It is reached a little above the rate at which the committee saturates.
+static BEST_VERDICT_RATE: LazyLock<f64> =
+    LazyLock::new(|| measure_verdict_rate(get_load("near-capacity", SCALE), 80_000.0));
 
 fn get_load(name: &str, scale: f64) -> Load {
     let mut loads = list_named_loads(scale).into_iter();
@@ -73,15 +66,11 @@ fn check_service(summary: &Summary, min_verdict_fraction: f64, min_recall: f64) 
 
 #[track_caller]
 fn check_overloaded_refusals(summary: &Summary) {
-    let fraction = summary.refusal_fractions.get("Overloaded");
-    check_summary(
-        summary,
-        fraction.is_none_or(|fraction| *fraction < 1e-4),
-        "under 0.0001 Overloaded refusals below capacity",
-    );
+    let has_none = !summary.refusal_fractions.contains_key("Overloaded");
+    check_summary(summary, has_none, "no Overloaded refusal below capacity");
 }
 
-/// Checks that under 2% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
+/// Checks that under 0.1% of the queries are late, and that 90% of `best_rate` remain. A run is far shorter than
 /// a real overload, so only its last second counts towards the rate.
 #[track_caller]
 fn check_overload(load: &Load, best_rate: f64) {
@@ -98,9 +87,9 @@ fn check_overload(load: &Load, best_rate: f64) {
     let rate = load.hardware.scale * verdict_count as f64 / results.len() as f64;
     check_summary(
         &summary,
-        rate >= 0.9 * best_rate && summary.late_fraction < 0.02,
+        rate >= 0.9 * best_rate && summary.late_fraction < 0.001,
         &format!(
-            "under 0.02 late, and 90% of {best_rate:.0} verdicts in the last second, which had {rate:.0}"
+            "under 0.001 late, and 90% of {best_rate:.0} verdicts in the last second, which had {rate:.0}"
         ),
     );
 }
@@ -186,4 +175,19 @@ fn an_overload_from_the_first_second_leaves_most_verdicts() {
 #[test]
 fn an_overload_with_three_immediate_retries_leaves_most_verdicts() {
     check_overload(&get_load("overload-retries", SCALE), *BEST_VERDICT_RATE);
+}
+
+#[test]
+fn one_gateway_at_eight_times_its_capacity_leaves_most_verdicts() {
+    let load = get_load("gateway-overload", SCALE);
+    let best_rate = measure_verdict_rate(load.clone(), load.measured.rate / 8.0);
+    check_overload(&load, best_rate);
+}
+
+/// Refusing queries makes no member and no disk faster.
+#[test]
+fn slow_members_and_slow_disks_cause_no_overloaded_refusal() {
+    for name in ["maintenance", "slow-disks"] {
+        check_overloaded_refusals(&measure_load(&get_load(name, SCALE), OVERLOAD_SEED_COUNT));
+    }
 }

@@ -8,12 +8,14 @@
 //!
 //! `journal/timing-model.md` has the measurements behind the model.
 
+mod admission_filter;
 pub(crate) mod congestion;
 pub(crate) mod estimators;
 pub(crate) mod hedge_budget;
 mod pacing;
 mod token_bucket;
 
+pub use admission_filter::AdmissionFilter;
 pub use pacing::{Pacing, PathTimes, ThreadWaits};
 pub use token_bucket::TokenBucket;
 

@@ -62,6 +62,11 @@ impl TokenBucket {
         is_allowed
     }
 
+    /// Returns the number of tokens as of the last refill.
+    pub fn get_balance(&self) -> f64 {
+        self.balance
+    }
+
     /// Returns when time will have made the balance positive, or `None` if it is positive.
     pub fn get_refill_time(&self) -> Option<Micros> {
         let wait = (-self.balance * SECOND as f64 / self.rate).ceil() as Micros;

@@ -191,8 +191,11 @@ impl NodeBackend for Node {
 
 impl MemberBackend for Node {
     fn get_unix_ms(&self) -> u64 {
-        (self.queries.filter.get_committee_unix_ms(read_monotonic()))
-            .unwrap_or_else(|| self.driver.lock_node().get_committee_unix_ms(read_clocks()))
+        (self
+            .queries
+            .state_copy
+            .get_committee_unix_ms(read_monotonic()))
+        .unwrap_or_else(|| self.driver.lock_node().get_committee_unix_ms(read_clocks()))
     }
 
     fn has_used_normalization_version_1(&self) -> bool {
@@ -210,19 +213,18 @@ impl MemberBackend for Node {
     }
 
     fn check_admission(&self, query_id: Uuid) -> Option<QueryOutcome> {
-        let now = read_monotonic();
-        if self.queries.filter.pass_query(now) {
+        if self.admission_filter.pass_query() {
             return None;
         }
         self.queries
             .log
-            .record_shed_query(QueryId(query_id.into_bytes()), now);
+            .record_shed_query(QueryId(query_id.into_bytes()), read_monotonic());
         Some(self.create_refusal(RefusalCause::Overloaded))
     }
 
     fn refuse_unconfirmed_query(&self, credential: Credential<'_>) -> Option<QueryOutcome> {
         let caller = self.store.find_unconfirmed_caller(credential)?;
-        // The admission filter has no copy of `min_responders` before the first admitted query.
+        // There is no copy of `min_responders` before the first admitted query.
         let versions = self.manifests.get_versions();
         let refusal = QueryOutcome::Refusal {
             cause: RefusalCause::QuorumUnreachable,

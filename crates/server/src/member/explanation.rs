@@ -34,7 +34,7 @@ impl Node {
     pub fn list_local_attempts(&self, query_id: QueryId) -> Vec<QueryAttempt> {
         let shed_queries = self.queries.log.find_shed_queries(query_id).into_iter().map(|entry| QueryAttempt {
             outcome: RefusalCause::Overloaded.as_str().to_owned(),
-            detail: "the node refused it at admission, before any work: queues were delaying its queries, so it limited their rate".to_owned(),
+            detail: "the node refused it at admission, before any work: queues were delaying its queries, so it limited their number".to_owned(),
             ..self.create_attempt(&entry)
         });
         let versions = self.manifests.get_versions();

@@ -1,6 +1,5 @@
 //! The member node: connects its state machine to sockets and the store.
 
-mod admission;
 mod agreed_clock;
 mod backend;
 mod declines;
@@ -14,6 +13,7 @@ mod query;
 mod query_log;
 mod reports;
 mod retokenization;
+mod state_copy;
 mod token_backup;
 mod waiters;
 

@@ -9,7 +9,7 @@ use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::member::{MemberEvent, MemberNode};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::query::QueryId;
-use nilhaven_protocol::timing::{MIN_MARGIN, QUERY_DEADLINE};
+use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::DelaySampler;
 use nilhaven_store::{Store, StoreConfig, StoreOptions};
@@ -46,6 +46,7 @@ pub struct Node {
     pub driver: Arc<Driver<MemberNode>>,
     pub agreed_clock: Arc<AgreedClock>,
     pub manifests: Arc<Manifests<MemberSecrets>>,
+    pub admission_filter: Arc<AdmissionFilter>,
     pub queries: Arc<Queries>,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
     pub query_runtime: tokio::runtime::Handle,
@@ -142,6 +143,7 @@ impl Node {
             rand::random(),
         );
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
+        let admission_filter = Arc::clone(state.get_admission_filter());
         let driver = Driver::new(state, network);
         let node = Arc::new(Self {
             name: format!("{organization}-{}", config.node),
@@ -153,6 +155,7 @@ impl Node {
                 &config.manifest_dir,
             ),
             driver,
+            admission_filter,
             queries: Arc::default(),
             tokenizations: Arc::default(),
             query_runtime: tokio::runtime::Handle::current(),

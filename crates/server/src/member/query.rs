@@ -11,10 +11,10 @@ use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::Micros;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::clock::convert_to_micros;
-use crate::member::admission::AdmissionFilter;
+use crate::clock::{convert_to_micros, read_monotonic};
 use crate::member::node::Node;
 use crate::member::query_log::QueryLog;
+use crate::member::state_copy::StateCopy;
 use crate::member::waiters::Waiters;
 
 /// Counts opened values that no honest members could have produced.
@@ -29,7 +29,7 @@ static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
 /// What verdict requests share with the state machine's steps.
 #[derive(Default)]
 pub struct Queries {
-    pub filter: AdmissionFilter,
+    pub state_copy: StateCopy,
     pub waiters: Waiters<Outcome>,
     pub log: QueryLog,
 }
@@ -67,7 +67,11 @@ impl Node {
         let tokenization = self.query_runtime.spawn(async move {
             driver
                 .update_node(|state| {
-                    waiters.register_ticket(state.start_tokenization(&chunk, allowance))
+                    waiters.register_ticket(state.start_tokenization(
+                        &chunk,
+                        allowance,
+                        read_monotonic(),
+                    ))
                 })
                 .await
         });
@@ -79,7 +83,7 @@ impl Node {
         QueryOutcome::Refusal {
             cause,
             is_final: false,
-            min_responders: self.queries.filter.get_min_responders(),
+            min_responders: self.queries.state_copy.get_min_responders(),
         }
     }
 
@@ -94,8 +98,9 @@ impl Node {
         let received_at = convert_to_micros(query.received_at);
         let ((sender, receiver), queries) = (oneshot::channel(), self.queries.clone());
         self.driver.queue_update(move |state, now| {
-            let is_admitted = request.is_retry_only || state.admit_query(now.monotonic);
-            queries.filter.copy_state(state, now);
+            let is_admitted =
+                request.is_retry_only || state.admit_query(received_at, now.monotonic);
+            queries.state_copy.copy_state(state, now);
             if is_admitted {
                 let ticket = state.start_query(request, received_at, now);
                 queries.waiters.register_sender(ticket, sender);

@@ -132,7 +132,7 @@ async fn run_aggregator(
         }
         let next_timeout = convert_to_instant(state.get_next_timeout());
         tokio::select! {
-            Some(event) = links.events.recv() => match event {
+            event = links.receive_event() => match event {
                 Event::Connected(peer) => state.handle_connect(peer, links.get_wire_version(peer)),
                 Event::Disconnected(peer) => state.handle_disconnect(peer, read_monotonic()),
                 Event::Frame(peer, frame) => {

@@ -1,6 +1,7 @@
 //! The standby thread and its connections.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,7 @@ use nilhaven_publishing::{
     FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WireVersion,
 };
 use nilhaven_transport::signatures::NodeSigner;
-use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Trust};
-use tokio::sync::mpsc;
+use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
 use super::authenticator::CertificateAuthenticator;
 use crate::network::{list_aggregator_addresses, may_connect};
@@ -52,8 +52,9 @@ pub struct Links {
     sibling_targets: Vec<(NodeId, String)>,
     pub endpoint: Endpoint,
     pub authenticator: Arc<CertificateAuthenticator>,
-    /// Stays short, because its consumer shares a thread with the connections.
-    pub events: mpsc::UnboundedReceiver<Event>,
+    poller: Poller,
+    /// The rest of one turn of `poller`, which reads about 1 MiB from each link.
+    events: VecDeque<Event>,
 }
 
 impl Links {
@@ -84,11 +85,9 @@ impl Links {
             trust: Trust::default(),
             faults,
         };
-        let (sender, events) = mpsc::unbounded_channel();
-        let endpoint = {
+        let (endpoint, poller) = {
             let _context = runtime.enter();
-            let handler = Arc::new(move |event| drop(sender.send(event)));
-            Endpoint::start_with_newer_protocols(config, &[WIRE_PROTOCOL_2], handler)?
+            Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_2])?
         };
         let links = Self {
             local,
@@ -96,13 +95,30 @@ impl Links {
             sibling_targets: Vec::new(),
             endpoint: endpoint.clone(),
             authenticator,
-            events,
+            poller,
+            events: VecDeque::new(),
         };
         std::thread::Builder::new()
             .name("standby".to_owned())
             .spawn(move || runtime.block_on(drive(links)))
             .context("cannot start the standby thread")?;
         Ok(endpoint)
+    }
+
+    /// Returns the next event. It reads the sockets only when no event is left, so a slow caller holds its
+    /// peers back through TCP. Cancelling it loses nothing.
+    pub async fn receive_event(&mut self) -> Event {
+        loop {
+            if let Some(event) = self.events.pop_front() {
+                return event;
+            }
+            std::future::poll_fn(|context| self.poller.poll_ready(context)).await;
+            self.poller.transfer_frames(|event| {
+                (self.events).push_back(event.map_payload(|frame| frame.into_owned().into()))
+            });
+            // A bulk transfer must not starve the thread's other tasks.
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     /// Trusts the organizations of `manifest`, dials its aggregators, and returns its topology.

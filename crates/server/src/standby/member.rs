@@ -191,7 +191,7 @@ impl Driver {
             self.deliver_outputs();
             let next_timeout = convert_to_instant(self.state.get_next_timeout());
             tokio::select! {
-                Some(event) = self.links.events.recv() => self.handle_event(event),
+                event = self.links.receive_event() => self.handle_event(event),
                 Some(command) = commands.recv() => self.handle_command(command),
                 Some(reply) = self.store_tasks.wait_for_reply() => {
                     self.state.handle_store_reply(reply, read_monotonic());

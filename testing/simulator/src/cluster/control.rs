@@ -9,6 +9,7 @@ use nilhaven_protocol::time::Micros;
 
 use super::Cluster;
 use crate::process::{Process, RegisterProcess};
+use crate::processors::Work;
 use crate::{Conditions, Frame, Request, create_value};
 
 impl Cluster {
@@ -110,6 +111,11 @@ impl Cluster {
         self.get_machine(node).disk.is_stalled = is_stalled;
     }
 
+    /// Makes every later sync of `node` take `delay` longer.
+    pub(crate) fn delay_syncs(&mut self, node: NodeId, delay: Micros) {
+        self.get_machine(node).disk.sync_delay = delay;
+    }
+
     /// Stops or resumes the timers of the proposer of `node`.
     pub fn set_timer_stalled(&mut self, node: NodeId, is_stalled: bool) {
         if let Some(process) = self.get_register_process(node) {
@@ -204,9 +210,10 @@ impl Cluster {
             member: request.key.member,
             node,
         };
-        if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
-            process.unread_requests.push(request);
-            self.request_step(node, 0);
+        if self.machines[&node].costs.has_http_threads() {
+            self.queue_task(node, Work::Request(request));
+        } else {
+            self.queue_request(node, request);
         }
     }
 

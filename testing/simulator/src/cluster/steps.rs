@@ -2,17 +2,18 @@
 
 use nilhaven_manifest::NodeId;
 use nilhaven_protocol::aggregator::AggregatorEvent;
-use nilhaven_protocol::message::Outbox;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::{Outbox, Rejection};
 use nilhaven_protocol::time::{MILLISECOND, Micros};
 use rand::RngExt as _;
 
 use super::{Answer, Cluster, Machine};
-use crate::Violation;
 use crate::disk::INJECTED_ERROR_KIND;
 use crate::driver::{Input, StepOutput};
 use crate::network::Event;
 use crate::process::Process;
-use crate::processors::Task;
+use crate::processors::{Task, Work};
+use crate::{Request, Violation};
 
 /// The tick interval of [`Process::Registers`].
 const TICK_INTERVAL: Micros = 40 * MILLISECOND;
@@ -47,19 +48,57 @@ impl Cluster {
             return;
         }
         self.get_machine(node).thread.start_step(now);
-        self.queue_task(node, None);
+        self.queue_task(node, Work::Step);
     }
 
-    fn queue_task(&mut self, node: NodeId, job: Option<(u64, Micros)>) {
+    /// Makes the next step of `node` read `request`.
+    pub(super) fn queue_request(&mut self, node: NodeId, request: Request) {
+        if let Some(Process::Member(process)) = &mut self.get_machine(node).process {
+            process.unread_requests.push(request);
+            self.request_step(node, 0);
+        }
+    }
+
+    /// Queues or refuses `request` on an HTTP thread, and returns the time that this takes.
+    fn filter_request(&mut self, node: NodeId, request: Request) -> Micros {
+        let now = self.read_clocks(node).monotonic;
+        let Some(Process::Member(process)) = &mut self.get_machine(node).process else {
+            return 0;
+        };
+        if process.read_request(request, now) {
+            self.request_step(node, 0);
+            return 0;
+        }
+        self.refuse_request(node, request)
+    }
+
+    /// Refuses `request` on an HTTP thread, and returns the time that this takes.
+    fn refuse_request(&mut self, node: NodeId, request: Request) -> Micros {
+        let duration = self.machines[&node].costs.get_refusal_cost();
+        self.send_answer(request, Outcome::Rejected(Rejection::Overloaded), duration);
+        duration
+    }
+
+    fn send_answer(&mut self, request: Request, outcome: Outcome, delay: Micros) {
+        let result = self.checker.observe_outcome(request, &outcome);
+        self.record_result(result);
+        self.answers.push(Answer {
+            request,
+            outcome,
+            sent_at: self.network.now + delay,
+        });
+    }
+
+    pub(super) fn queue_task(&mut self, node: NodeId, work: Work) {
         let Machine {
             run,
             processors_index,
             ..
         } = *self.machines[&node];
         if let Some(processors) = self.processors.get_mut(processors_index) {
-            processors.run_queue.push_back(Task { node, run, job });
+            processors.run_queue.push_back(Task { node, run, work });
             self.assign_cores(node, None);
-        } else if let Some((job_id, _)) = job {
+        } else if let Work::Job(job_id, _) = work {
             let (delay, started_at) = (
                 self.network.draw_delay() / 4,
                 self.read_clocks(node).monotonic,
@@ -79,7 +118,7 @@ impl Cluster {
             if let Some(machine) = self
                 .machines
                 .get_mut(&task.node)
-                .filter(|_| task.job.is_none())
+                .filter(|_| matches!(task.work, Work::Step))
             {
                 machine.thread.observe_core(self.network.now);
             }
@@ -88,11 +127,13 @@ impl Cluster {
         }
     }
 
-    pub(super) fn run_task(&mut self, Task { node, run, job }: Task, core: usize) {
-        let cpu_time = match job {
+    pub(super) fn run_task(&mut self, Task { node, run, work }: Task, core: usize) {
+        let cpu_time = match work {
             _ if run != self.machines[&node].run => 0,
-            None => self.run_step(node),
-            Some((job_id, cpu_time)) => {
+            Work::Step => self.run_step(node),
+            Work::Request(request) => self.filter_request(node, request),
+            Work::Refusal(request) => self.refuse_request(node, request),
+            Work::Job(job_id, cpu_time) => {
                 let started_at = self.read_clocks(node).monotonic;
                 self.schedule_event(node, cpu_time, Event::JobFinished { job_id, started_at });
                 cpu_time
@@ -131,17 +172,14 @@ impl Cluster {
         );
         self.observe_disk(node);
         self.send_packets(packets, duration);
-        for job in output.jobs {
-            self.queue_task(node, Some(job));
+        for (job_id, cpu_time) in output.jobs {
+            self.queue_task(node, Work::Job(job_id, cpu_time));
+        }
+        for request in output.refused_requests {
+            self.queue_task(node, Work::Refusal(request));
         }
         for (request, outcome) in output.outcomes {
-            let result = self.checker.observe_outcome(request, &outcome);
-            self.record_result(result);
-            self.answers.push(Answer {
-                request,
-                outcome,
-                sent_at: now + duration,
-            });
+            self.send_answer(request, outcome, duration);
         }
         duration
     }
@@ -246,7 +284,8 @@ impl Cluster {
             self.checker.statistics.bad_disk_count += u64::from(std::mem::take(&mut disk.is_bad));
         }
         if let Some(sequence) = disk.start_sync() {
-            let (open_count, delay) = (disk.open_count, self.network.draw_delay());
+            let (open_count, delay) =
+                (disk.open_count, disk.sync_delay + self.network.draw_delay());
             self.schedule_event(
                 node,
                 delay,

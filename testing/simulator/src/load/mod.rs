@@ -32,6 +32,8 @@ pub enum Failure {
     PartitionAggregators(usize, usize),
     /// The disks of this many aggregators stop syncing.
     StallDisks(usize),
+    /// Every sync takes this much longer.
+    SlowDisks(Micros),
     /// Node 0 of this many members stops. Its clients resend their queries to the next node.
     KillGateways(usize),
     /// Node 0 of this many members is paused for good. Its clients move on, and their queries in flight are not measured.

@@ -48,6 +48,11 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         }),
         ..quiet.clone()
     };
+    let maintenance = Load {
+        absent_member_count: 10,
+        slow_member_count: 2,
+        ..quiet.clone().with_rate(12_000.0)
+    };
     let mut wide = quiet.clone().with_rate(12_000.0);
     wide.delays.round_trips = RoundTrips::Uniform([30 * MILLISECOND, 60 * MILLISECOND]);
     let mut lossy = noisy.clone();
@@ -70,15 +75,21 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         .into();
     let mut overload = noisy.clone().with_rate(OVERLOAD_RATE);
     overload.warm_up.clear();
+    overload.measured.duration = 3 * SECOND;
     let retries = Load {
         retry_count: 3,
         ..overload.clone()
     };
+    let one_machine = Load {
+        warm_up: Vec::new(),
+        ..quiet.clone().with_rate(OVERLOAD_RATE)
+    };
     let mut gateway = Load {
         has_one_gateway: true,
-        ..with_failure(Failure::None).with_rate(8.0 * GATEWAY_CAPACITY)
+        ..noisy.clone().with_rate(8.0 * GATEWAY_CAPACITY)
     };
-    gateway.warm_up[0].duration = 500 * MILLISECOND;
+    gateway.warm_up.clear();
+    gateway.measured.duration = 2 * SECOND;
     gateway.hardware.cores = Cores::Separate {
         aggregator_count: 8,
         member_count: 8,
@@ -87,6 +98,7 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
     vec![
         ("quiet", quiet),
         ("short-pauses", short_pauses),
+        ("maintenance", maintenance),
         ("wide", wide),
         ("noisy", noisy.clone()),
         ("near-capacity", noisy.clone().with_rate(HIGH_RATE)),
@@ -101,9 +113,14 @@ pub fn list_named_loads(scale: f64) -> Vec<(&'static str, Load)> {
         ),
         ("node-0-paused", with_failure(Failure::PauseGateways(10))),
         ("node-0-killed", with_failure(Failure::KillGateways(10))),
+        (
+            "slow-disks",
+            with_failure(Failure::SlowDisks(120 * MILLISECOND)),
+        ),
         ("after-burst", burst),
         ("overload", overload),
         ("overload-retries", retries),
+        ("overload-one-machine", one_machine),
         ("gateway-overload", gateway),
     ]
 }

@@ -167,6 +167,9 @@ impl<'a> Run<'a> {
             Failure::StallDisks(count) => self.aggregators[..count]
                 .iter()
                 .for_each(|&node| self.cluster.set_disk_stalled(node, true)),
+            Failure::SlowDisks(delay) => {
+                (self.aggregators.iter()).for_each(|&node| self.cluster.delay_syncs(node, delay))
+            }
             Failure::KillGateways(count) => self.stop_gateways(count, None),
             Failure::PauseGateways(count) => self.stop_gateways(count, Some(end + QUERY_DEADLINE)),
             Failure::DelayLinks(delay) => self.cluster.delay_links(delay),

@@ -32,7 +32,6 @@ use crate::node::DroppedWork;
 use crate::query::PerIdentifier;
 use crate::time::Micros;
 use crate::timing::GATEWAY_TIMEOUT;
-use crate::timing::estimators::StandingDelay;
 use crate::tuning::Tuning;
 
 /// Enough for the identifiers that are being reported many times a second.
@@ -136,10 +135,6 @@ pub(super) struct Tokenizer {
     /// When each waiting request is due, unless a reply arrives or a link fails. They are kept apart
     /// from `requests`, so that a step loads only the requests that it advances.
     request_timeouts: Vec<(u64, Micros)>,
-    /// The requests whose job has not finished, oldest first, with its start. Bulk jobs are left out.
-    job_starts: VecDeque<(u64, Micros)>,
-    /// Of the oldest of those jobs. A job's own time would miss a queue, because a step runs some itself.
-    job_delay: StandingDelay,
     lookups: HashMap<Ticket, Lookup>,
     /// The results of [`Self::request_tokens`], for the node to drain.
     pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
@@ -169,19 +164,18 @@ impl Tokenizer {
             requests: BTreeMap::new(),
             due_requests: Vec::new(),
             request_timeouts: Vec::new(),
-            job_starts: VecDeque::new(),
-            job_delay: StandingDelay::default(),
             lookups: HashMap::default(),
             finished: VecDeque::new(),
         }
     }
 
-    /// Adds exactly one entry for `ticket` to `finished`, now or later.
+    /// Adds exactly one entry for `ticket` to `finished`, now or later. The caller has waited since `received_at`.
     pub fn request_tokens(
         &mut self,
         ticket: Ticket,
         identifiers: &[Identifier],
         purpose: Purpose,
+        received_at: Micros,
         context: &mut Context,
     ) {
         if self.lookups.len() >= MAX_LOOKUP_COUNT {
@@ -205,7 +199,13 @@ impl Tokenizer {
                     .get_or_insert_with(|| context.rng.next_u64());
                 let request = self.requests.entry(request_id).or_insert_with(|| {
                     self.due_requests.push(request_id);
-                    Box::new(Request::new(request_id, purpose, self.roster, &self.pool))
+                    Box::new(Request::new(
+                        request_id,
+                        purpose,
+                        self.roster,
+                        &self.pool,
+                        received_at,
+                    ))
                 });
                 let index = request.add_identifier(key, identifier.clone());
                 source
@@ -291,11 +291,6 @@ impl Tokenizer {
 
     fn handle_request_output(&mut self, output: RequestOutput, context: &mut Context, now: Micros) {
         self.due_requests.push(output.request_id);
-        if let Some(index) = (self.job_starts.iter()).position(|job| job.0 == output.request_id) {
-            let oldest_age = now.saturating_sub(self.job_starts[0].1);
-            self.job_delay.add_sample(oldest_age, now);
-            self.job_starts.remove(index);
-        }
         let request = self.requests.get_mut(&output.request_id);
         let request = request.expect("a request outlives its job");
         let input = match request.handle_job_output(output, now) {
@@ -340,6 +335,7 @@ impl Tokenizer {
                 Purpose::Query,
                 self.roster,
                 &self.pool,
+                now,
             ));
             request.challenge = Some(challenge);
             self.requests.insert(request_id, request);
@@ -386,11 +382,7 @@ impl Tokenizer {
             if request.can_carry_challenge() && request.roster == self.roster {
                 request.challenge = self.verifier.take_challenge(Micros::MAX);
             }
-            let job_count = context.jobs.len();
             let progress = request.advance(self.verifier.get_verification(now), context, now);
-            if context.jobs.get(job_count).is_some_and(|job| !job.is_bulk) {
-                self.job_starts.push_back((request_id, now));
-            }
             match progress {
                 Progress::WaitUntil(time) => self.request_timeouts.push((request_id, time)),
                 Progress::MustRestart => self.restart_request(request_id, context),
@@ -398,6 +390,12 @@ impl Tokenizer {
                     if let Some(challenge) = request.challenge.take() {
                         self.verifier
                             .queue_challenge(challenge, now + GATEWAY_TIMEOUT);
+                    }
+                    if request.purpose == Purpose::Query {
+                        let earliest_end =
+                            request.started_at + context.pacing.path.quorum_round_trip;
+                        (context.congestion)
+                            .observe_evaluation(now.saturating_sub(earliest_end), now);
                     }
                     self.finish_request(request_id, &result);
                 }
@@ -453,11 +451,6 @@ impl Tokenizer {
                     .push_back((waiter.ticket, request.purpose, result));
             }
         }
-    }
-
-    /// Returns the standing delay of a request's two jobs in the queue of the curve threads.
-    pub fn get_standing_delay(&self, now: Micros) -> Micros {
-        2 * self.job_delay.get(now)
     }
 
     pub fn get_timeout(&self) -> Micros {

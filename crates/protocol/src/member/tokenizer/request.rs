@@ -77,6 +77,8 @@ pub(super) enum Progress {
 pub(super) struct Request {
     request_id: u64,
     pub purpose: Purpose,
+    /// Since when its first caller has waited.
+    pub started_at: Micros,
     /// The roster whose key shares evaluate the request, and whose public keys are in `pool`.
     pub roster: u32,
     pool: Arc<BlindPool>,
@@ -93,10 +95,17 @@ pub(super) struct Request {
 }
 
 impl Request {
-    pub fn new(request_id: u64, purpose: Purpose, roster: u32, pool: &Arc<BlindPool>) -> Self {
+    pub fn new(
+        request_id: u64,
+        purpose: Purpose,
+        roster: u32,
+        pool: &Arc<BlindPool>,
+        started_at: Micros,
+    ) -> Self {
         Self {
             request_id,
             purpose,
+            started_at,
             roster,
             pool: Arc::clone(pool),
             identifiers: Vec::new(),

@@ -198,7 +198,7 @@ impl Fixture {
         let inputs = Vec::from_iter(encodings.iter().map(|bytes| &bytes[..]));
         let identifiers = Vec::from_iter(inputs.iter().copied().map(Identifier::from));
         self.tokenizer
-            .request_tokens(self.now, &identifiers, purpose, &mut self.context);
+            .request_tokens(self.now, &identifiers, purpose, self.now, &mut self.context);
         self.key.tokenize(&inputs)
     }
 
@@ -317,33 +317,26 @@ fn server_that_disconnects_after_a_wrong_evaluation_is_reported() {
     assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
 }
 
-/// Returns the standing delay while every other job waits behind `queue_length` others.
-fn measure_job_delay(queue_length: usize) -> Micros {
+/// Returns the standing delay while each request's first job waits `wait`.
+fn measure_job_delay(wait: Micros) -> Micros {
     let mut fixture = Fixture::new(5);
     fixture.run_for(SECOND);
-    let (tokenizer, context) = (&mut fixture.tokenizer, &mut fixture.context);
-    let (mut queue, mut now) = (VecDeque::new(), fixture.now);
-    for ticket in 0..40u64 {
-        now += STEP_TIME;
-        let identifiers = [Identifier::from(&ticket.to_le_bytes()[..])];
-        tokenizer.request_tokens(ticket, &identifiers, Purpose::Query, context);
-        tokenizer.handle_timeout(context, now);
-        let mut job = context.jobs.pop_back();
-        if ticket % 2 == 0 {
-            queue.extend(job);
-            job = (queue.len() > queue_length).then(|| queue.pop_front().unwrap());
-        }
-        if let Some(job) = job {
-            tokenizer.handle_job_output((job.run)(now), context, now);
-        }
+    for number in 0..20 {
+        fixture.request_tokens(number..number + 1, Purpose::Query);
+        (fixture.tokenizer).handle_timeout(&mut fixture.context, fixture.now);
+        fixture.now += wait;
+        fixture.wait_for_tokens();
     }
-    tokenizer.get_standing_delay(now)
+    (fixture.context.congestion).update_window(0, fixture.now);
+    fixture.context.congestion.get_delay()
 }
 
 #[test]
-fn a_queue_of_curve_jobs_is_a_standing_delay_even_if_steps_run_some_jobs_themselves() {
-    assert_eq!(measure_job_delay(0), 0);
-    assert!(measure_job_delay(5) >= 2 * 5 * STEP_TIME);
+fn a_queue_of_curve_jobs_is_a_standing_delay() {
+    assert_eq!(
+        measure_job_delay(5 * STEP_TIME),
+        measure_job_delay(0) + 5 * STEP_TIME
+    );
 }
 
 /// Runs the first job of `purpose` after a query's deadline, and returns the request's result, if it has ended.
@@ -371,7 +364,7 @@ fn callers_are_refused_while_too_many_wait_for_stalled_jobs() {
     let (tokenizer, context) = (&mut fixture.tokenizer, &mut fixture.context);
     for ticket in 0..=MAX_LOOKUP_COUNT as u64 {
         let identifiers = [Identifier::from(&ticket.to_le_bytes()[..])];
-        tokenizer.request_tokens(ticket, &identifiers, Purpose::Query, context);
+        tokenizer.request_tokens(ticket, &identifiers, Purpose::Query, 0, context);
     }
     assert_eq!(tokenizer.lookups.len(), MAX_LOOKUP_COUNT);
     assert!(matches!(

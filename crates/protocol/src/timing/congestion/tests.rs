@@ -1,0 +1,170 @@
+//! The controller in front of one queue.
+
+use std::collections::VecDeque;
+
+use super::*;
+use crate::timing::GATEWAY_TIMEOUT;
+
+const CAPACITY_PER_MS: usize = 10;
+/// A query's time without queues.
+const PATH_TIME: Micros = 120 * MILLISECOND;
+
+/// What the queries of an interval have met.
+#[derive(Debug, Default)]
+struct Counts {
+    refusal_count: usize,
+    /// The answers within the deadline, over the queue's capacity.
+    served_fraction: f64,
+    longest_wait: Micros,
+}
+
+/// A gateway whose queries pass one queue in their first two hops.
+struct Model {
+    controller: CongestionController,
+    /// The arrival time of each query in the queue.
+    queue: VecDeque<Micros>,
+    /// The wait and the end of each query that has left the queue.
+    submitted: VecDeque<(Micros, Micros)>,
+    capacity_per_ms: usize,
+    /// What the later hops take in addition, whatever the rate.
+    sync_time: Micros,
+    now: Micros,
+}
+
+impl Model {
+    fn new() -> Self {
+        Self {
+            controller: CongestionController::new(&Tuning::default()),
+            queue: VecDeque::new(),
+            submitted: VecDeque::new(),
+            capacity_per_ms: CAPACITY_PER_MS,
+            sync_time: 0,
+            now: 0,
+        }
+    }
+
+    fn count_queries(&self) -> usize {
+        self.queue.len() + self.submitted.len()
+    }
+
+    fn offer_queries(&mut self, count_per_ms: usize, duration_ms: usize) -> Counts {
+        let mut counts = Counts::default();
+        for _ in 0..duration_ms {
+            self.now += MILLISECOND;
+            let now = self.now;
+            for _ in 0..count_per_ms {
+                if self.controller.filter.pass_query()
+                    && self.controller.admit_query(self.count_queries(), now, now)
+                {
+                    self.queue.push_back(now);
+                } else {
+                    counts.refusal_count += 1;
+                }
+            }
+            while self
+                .queue
+                .pop_front_if(|arrived_at| now >= *arrived_at + GATEWAY_TIMEOUT)
+                .is_some()
+            {
+                self.controller.observe_timeout(now);
+            }
+            for arrived_at in self
+                .queue
+                .drain(..self.queue.len().min(self.capacity_per_ms))
+            {
+                let wait = now - arrived_at;
+                counts.longest_wait = counts.longest_wait.max(wait);
+                self.controller.observe_evaluation(wait, now);
+                let delay = wait + self.sync_time;
+                let end = arrived_at + (PATH_TIME + delay).min(GATEWAY_TIMEOUT);
+                self.submitted.push_back((delay, end));
+            }
+            while let Some((delay, _)) = self.submitted.pop_front_if(|query| now >= query.1) {
+                if PATH_TIME + delay < GATEWAY_TIMEOUT {
+                    counts.served_fraction += 1.0 / (CAPACITY_PER_MS * duration_ms) as f64;
+                    self.controller.observe_answer(delay, now);
+                } else {
+                    self.controller.observe_timeout(now);
+                }
+            }
+            self.controller.update_window(PATH_TIME, now);
+            self.controller.update_filter(self.count_queries(), now);
+        }
+        counts
+    }
+
+    /// Returns the number of refusals while the queue stops for `duration_ms`.
+    fn pause_queue(&mut self, count_per_ms: usize, duration_ms: usize) -> usize {
+        self.capacity_per_ms = 0;
+        let counts = self.offer_queries(count_per_ms, duration_ms);
+        self.capacity_per_ms = CAPACITY_PER_MS;
+        counts.refusal_count
+    }
+}
+
+#[test]
+fn any_overload_is_cut_to_the_capacity_and_ends_with_its_cause() {
+    for (count_per_ms, min_fraction) in [(12, 0.95), (20, 0.9), (80, 0.95)] {
+        let mut model = Model::new();
+        model.offer_queries(count_per_ms, 2_000);
+        let counts = model.offer_queries(count_per_ms, 6_000);
+        assert!(
+            counts.served_fraction >= min_fraction
+                && counts.longest_wait < GATEWAY_TIMEOUT - PATH_TIME,
+            "{count_per_ms}: {counts:?}"
+        );
+        model.offer_queries(9, 1_500);
+        assert_eq!(model.offer_queries(9, 1_000).refusal_count, 0);
+        assert_eq!(model.controller.get_window(), None);
+    }
+}
+
+#[test]
+fn a_pause_at_a_usual_rate_refuses_nothing() {
+    let mut model = Model::new();
+    model.offer_queries(5, 3_000);
+    assert_eq!(model.pause_queue(5, 120), 0);
+    assert_eq!(model.offer_queries(5, 1_000).refusal_count, 0);
+}
+
+#[test]
+fn a_standing_delay_refuses_nothing_while_queries_finish_in_time() {
+    let mut model = Model::new();
+    model.offer_queries(10, 3_000);
+    // At exactly the capacity, this queue neither grows nor drains.
+    model.pause_queue(10, 45);
+    assert_eq!(model.offer_queries(10, 3_000).refusal_count, 0);
+    assert_eq!(model.controller.get_delay(), 45 * MILLISECOND);
+    assert_eq!(model.controller.get_reply_margin(), 0);
+}
+
+#[test]
+fn slow_syncs_at_a_usual_rate_refuse_nothing() {
+    let mut model = Model::new();
+    model.offer_queries(5, 3_000);
+    model.sync_time = 120 * MILLISECOND;
+    assert_eq!(model.offer_queries(5, 3_000).refusal_count, 0);
+}
+
+#[test]
+fn a_surge_within_the_capacity_is_not_limited() {
+    let mut model = Model::new();
+    model.offer_queries(0, 1_000);
+    assert_eq!(model.offer_queries(10, 1_000).refusal_count, 0);
+}
+
+#[test]
+fn queries_in_flight_are_bounded_before_any_delay_is_known() {
+    let mut model = Model::new();
+    assert_eq!(model.pause_queue(MAX_QUERY_COUNT, 2), MAX_QUERY_COUNT);
+    assert_eq!(model.count_queries(), MAX_QUERY_COUNT);
+}
+
+#[test]
+fn a_starved_thread_answers_earlier_but_a_paused_one_does_not() {
+    let mut controller = CongestionController::new(&Tuning::default());
+    controller.observe_input_wait(20 * MILLISECOND);
+    assert_eq!(controller.get_reply_margin(), 0);
+    controller.observe_input_wait(20 * MILLISECOND);
+    assert!(controller.get_reply_margin() > 2 * 20 * MILLISECOND);
+}

@@ -1,0 +1,101 @@
+//! How the limit on queries in flight follows the capacity during an overload.
+
+use crate::time::{Micros, SECOND};
+use crate::timing::{QUERY_DEADLINE, TokenBucket};
+
+/// The queries that a gateway admits at once in any case. They keep its measurements current.
+pub(super) const MIN_WINDOW: f64 = 4.0;
+/// How long a queue outlasts its cause, be that a pause or the queries from before the window.
+pub(super) const DRAIN_TIME: Micros = QUERY_DEADLINE * 5 / 4;
+/// How long after its last refusal a gateway drops its window.
+const WINDOW_LIFETIME: Micros = SECOND / 2;
+
+/// The fraction by which an update grows a window that is smaller than one that has worked.
+const MAX_GROWTH: f64 = 0.12;
+/// The least growth of a larger window that is full and below the target delay.
+const MIN_PROBE_GROWTH: f64 = 0.002;
+/// The most such growth. Some queues give no warning before they are saturated.
+const MAX_PROBE_GROWTH: f64 = 0.04;
+/// The fraction by which an update shrinks the window for each target of delay beyond the first.
+const DELAY_GAIN: f64 = 0.02;
+/// The same if every query times out.
+const TIMEOUT_GAIN: f64 = 0.1;
+/// The shrinkage in one update which shows that the window has reached the capacity.
+const SLOW_START_SHRINKAGE: f64 = 0.02;
+/// The most that an update shrinks the window. That halves it in the time that the effect takes to show.
+const MAX_SHRINKAGE: f64 = 0.05;
+
+/// What a gateway has measured since the last update.
+pub(super) struct Feedback {
+    /// The standing delay over its target.
+    pub load: f64,
+    pub timeout_fraction: f64,
+    /// The size that would just have sufficed for the admitted queries.
+    pub used_size: f64,
+    /// A size that suffices for the rate that was served before the overload.
+    pub usual_size: f64,
+    pub has_refused: bool,
+}
+
+pub(super) struct Window {
+    pub size: f64,
+    /// Spreads the window over a query's time. Queries that time out together would otherwise be replaced
+    /// together, and queue behind each other again.
+    pub pacer: TokenBucket,
+    pub expires_at: Micros,
+    started_at: Micros,
+    /// When the window or its pacer was last used up.
+    full_at: Micros,
+    /// Whether the window has yet to reach the capacity.
+    is_in_slow_start: bool,
+}
+
+impl Window {
+    pub fn new(size: f64, now: Micros) -> Self {
+        Self {
+            size: size.max(MIN_WINDOW),
+            pacer: TokenBucket::new(0.0, MIN_WINDOW),
+            expires_at: now + WINDOW_LIFETIME,
+            started_at: now,
+            full_at: now,
+            is_in_slow_start: true,
+        }
+    }
+
+    /// Returns whether the queries from before the window may still be queued.
+    pub fn is_draining(&self, now: Micros) -> bool {
+        now < self.started_at + DRAIN_TIME
+    }
+
+    pub fn adjust_size(&mut self, feedback: &Feedback, now: Micros) {
+        if feedback.has_refused {
+            self.expires_at = now + WINDOW_LIFETIME;
+        }
+        if feedback.used_size + 1.0 >= self.size {
+            self.full_at = now;
+        }
+        let headroom = 1.0 - feedback.load;
+        let mut change = if headroom < 0.0 {
+            DELAY_GAIN * headroom
+        } else if self.size < feedback.usual_size {
+            MAX_GROWTH
+        } else if now >= self.full_at + QUERY_DEADLINE / 2 {
+            // A window with vacancies could not stop a queue from growing.
+            0.0
+        } else {
+            // Hedges add work once queries are late, so a small excess over the capacity loses most of them.
+            let exponent = if self.is_in_slow_start { 1 } else { 4 };
+            (MAX_GROWTH * headroom.powi(exponent)).clamp(MIN_PROBE_GROWTH, MAX_PROBE_GROWTH)
+        };
+        if headroom < 0.5 {
+            change -= TIMEOUT_GAIN * feedback.timeout_fraction;
+        }
+        let change = change.max(if self.is_draining(now) {
+            0.0
+        } else {
+            -MAX_SHRINKAGE
+        });
+        self.is_in_slow_start &= change > -SLOW_START_SHRINKAGE;
+        self.size = (self.size * (1.0 + change)).max(MIN_WINDOW);
+    }
+}
