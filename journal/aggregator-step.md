@@ -33,8 +33,15 @@ The patch applies to b740b91, and `NILHAVEN_WRITER_THREADS` enables it. It shard
 transmit path. The step still reads and encrypts, so a received frame waits for no other thread. The price is one wake-up per step and thread, a copy of each record, and a second
 descriptor for each link. Two of the transport's tests fail with it, because they expect `send_frame` to write at once.
 
-In five runs the writer threads took 25 to 38% of the CPU time of the step and the writers together. Other jobs left those runs under 8 cores, and under 1% of their queries
-got a verdict. **The verdict fraction at saturation is not measured**, so the patch is not applied.
+The same change on f682534, at 30,000 queries/s with IFMA, **one run each**. Both had every verdict in time:
+
+| writer threads | busiest step thread | us per query: steps + writers | all nodes | p50, ms | complete |
+|---|---|---|---|---|---|
+| 0 | 74% | 111 | 626 | 137 | 0.966 |
+| 1 | 62% | 91 + 31 | 629 | 135 | 0.980 |
+
+**The verdict fraction at saturation is not measured.** Other jobs took the cores in all 14 runs at 50,000 to 60,000/s, which gave 0 to 68% with either variant. The writer
+relieves the step by a sixth and costs about 10 us per query, so it can help only where cores are idle. The patch is not applied until separate machines show a gain.
 
 ## Smaller attempts
 

@@ -126,8 +126,10 @@ products reaches 3.8 operations per cycle, but every real multiplication about 3
 | a random search over instruction orders for 40 s | 1 to 2% fewer |
 
 Interleaving two vectors was therefore not built. Only fewer operations help, and by count little is left: sharing a prepared factor between two products 1.4%, and cancelling biases 1.2%.
-The table scan is 4.5%; a load by the lanes' common index would reveal the key share through the cache. Decoding and encoding are 3%, and have no square root. The servers' lanes were 92 to 96% full in
-overloaded runs. Holding requests back to fill them would delay those by a step.
+The table scan is 4.5%; a load by the lanes' common index would reveal the key share through the cache. Decoding and encoding are 3%, and have no square root.
+
+In two runs of `steady.toml` at 30,000 queries/s, the servers evaluated about 7.1 elements per query, with hedges, checks and reports. Three for each of 2.3 identifiers are 6.9.
+A job had 36 elements, which fill 96% of the lanes of vectors of four. Holding requests back to fill the rest would delay those by a step.
 
 ## Limb bounds
 
