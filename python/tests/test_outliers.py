@@ -1,88 +1,22 @@
 """Outlier avoidance, on simulated nodes in virtual time."""
 
 import asyncio
-import json
-import selectors
 from collections import Counter
-from dataclasses import dataclass, field
-from types import SimpleNamespace
 
 import pytest
+from simulation import SimulatedNode, create_client, create_virtual_loop
 
-from nilhaven import AsyncClient, Identifier, Refusal
+from nilhaven import Identifier, Refusal
 from nilhaven._outliers import DecayingCount, find_outliers
-from nilhaven._transport import Response
 
 DEVICE = [Identifier("device", "d-17")]
 DEADLINE_S = 0.2
-MAX_QUEUE_DELAY_S = 0.02
-
-
-class VirtualTimeSelector(selectors.DefaultSelector):
-    """Advances `now` instead of waiting."""
-
-    now = 0.0
-
-    def select(self, timeout=None):
-        # The extra nanosecond passes a timer's time despite rounding.
-        self.now += timeout + 1e-9
-        return []
-
-
-@dataclass
-class SimulatedNode:
-    query_s: float = 0.125
-    # The node stalls for this long in the middle of every second.
-    stall_s: float = 0.0
-    # A query is refused as `overloaded` if it would wait more than `MAX_QUEUE_DELAY_S`.
-    service_s: float = 0.0
-    provisional_cause: str | None = None
-    busy_until: float = 0.0
-
-    async def wait_for_response(self, duration_s):
-        await asyncio.sleep(duration_s)
-        phase_s = (asyncio.get_running_loop().time() - 0.5) % 1
-        await asyncio.sleep(max(self.stall_s - phase_s, 0))
-
-    async def answer_query(self):
-        """Return the cause of a provisional refusal, or `None` for a final answer."""
-        now = asyncio.get_running_loop().time()
-        if self.busy_until > now + MAX_QUEUE_DELAY_S:
-            return "overloaded"
-        self.busy_until = max(self.busy_until, now) + self.service_s
-        await self.wait_for_response(self.query_s)
-        return self.provisional_cause
-
-
-@dataclass
-class SimulatedTransport:
-    nodes: dict[str, SimulatedNode]
-    # The URL and the time of the first attempt, by query ID.
-    first_attempts: dict[str, tuple[str, float]] = field(default_factory=dict)
-
-    async def send_request(self, method, url, path, body, timeout_s):
-        if path == "/readyz":
-            await self.nodes[url].wait_for_response(0.001)
-            return Response(url, 200, 0, b"")
-        query_id = json.loads(body)["query_id"]
-        self.first_attempts.setdefault(query_id, (url, asyncio.get_running_loop().time()))
-        cause = await self.nodes[url].answer_query()
-        answer = {"query_id": query_id, "status": "not_enough_members", "min_responders": 2}
-        answer |= {"final": cause is None, "cause": cause or "too_few_responders"}
-        return Response(url, 200, 0, json.dumps(answer).encode())
-
-    async def close(self):
-        pass
 
 
 @pytest.fixture
 def run_queries(monkeypatch):
     """Returns the lost fraction, and how many queries tried each node first after 2 s."""
-    selector = VirtualTimeSelector()
-    loop = asyncio.SelectorEventLoop(selector)
-    loop.time = lambda: selector.now
-    monkeypatch.setattr("nilhaven._failover.time", SimpleNamespace(monotonic=loop.time))
-    monkeypatch.setattr("nilhaven._failover.random.randrange", lambda _: 0)
+    loop = create_virtual_loop(monkeypatch)
 
     async def is_query_lost(client, start):
         await asyncio.sleep(start)
@@ -91,14 +25,12 @@ def run_queries(monkeypatch):
         return not response.final or loop.time() - start > DEADLINE_S
 
     async def run(nodes, interval_s, query_count):
-        urls = [f"https://node{index}.invalid" for index in range(len(nodes))]
-        transport = SimulatedTransport(dict(zip(urls, nodes, strict=True)))
-        monkeypatch.setattr("nilhaven._async_client.Transport", lambda *_: transport)
-        async with AsyncClient(urls, "token", provisional_refusal_retries=0) as client:
+        client, transport = create_client(monkeypatch, nodes)
+        async with client:
             queries = [is_query_lost(client, index * interval_s) for index in range(query_count)]
             lost_count = sum(await asyncio.gather(*queries))
         counts = Counter(url for url, time in transport.first_attempts.values() if time >= 2)
-        return lost_count / query_count, [counts[url] for url in urls]
+        return lost_count / query_count, [counts[url] for url in transport.nodes]
 
     yield lambda *arguments: loop.run_until_complete(run(*arguments))
     loop.close()

@@ -26,6 +26,8 @@ MAX_BACKOFF_S = 1.0
 # A running node answers a query within this time.
 QUERY_DEADLINE_S = 0.2
 QUERY_HEDGE_DELAY_S = 0.22
+# The latest time in a call until which a refusal waits. The margin is for the timer's resolution.
+MAX_REFUSAL_DELAY_S = QUERY_DEADLINE_S - 0.002
 # A query takes over half of that, so its own silence shows a paused node too late. A node that is
 # silent for this long gets a probe, and has this long again, plus two round trips, to answer.
 SILENCE_LIMIT_S = 0.02
@@ -91,8 +93,10 @@ class NodePool:
 
         At most one attempt per node is in flight. A response for which `get_provisional_cause`
         returns a cause is retried `provisional_retries` times, and is the result if no final one
-        arrives.
+        arrives. After that it waits only for the attempts in flight, until their nodes miss a probe
+        or the query's deadline is due.
         """
+        refusal_deadline = time.monotonic() + MAX_REFUSAL_DELAY_S
         body = None if request.body is None else json.dumps(request.body).encode()
         sent_at: dict[Node, float] = {}
 
@@ -108,6 +112,12 @@ class NodePool:
             if is_query:
                 return min(started_at + QUERY_HEDGE_DELAY_S, self._watch_node(node, started_at))
             return math.inf
+
+        def find_refusal_time() -> float:
+            times = [
+                self._watch_node(node, sent_at[node]) for node in schedule.list_awaited_nodes()
+            ]
+            return min(refusal_deadline, max(times, default=0.0))
 
         def record_silence(node: Node, now: float) -> None:
             if is_query and not node.is_unreachable:
@@ -139,16 +149,20 @@ class NodePool:
                         is_overloaded = refusal_cause == "overloaded"
                         score = node.overload_score if is_overloaded else node.miss_score
                         score.record_event(now)
-                    if refusal_cause is None or len(provisional) >= provisional_retries:
+                    if refusal_cause is None:
                         return result
                     provisional.append(result)
+                    if len(provisional) > provisional_retries:
+                        schedule.stop_attempts(find_refusal_time)
+                        continue
                 except NilhavenError as error:
                     if not outcome.is_transient_failure():
                         raise
                     last_error = error
                 schedule.retry_node(node, outcome.retry_after_s)
-            for node in schedule.list_awaited_nodes():
-                self._transport.reset_connections(node.url)
+            if len(provisional) <= provisional_retries:
+                for node in schedule.list_awaited_nodes():
+                    self._transport.reset_connections(node.url)
         finally:
             schedule.cancel_attempts()
         if provisional:
@@ -239,6 +253,8 @@ class AttemptSchedule:
         self._deadline = time.monotonic() + timeout_s
         self._find_hedge_time = find_hedge_time
         self._record_silence = record_silence
+        # Set once no other attempt may start.
+        self._find_end_time: Callable[[], float] | None = None
         self._latest_attempt: tuple[Node, float] | None = None
         # The earliest next attempt at each node that has none in flight.
         self._not_before = dict.fromkeys(nodes, 0.0)
@@ -250,7 +266,11 @@ class AttemptSchedule:
         while (now := time.monotonic()) < self._deadline:
             node = min(self._not_before, key=self._not_before.__getitem__, default=None)
             wake_at = self._deadline
-            if node is not None:
+            if self._find_end_time is not None:
+                node, wake_at = None, min(wake_at, self._find_end_time())
+                if wake_at <= time.monotonic():
+                    break
+            elif node is not None:
                 latest = self._latest_attempt
                 hedge_at = self._find_hedge_time(*latest) if latest else now
                 wake_at = min(wake_at, max(self._not_before[node], hedge_at))
@@ -271,6 +291,10 @@ class AttemptSchedule:
             else:
                 break
         return None
+
+    def stop_attempts(self, find_end_time: Callable[[], float]) -> None:
+        """Start no other attempt, and wait for those in flight until `find_end_time()`."""
+        self._find_end_time = find_end_time
 
     def retry_node(self, node: Node, retry_after_s: float) -> None:
         """Record a failed attempt at `node`, and allow another after a backoff."""

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, Stream, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt, future::join_all, stream::FuturesUnordered};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Disposition, NodePool, Probe, health::Health, outliers};
+use super::{Disposition, NodePool, Probe, QUERY_DEADLINE, health::Health, outliers};
 use crate::RetryPolicy;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The latest time in a call until which a refusal waits. The margin is for the timer's resolution.
+const MAX_REFUSAL_DELAY: Duration = QUERY_DEADLINE.saturating_sub(Duration::from_millis(2));
 
 /// The parameters of one call.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,9 @@ pub struct Completion<T, S> {
 impl<N: Probe> NodePool<N> {
     /// Calls `send_attempt` with a node's index and client until a result is final or the timeout passes. At most one
     /// attempt per node is in flight, except for one repeat after every node has been tried.
+    ///
+    /// A provisional refusal that is not retried waits for the attempts in flight, until their nodes are silent or the
+    /// query's deadline is due.
     pub async fn execute_call<'a, T, F: Future<Output = (T, Disposition)>>(
         &'a self,
         options: CallOptions,
@@ -43,6 +48,7 @@ impl<N: Probe> NodePool<N> {
     ) -> Completion<T, impl Stream<Item = T> + Unpin> {
         let mut now = Instant::now();
         let deadline = now + options.policy.timeout;
+        let refusal_deadline = deadline.min(now + MAX_REFUSAL_DELAY);
         let mut call = Call::new(self, options, now);
         let mut attempts = FuturesUnordered::new();
         let mut best: Option<(T, Disposition)> = None;
@@ -68,13 +74,8 @@ impl<N: Probe> NodePool<N> {
                 () = sleep_until(wake_at) => None,
             };
             now = Instant::now();
-            if let Some((index, started_at, (result, disposition))) = completed {
-                let rank = rank_result(disposition);
-                if best.as_ref().is_none_or(|best| rank >= rank_result(best.1)) {
-                    best = Some((result, disposition));
-                }
-                let is_miss = options.is_query && outliers::is_miss(disposition, now - started_at);
-                self.nodes[index].record_result(disposition, is_miss, now);
+            if let Some(attempt) = completed {
+                let (index, disposition) = call.record_result(attempt, &mut best, now);
                 if !call.schedule_retry(index, disposition, now) {
                     break;
                 }
@@ -82,6 +83,22 @@ impl<N: Probe> NodePool<N> {
         }
         if let Some(index) = call.awaited_node.filter(|_| now >= deadline) {
             self.nodes[index].client.reset_connections();
+        }
+        while !attempts.is_empty()
+            && matches!(
+                best,
+                Some((_, Disposition::Overloaded | Disposition::Provisional))
+            )
+        {
+            let silences =
+                (call.busy_nodes.iter()).map(|&index| self.nodes[index].wait_until_silent());
+            let attempt = tokio::select! {
+                biased;
+                Some(completed) = attempts.next() => completed,
+                _ = join_all(silences) => break,
+                () = sleep_until(refusal_deadline) => break,
+            };
+            call.record_result(attempt, &mut best, Instant::now());
         }
         Completion {
             result: best.map(|(result, _)| result),
@@ -106,6 +123,8 @@ struct Call<'a, N> {
     options: CallOptions,
     /// The nodes without an attempt in flight, in the order in which they are tried.
     idle_nodes: SmallVec<[IdleNode; 5]>,
+    /// The node of each attempt in flight.
+    busy_nodes: SmallVec<[usize; 2]>,
     /// The node of the newest attempt, while that is in flight. Another attempt is then a hedge.
     awaited_node: Option<usize>,
     hedge_at: Instant,
@@ -139,6 +158,7 @@ impl<'a, N: Probe> Call<'a, N> {
                     is_repeat: false,
                 })
                 .collect(),
+            busy_nodes: SmallVec::new(),
             awaited_node: None,
             hedge_at: now,
             is_early_hedge: false,
@@ -187,6 +207,7 @@ impl<'a, N: Probe> Call<'a, N> {
                 is_repeat: true,
             });
         }
+        self.busy_nodes.push(index);
         self.awaited_node = Some(index);
         self.awaited_node
     }
@@ -218,7 +239,26 @@ impl<'a, N: Probe> Call<'a, N> {
         self.hedge_at = Instant::now();
     }
 
-    /// Handles the end of the attempt at node `index`. Returns false if it ends the call.
+    /// Counts a completed attempt, keeps its result unless `best` is better, and returns its node and disposition.
+    fn record_result<T>(
+        &mut self,
+        (index, started_at, (result, disposition)): (usize, Instant, (T, Disposition)),
+        best: &mut Option<(T, Disposition)>,
+        now: Instant,
+    ) -> (usize, Disposition) {
+        let rank = rank_result(disposition);
+        if best.as_ref().is_none_or(|best| rank >= rank_result(best.1)) {
+            *best = Some((result, disposition));
+        }
+        if let Some(position) = self.busy_nodes.iter().position(|&node| node == index) {
+            self.busy_nodes.swap_remove(position);
+        }
+        let is_miss = self.options.is_query && outliers::is_miss(disposition, now - started_at);
+        self.pool.nodes[index].record_result(disposition, is_miss, now);
+        (index, disposition)
+    }
+
+    /// Handles the end of the attempt at node `index`. Returns false if no other attempt may start.
     fn schedule_retry(&mut self, index: usize, disposition: Disposition, now: Instant) -> bool {
         let retry_after = match disposition {
             Disposition::Final => return false,

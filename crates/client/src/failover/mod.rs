@@ -21,6 +21,9 @@ pub use self::call::{CallOptions, Completion};
 use self::health::MonitoredNode;
 use self::outliers::exclude_outliers;
 
+/// A running node answers a query within this time.
+const QUERY_DEADLINE: Duration = Duration::from_millis(200);
+
 /// A client for one node, as far as the pool itself uses it.
 pub trait Probe: Send + Sync + 'static {
     /// Whether the client implements [`Self::reset_connections`]. Only then does a call send a second

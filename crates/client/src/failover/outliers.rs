@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Disposition, health::Health};
+use super::{Disposition, QUERY_DEADLINE, health::Health};
 
-const QUERY_DEADLINE: Duration = Duration::from_millis(200);
 const HALF_LIFE: Duration = Duration::from_secs(5);
 /// Decays to 1 in 12 half-lives, so a node is an outlier for at most a minute after its last miss.
 const MAX_SCORE: f32 = 4096.0;

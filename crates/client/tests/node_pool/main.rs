@@ -1,6 +1,7 @@
 //! Probes, early hedges and the attempt budget, on simulated nodes in virtual time.
 
 mod outliers;
+mod refusals;
 
 use std::{sync::Arc, time::Duration};
 
@@ -101,6 +102,17 @@ impl Probe for SimulatedNode {
     }
 }
 
+fn create_pool(behaviors: &[Behavior], record: &Arc<Mutex<RunRecord>>) -> NodePool<SimulatedNode> {
+    let start = Instant::now();
+    let nodes = behaviors.iter().map(|&behavior| SimulatedNode {
+        behavior,
+        start,
+        busy_until: Mutex::new(start),
+        record: record.clone(),
+    });
+    NodePool::new(nodes.collect(), DEFAULT_PROBE_DELAY)
+}
+
 /// Starts one query every `interval_ms`, with the default settings.
 async fn run_queries(behaviors: [Behavior; 3], interval_ms: usize) -> RunRecord {
     let calls = (0..RUN_LENGTH_MS).step_by(interval_ms);
@@ -113,13 +125,7 @@ async fn run_calls(
     calls: impl Iterator<Item = (u64, CallOptions)>,
 ) -> RunRecord {
     let (start, record) = (Instant::now(), Arc::<Mutex<RunRecord>>::default());
-    let nodes = behaviors.iter().map(|&behavior| SimulatedNode {
-        behavior,
-        start,
-        busy_until: Mutex::new(start),
-        record: record.clone(),
-    });
-    let pool = NodePool::new(nodes.collect(), DEFAULT_PROBE_DELAY);
+    let pool = create_pool(behaviors, &record);
     let run_call = async |(time_ms, options)| {
         let sent = start + Duration::from_millis(time_ms);
         sleep_until(sent).await;
