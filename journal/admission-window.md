@@ -39,13 +39,13 @@ is therefore not limited unless the rate has grown by half.** A gateway cannot t
 |---|---|
 | growth in proportion to the headroom, 5% an update | collapses every second; 61,000/s over a whole run |
 | growth of 1 to 2% | stable, but needs 3 s to reach the capacity |
-| **growth by the fourth power of the headroom, after a slow start of at most 4%** | 75,000 to 79,000/s |
+| **growth by the fourth power of the headroom, after a slow start of at most 5%** | 75,000 to 79,000/s |
 | the mean delay instead of the standing one | 31,000 to 56,000/s: stalled members count as load |
 | no pacing | one gateway: 1,900/s and 33% late, against 10,000/s and none |
 | growth while the window has vacancies | shared cores: 66,000/s against 71,000 |
 | no shrinking by timeouts | recall 0.86 to 0.92 against 0.91 to 0.94 |
 | no quick return to the rate before the overload | 0.14% refusals half a second after a burst, against none |
-| a slow start of 8% an update | four shared cores: 2,800 verdicts in the first second against 3,560; near capacity, 0.1% refusals against 0.5% |
+| a slow start of 8% an update | four shared cores: 2,800 verdicts in the first second against 3,660; near capacity, 0.1% refusals against 0.3% |
 
 Deleted for lack of a gain: additive growth, growth with the time since the last timeout, CUBIC's memory of the last peak, cutting the window to the
 queries in flight, ignoring the timeouts of queries from before the window, and refusing queries that had waited 25 ms for a step.
@@ -62,8 +62,23 @@ R = 1.45, and nothing at 5.5. **At R = 8 one thread can meet neither target.** R
 and leave the others without an answer in time, so that their clients could not even fail over quickly; it was not built. Refusing 7 times the capacity
 needs 1.3 further cores for each one that serves, and with `worker_threads` they run beside the steps. The simulator charges that cost.
 
+## Real runs
+
+One run of 4 to 10 s each, on 32 cores with AVX-512 IFMA that **other work shared**, with 1 million identifiers. A new window had 60% of the surge's rate, and a
+slow start of 4%. The rate limit's executable also lacks that day's other changes.
+
+| workload | offered | rate limit: verdicts/s, late | window |
+|---|---|---|---|
+| `gateway.toml` | 100,000 | 7,400, 2.2% | 23,100, none |
+| | 200,000 | 12,200, 4.5% | 14,200, 0.7% |
+| the same, while other work took 20 cores or more | 200,000 | not run | none, 51 and 54% |
+| `overload-from-start.toml`, from its second second; likewise | 140,000 | not run | 48,300, 0.2%; 51% late in the first second |
+| the same with idle cores, before the margin by steps | 100,000 | not run | 74,000, 0.03%; 1.7% in the first second |
+
+So the targets are met in the simulator's separate machines, and not shown on a real one.
+
 ## Open
 
-- A cold start at 45,000/s overloads the nearest aggregator for 300 ms. The windows that this starts refuse 0.5% of the next second's queries.
+- A cold start at 45,000/s overloads the nearest aggregator for 300 ms. The windows that this starts refuse 0.3% of the next second's queries.
 - The simulator's shared cores give no warning before they saturate. There the window still overshoots about once a second, and keeps about 80% of the best rate.
 - When every query times out without any congestion, as with syncs of 120 ms, stolen time makes 2% of the refusals late.

@@ -29,7 +29,7 @@ const FATAL_LOAD: f64 = 2.4;
 const MAX_DELAY_RATIO: Micros = 4;
 
 /// The part of a surge's rate that a new window leaves.
-const INITIAL_FRACTION: f64 = 0.6;
+const INITIAL_FRACTION: f64 = 0.7;
 
 /// Events per second, smoothed over about three updates.
 #[derive(Default)]

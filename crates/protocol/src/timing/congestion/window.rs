@@ -15,7 +15,7 @@ const MAX_GROWTH: f64 = 0.12;
 /// The least growth of a larger window that is full and below the target delay.
 const MIN_PROBE_GROWTH: f64 = 0.002;
 /// The most such growth. Some queues give no warning before they are saturated.
-const MAX_PROBE_GROWTH: f64 = 0.04;
+const MAX_PROBE_GROWTH: f64 = 0.05;
 /// The fraction by which an update shrinks the window for each target of delay beyond the first.
 const DELAY_GAIN: f64 = 0.02;
 /// The same if every query times out.
