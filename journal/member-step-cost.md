@@ -83,18 +83,18 @@ A pair still varies by about 3%. Pairs in which the machine starved the clusters
 | change | all nodes' us per query, before and after | by symbols or counts | kept |
 |---|---|---|---|
 | one poller for all links, called by the step | 666, 695; 761, 755; with adaptive intervals 634, 627; 650, 645; 627, 662; 600, 626 | Tokio 18.4 to 14.4 us at members, 5.4 to 2.9 at aggregators; members' `epoll_wait` 1.97 to 1.62 per query | yes |
-| records encrypted in place (3c65948) | 712, 683; 644, 655; 641, 651; 598, 583 | TLS 12.3 to 6.0 us at members, 7.2 to 3.6 at aggregators; `memmove` and mimalloc 4.7 less | yes |
+| records encrypted in place (3c65948) | 712, 683; 644, 655; 641, 651; 598, 583 | TLS 12.3 to 6.0 us at members, 7.2 to 3.6 at aggregators; `memmove` and mimalloc 4.7 less | no |
 | the same with 40 members at 10,000/s | 1,171, 1,112; and 1,014, 1,082 with verdict fractions of 0.56 and 0.91 | TLS 26.2 to 11.8 and 12.2 to 5.8; in a second pair 24.5 to 13.0 and 9.3 to 5.1 | |
 | a per-thread LIFO cache before mimalloc | 683, 674; 693, 671; 682, 667; 612, 612; 666, 663; 704, 713; 688, 684 | mimalloc 18.8 to 4.5 us at members, but the thread's total stayed at 285 | no |
 | three small changes, not measured apart | 630, 610; 671, 672; 610, 605; 604, 572 | see below; other commits came between these two builds, so the totals are not theirs alone | yes |
 | profile-guided optimization | 607, 569; 688, 633; 630, 574; 572, 540 | members 10% less, aggregators 4%, the load generator 10% | as a script |
 | the same executables with IFMA, which the training did not run | 539, 506 | aggregators 226 and 224 | |
 
-- **The poller** shows no gain in the totals. It removes a task, two queues and a copy from each frame, and the record layer uses its shared buffers. Readiness
+- **The poller** shows no gain in the totals. It removes a task, two queues and a copy from each frame. Readiness
   still comes from Tokio: each socket's waker adds its peer to one list. Tokio 1.55 polls the sockets after a park hook has woken a task, so the step's own
   yield was a second `epoll_wait`. The price: with several `worker_threads`, links no longer run beside the step.
 - **The record layer** saves 1.5 to 2% by symbols, and 3% of an aggregator's step thread. The totals are too noisy to confirm that. It costs about 450 lines
-  of security-relevant code: rustls yields its keys, and later key updates, only after a handshake through its unbuffered API. Tests run it against rustls's own data path.
+  of security-relevant code: rustls yields its keys, and later key updates, only after a handshake through its unbuffered API. It was reverted: that is too much for such a gain.
 - **The LIFO cache** confirms that the allocator's time is mostly the first touch of a block. The miss moves to the code that fills the block. For the
   same reason, single allocations were not removed from the HTTP path, the gateway or the responder.
 - **The small changes.** Reading `schedstat` takes one system call instead of five, ten times a second. A message is serialized once instead of twice, and an identifier

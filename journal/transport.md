@@ -94,7 +94,7 @@ io_uring is slower: the cost is in TCP, not in entering the kernel. In the profi
 196 us per query, pure ACKs 1.8 and `timerfd_settime` 1.0, so those two were left alone. Only fewer packets and wake-ups
 remain as a large gain.
 
-Both were built later, as one poller for each endpoint and a record layer on rustls's API for kernel TLS. [member-step-cost.md](member-step-cost.md) has
+Both were built later: one poller for each endpoint, which was kept, and a record layer on rustls's API for kernel TLS, which was not. [member-step-cost.md](member-step-cost.md) has
 their figures. The section on the data path above describes the earlier design.
 
 ## Congestion control

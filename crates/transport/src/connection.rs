@@ -1,16 +1,16 @@
 //! The data path of an established connection.
 //!
-//! A burst of frames takes one `send` at the sender and one `recv` at the receiver, and is encrypted and
-//! decrypted in the buffer of that call.
+//! It drives rustls directly instead of through `tokio_rustls`, whose 4 KiB reads cost one system
+//! call each. A burst of frames takes one `send` at the sender and one `recv` at the receiver.
 
 use std::borrow::Cow;
+use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use bytes::{Buf as _, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -19,14 +19,12 @@ use crate::capture::Direction;
 use crate::endpoint::{Event, Shared};
 use crate::error::ConnectionError;
 use crate::frame_queue::FrameQueue;
-use crate::framing::{FrameDecoder, encode_header};
-use crate::handshake::TlsSession;
+use crate::framing::{FrameDecoder, encode_frame};
 use crate::link::{Link, MAX_QUEUED_BYTES};
-use crate::records::{MAX_RECORD_BYTES, RecordLayer};
 use crate::socket::BURST_BYTES;
 use crate::wake_timer::{Tick, WakeTimer};
 
-/// The least capacity of a socket read, and the size at which a write stops gathering frames.
+/// The size of one socket read, and the plaintext size at which a write stops gathering frames.
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// What all connections of a poller use in turn, so that it stays in the CPU cache.
@@ -43,7 +41,7 @@ impl Workspace {
         Self {
             shared,
             timer,
-            read_buffer: vec![0; MAX_RECORD_BYTES + CHUNK_BYTES],
+            read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
         }
     }
@@ -52,11 +50,7 @@ impl Workspace {
 pub(crate) struct Connection {
     pub(crate) link: Arc<Link>,
     socket: TcpStream,
-    records: RecordLayer,
-    /// What the socket has not yet taken. Nothing more is encrypted meanwhile, which bounds it.
-    unsent_records: Bytes,
-    /// The application data that arrived with the handshake, until [`Self::start`].
-    early_plaintext: Vec<u8>,
+    tls: rustls::Connection,
     decoder: FrameDecoder,
     /// Received frames that an injected delay still holds.
     delayed_inbound: FrameQueue,
@@ -71,15 +65,15 @@ impl Connection {
     pub(crate) fn new(
         link: Arc<Link>,
         socket: TcpStream,
-        tls: TlsSession,
+        mut tls: rustls::Connection,
         end_sender: oneshot::Sender<(ConnectionError, TcpStream)>,
     ) -> Self {
+        // More is encrypted only when rustls's buffer is empty, which bounds it.
+        tls.set_buffer_limit(None);
         Self {
             link,
             socket,
-            records: tls.records,
-            unsent_records: Bytes::new(),
-            early_plaintext: tls.plaintext,
+            tls,
             decoder: FrameDecoder::default(),
             delayed_inbound: FrameQueue::default(),
             scheduled_ticks: [0; 2],
@@ -94,8 +88,8 @@ impl Connection {
         handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
     ) -> Result<(), ConnectionError> {
         crate::socket::configure_buffers(&self.socket)?;
-        let plaintext = std::mem::take(&mut self.early_plaintext);
-        self.decode_frames(&workspace.shared, &plaintext, handle_event)
+        // The handshake's last read may have included frames.
+        self.decrypt_records(&workspace.shared, handle_event)
     }
 
     pub(crate) fn return_socket(self, reason: ConnectionError) {
@@ -133,26 +127,20 @@ impl Connection {
         let mut total_bytes = 0;
         while may_be_readable && self.can_read() {
             // Tokio clears readiness after a short read, so the following call makes no system call.
-            let offset = self.records.get_read_offset();
-            let mut buffer = ReadBuf::new(&mut workspace.read_buffer[offset..]);
+            let mut buffer = ReadBuf::new(&mut workspace.read_buffer);
             let context = &mut Context::from_waker(self.link.get_waker());
             let poll = Pin::new(&mut self.socket).poll_read(context, &mut buffer)?;
             if poll.is_pending() {
                 break;
             }
-            let (byte_count, counters) =
-                (buffer.filled().len(), shared.get_counters(self.link.peer));
-            self.has_read_eof = byte_count == 0;
+            let (mut ciphertext, counters) = (buffer.filled(), shared.get_counters(self.link.peer));
+            self.has_read_eof = ciphertext.is_empty();
             self.link.record_activity();
             counters.socket_reads.fetch_add(1, Relaxed);
-            (counters.bytes_received).fetch_add(byte_count as u64, Relaxed);
-            total_bytes += byte_count;
-            let ciphertext = &mut workspace.read_buffer[..offset + byte_count];
-            let (plaintext, result) = self.records.decrypt_records(ciphertext);
-            self.decode_frames(shared, plaintext, handle_event)?;
-            match result {
-                Err(ConnectionError::ClosedByPeer) => self.has_read_eof = true,
-                result => result?,
+            (counters.bytes_received).fetch_add(ciphertext.len() as u64, Relaxed);
+            total_bytes += ciphertext.len();
+            while !ciphertext.is_empty() && self.tls.read_tls(&mut ciphertext)? > 0 {
+                self.decrypt_records(shared, handle_event)?;
             }
             if total_bytes >= BURST_BYTES {
                 // A bulk transfer continues in the next turn, after the other connections.
@@ -175,22 +163,29 @@ impl Connection {
         !self.has_read_eof && self.delayed_inbound.get_size_bytes() < MAX_QUEUED_BYTES
     }
 
-    fn decode_frames(
+    fn decrypt_records(
         &mut self,
         shared: &Shared,
-        plaintext: &[u8],
         handle_event: &mut impl FnMut(Event<Cow<'_, [u8]>>),
     ) -> Result<(), ConnectionError> {
-        let link = &*self.link;
-        Ok(self.decoder.decode_chunk(plaintext, |frame| {
-            (shared.get_counters(link.peer).frames_received).fetch_add(1, Relaxed);
-            let due_tick = shared.compute_inbound_due_tick(link);
-            if due_tick == 0 && self.delayed_inbound.is_empty() {
-                deliver_frame(shared, link, frame, handle_event);
-            } else {
-                (self.delayed_inbound).push_frame(frame.into_owned().into(), due_tick, None);
-            }
-        })?)
+        let mut remaining_bytes = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+        let (mut reader, link) = (self.tls.reader(), &*self.link);
+        while remaining_bytes > 0 {
+            let chunk = reader.fill_buf()?;
+            let chunk_bytes = chunk.len();
+            self.decoder.decode_chunk(chunk, |frame| {
+                (shared.get_counters(link.peer).frames_received).fetch_add(1, Relaxed);
+                let due_tick = shared.compute_inbound_due_tick(link);
+                if due_tick == 0 && self.delayed_inbound.is_empty() {
+                    deliver_frame(shared, link, frame, handle_event);
+                } else {
+                    (self.delayed_inbound).push_frame(frame.into_owned().into(), due_tick, None);
+                }
+            })?;
+            reader.consume(chunk_bytes);
+            remaining_bytes -= chunk_bytes;
+        }
+        Ok(())
     }
 
     /// Has the poller attend to the connection when the first queued frame of `direction` is due.
@@ -231,12 +226,12 @@ impl Connection {
         let result = if delay.is_zero()
             && link.is_open()
             && link.get_queued_bytes() == 0
-            && self.unsent_records.is_empty()
+            && !self.tls.wants_write()
             && !self.is_outbound_partitioned(shared)
         {
             (shared.get_counters(link.peer).frames_sent).fetch_add(1, Relaxed);
-            self.append_frame(&frame, &mut workspace.write_buffer);
-            self.flush_write_buffer(workspace)
+            encode_frame(&frame, &mut workspace.write_buffer);
+            self.write_plaintext(workspace).map(drop)
         } else {
             match shared.queue_frame(link, frame.into(), delay, deadline) {
                 None => return false,
@@ -249,65 +244,43 @@ impl Connection {
 
     fn write_queued_frames(&mut self, workspace: &mut Workspace) -> Result<(), ConnectionError> {
         let shared = &*workspace.shared;
-        if self.is_outbound_partitioned(shared) {
+        if self.is_outbound_partitioned(shared) || !self.flush_records(shared)? {
             return Ok(());
         }
-        if !self.unsent_records.is_empty() {
-            let mut records = std::mem::take(&mut self.unsent_records);
-            records.advance(self.write_socket(shared, &records)?);
-            if !records.is_empty() {
-                self.unsent_records = records;
-                return Ok(());
-            }
-        }
-        let next_tick = loop {
-            let (frame, next_tick) = self.link.pop_due_frame(shared.clock);
-            let Some(frame) = frame else { break next_tick };
-            self.append_frame(&frame, &mut workspace.write_buffer);
-            if next_tick.is_none() || workspace.write_buffer.len() >= CHUNK_BYTES {
-                break next_tick;
-            }
-        };
-        self.flush_write_buffer(workspace)?;
-        if self.unsent_records.is_empty() {
-            self.schedule_wake(workspace, Direction::Sent, next_tick);
+        let due_tick =
+            (self.link).encode_due_frames(shared.clock, CHUNK_BYTES, &mut workspace.write_buffer);
+        if workspace.write_buffer.is_empty() || self.write_plaintext(workspace)? {
+            self.schedule_wake(workspace, Direction::Sent, due_tick);
         }
         Ok(())
     }
 
-    fn append_frame(&mut self, frame: &[u8], output: &mut Vec<u8>) {
-        self.records.append_plaintext(&encode_header(frame), output);
-        self.records.append_plaintext(frame, output);
-    }
-
-    /// Writes the appended frames, and keeps what the socket does not take.
-    fn flush_write_buffer(&mut self, workspace: &mut Workspace) -> Result<(), ConnectionError> {
+    /// Encrypts and empties the write buffer, and returns the result of [`Self::flush_records`].
+    fn write_plaintext(&mut self, workspace: &mut Workspace) -> Result<bool, ConnectionError> {
         let buffer = &mut workspace.write_buffer;
-        self.records.finish_record(buffer);
-        let result = self.write_socket(&workspace.shared, buffer);
-        if let Ok(byte_count) = result
-            && byte_count < buffer.len()
-        {
-            self.unsent_records = Bytes::from(std::mem::take(buffer)).slice(byte_count..);
-        }
+        let result = self.tls.writer().write_all(buffer);
         buffer.clear();
         buffer.shrink_to(4 * CHUNK_BYTES);
-        result.map(drop)
+        result?;
+        self.flush_records(&workspace.shared)
     }
 
-    /// Returns how much of `records` the socket has taken. If that is not all, it wakes the poller later.
-    fn write_socket(&mut self, shared: &Shared, records: &[u8]) -> Result<usize, ConnectionError> {
-        let context = &mut Context::from_waker(self.link.get_waker());
-        let (counters, mut total_bytes) = (shared.get_counters(self.link.peer), 0);
-        while total_bytes < records.len()
-            && let Poll::Ready(byte_count) =
-                Pin::new(&mut self.socket).poll_write(context, &records[total_bytes..])?
-        {
-            total_bytes += byte_count;
-            counters.bytes_sent.fetch_add(byte_count as u64, Relaxed);
+    /// Writes pending TLS records. Returns false if the socket is full; it then wakes the poller later.
+    fn flush_records(&mut self, shared: &Shared) -> Result<bool, ConnectionError> {
+        let mut writer = SocketWriter {
+            socket: &mut self.socket,
+            context: &mut Context::from_waker(self.link.get_waker()),
+        };
+        let counters = shared.get_counters(self.link.peer);
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut writer) {
+                Ok(byte_count) => counters.bytes_sent.fetch_add(byte_count as u64, Relaxed),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error.into()),
+            };
             counters.socket_writes.fetch_add(1, Relaxed);
         }
-        Ok(total_bytes)
+        Ok(true)
     }
 }
 
@@ -325,4 +298,33 @@ fn deliver_frame(
         faults.capture_frame(Direction::Received, link.peer, shared.protocol, &frame);
     }
     handle_event(Event::Frame(link.peer, frame));
+}
+
+/// Adapts an asynchronous socket to `io::Write`, mapping `Pending` to `WouldBlock`.
+struct SocketWriter<'a, 'b> {
+    socket: &'a mut TcpStream,
+    context: &'a mut Context<'b>,
+}
+
+impl Write for SocketWriter<'_, '_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        let socket = Pin::new(&mut *self.socket);
+        let poll = match buffers {
+            // `send` skips the file layer that `writev` goes through.
+            [buffer] => socket.poll_write(self.context, buffer),
+            _ => socket.poll_write_vectored(self.context, buffers),
+        };
+        match poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

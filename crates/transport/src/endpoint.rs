@@ -9,11 +9,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use nilhaven_manifest::NodeId;
 use parking_lot::{Mutex, RwLock};
+use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ServerConfig};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinSet;
+use tokio_rustls::TlsConnector;
 
 use crate::capture::Direction;
 use crate::counters::Counters;
@@ -114,7 +115,7 @@ pub(crate) struct Shared {
     pub(crate) runtime: Handle,
     pub(crate) wake_list: Arc<WakeList>,
     pub(crate) server_config: Arc<ServerConfig>,
-    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) connector: TlsConnector,
     pub(crate) secondary_protocol: Option<&'static str>,
     /// Gets the accepted connections that ask for none of `offered_protocols`.
     pub(crate) secondary_endpoint: SetOnce<Arc<Shared>>,
@@ -169,8 +170,7 @@ impl Endpoint {
             return Err(StartError::WrongCertificate { named, local });
         }
         let trust = Arc::new(RwLock::new(config.trust));
-        let (server_config, client_config) = crate::tls::configure_tls(
-            crate::tls::get_crypto_provider(),
+        let (server_config, connector) = crate::tls::configure_tls(
             config.certificate_chain,
             config.private_key,
             &offered_protocols,
@@ -192,7 +192,7 @@ impl Endpoint {
             runtime: Handle::current(),
             wake_list: Arc::default(),
             server_config,
-            client_config,
+            connector,
             secondary_protocol: config.secondary_protocol,
             secondary_endpoint: SetOnce::new(),
             trust,

@@ -9,18 +9,19 @@ use std::time::{Duration, Instant};
 use nilhaven_manifest::NodeId;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
-use rustls::pki_types::ServerName;
-use rustls::server::Accepted;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::{Accepted, Acceptor};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::certificates::format_node_name;
 use crate::connection::Connection;
 use crate::endpoint::Shared;
-use crate::error::ConnectionError;
+use crate::error::{ConnectionError, TrustError};
 use crate::framing::FRAMING_VERSION;
-use crate::handshake::{self, TlsSession, accept_tls, connect_tls};
 use crate::link::Link;
 use crate::socket::create_socket;
 use crate::trust::read_node_id;
@@ -43,7 +44,7 @@ static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 struct Session {
     sequence: u64,
     socket: TcpStream,
-    tls: TlsSession,
+    tls: rustls::Connection,
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -129,22 +130,19 @@ fn log_accept_error(log_limiter: &Mutex<LogLimiter>, address: SocketAddr, error:
 /// A connection whose ClientHello has arrived. Its socket is not registered with any runtime.
 struct ReceivedHello {
     accepted: Accepted,
-    /// The bytes that have been read.
-    incoming: Vec<u8>,
     socket: std::net::TcpStream,
 }
 
 async fn read_client_hello(
     shared: &Shared,
-    mut socket: TcpStream,
+    socket: TcpStream,
 ) -> Result<ReceivedHello, ConnectionError> {
     shared.wait_until_healed(None).await;
     socket.set_nodelay(true)?;
-    let (accepted, incoming) = handshake::read_client_hello(&mut socket).await?;
+    let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
     Ok(ReceivedHello {
-        accepted,
-        incoming,
-        socket: socket.into_std()?,
+        accepted: handshake.accepted,
+        socket: handshake.io.into_std()?,
     })
 }
 
@@ -160,16 +158,19 @@ async fn accept_session(
     hello: ReceivedHello,
     sequence: u64,
 ) -> Result<Session, ConnectionError> {
-    let mut socket = TcpStream::from_std(hello.socket)?;
-    let mut tls = accept_tls(shared.server_config.clone(), &mut socket, hello.incoming).await?;
-    let peer = read_node_id(&tls.certificate)?;
+    let mut stream = StartHandshake::from_parts(hello.accepted, TcpStream::from_std(hello.socket)?)
+        .into_stream(shared.server_config.clone())
+        .await?;
+    let peer = read_node_id(get_peer_certificate(stream.get_ref().1)?)?;
     shared.wait_until_healed(Some(peer)).await;
-    check_protocol(shared, &tls)?;
-    tls.write_byte(&mut socket, FRAMING_VERSION).await?;
+    check_protocol(shared, stream.get_ref().1)?;
+    stream.write_u8(FRAMING_VERSION).await?;
+    stream.flush().await?;
+    let (socket, tls) = stream.into_inner();
     Ok(Session {
         sequence,
         socket,
-        tls,
+        tls: tls.into(),
     })
 }
 
@@ -230,21 +231,22 @@ async fn dial_session(
     address: &str,
 ) -> Result<Session, ConnectionError> {
     shared.wait_until_healed(Some(peer)).await;
-    let mut socket = connect_socket(address).await?;
+    let socket = connect_socket(address).await?;
     socket.set_nodelay(true)?;
     let sequence = NEXT_SEQUENCE.fetch_add(1, Relaxed);
     let name = ServerName::try_from(format_node_name(peer)).expect("node names are DNS names");
     complete_handshake(shared, async {
-        let mut tls = connect_tls(shared.client_config.clone(), name, &mut socket).await?;
-        check_protocol(shared, &tls)?;
-        let version = tls.read_byte(&mut socket).await?;
+        let mut stream = shared.connector.connect(name, socket).await?;
+        check_protocol(shared, stream.get_ref().1)?;
+        let version = stream.read_u8().await?;
         if version != FRAMING_VERSION {
             return Err(ConnectionError::WrongFramingVersion(version));
         }
+        let (socket, tls) = stream.into_inner();
         Ok(Session {
             sequence,
             socket,
-            tls,
+            tls: tls.into(),
         })
     })
     .await
@@ -280,10 +282,18 @@ async fn complete_handshake<T>(
 }
 
 /// rustls completes a handshake with a peer that sends no ALPN extension at all.
-fn check_protocol(shared: &Shared, tls: &TlsSession) -> Result<&'static str, ConnectionError> {
+fn check_protocol(
+    shared: &Shared,
+    tls: &rustls::CommonState,
+) -> Result<&'static str, ConnectionError> {
     let mut protocols = shared.offered_protocols.iter().copied();
-    (protocols.find(|protocol| tls.alpn_protocol.as_deref() == Some(protocol.as_bytes())))
+    (protocols.find(|protocol| tls.alpn_protocol() == Some(protocol.as_bytes())))
         .ok_or(ConnectionError::WrongProtocol(shared.protocol))
+}
+
+fn get_peer_certificate(tls: &rustls::CommonState) -> Result<&CertificateDer<'static>, TrustError> {
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    certificate.ok_or(TrustError::Missing)
 }
 
 async fn run_session(shared: &Shared, session: Session) {
@@ -327,9 +337,9 @@ async fn run_session(shared: &Shared, session: Session) {
 async fn register_link(
     shared: &Shared,
     sequence: u64,
-    tls: &TlsSession,
+    tls: &rustls::Connection,
 ) -> Result<Arc<Link>, ConnectionError> {
-    let certificate = tls.certificate.clone();
+    let certificate = get_peer_certificate(tls)?.clone();
     let peer = read_node_id(&certificate)?;
     let delay = shared
         .faults

@@ -20,13 +20,9 @@ pub struct OversizedFrame(pub usize);
 
 /// Appends the frame of `payload`, which the caller has checked against [`MAX_FRAME_BYTES`].
 pub fn encode_frame(payload: &[u8], output: &mut Vec<u8>) {
-    output.extend_from_slice(&encode_header(payload));
-    output.extend_from_slice(payload);
-}
-
-pub(crate) fn encode_header(payload: &[u8]) -> [u8; HEADER_BYTES] {
     debug_assert!(payload.len() <= MAX_FRAME_BYTES);
-    (payload.len() as u32).to_be_bytes()
+    output.extend_from_slice(&(payload.len() as u32).to_be_bytes());
+    output.extend_from_slice(payload);
 }
 
 /// Splits a byte stream into frames. It copies only those that span several chunks.

@@ -13,7 +13,7 @@ use tokio::sync::SetOnce;
 use crate::error::ConnectionError;
 use crate::faults::LinkDelay;
 use crate::frame_queue::FrameQueue;
-use crate::framing::MAX_FRAME_BYTES;
+use crate::framing::{MAX_FRAME_BYTES, encode_frame};
 use crate::wake_timer::{Tick, TickClock};
 
 /// The capacity of one connection's send queue: a frame of the largest size behind another, and
@@ -97,11 +97,22 @@ impl Link {
         Ok(outbound.get_due_tick() != previous_tick)
     }
 
-    /// Removes the first frame if it is due. Also returns when the next one is.
-    pub(crate) fn pop_due_frame(&self, clock: TickClock) -> (Option<Bytes>, Option<Tick>) {
+    /// Encodes the frames that are to be written now into `output`, until it holds `target_bytes`.
+    /// Returns when the next frame is due.
+    pub(crate) fn encode_due_frames(
+        &self,
+        clock: TickClock,
+        target_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Option<Tick> {
         let outbound = &mut self.state.lock().outbound;
         outbound.drop_expired_frames();
-        (outbound.pop_due_frame(clock), outbound.get_due_tick())
+        while output.len() < target_bytes
+            && let Some(frame) = outbound.pop_due_frame(clock)
+        {
+            encode_frame(&frame, output);
+        }
+        outbound.get_due_tick()
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {

@@ -14,6 +14,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, OtherError,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
+use tokio_rustls::TlsConnector;
 
 use crate::certificates::parse_node_name;
 use crate::error::TrustError;
@@ -41,31 +42,28 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
 /// Builds both sides' configuration. Session resumption is disabled because it would skip the
 /// certificate check after the trust changes.
 pub(crate) fn configure_tls(
-    provider: Arc<CryptoProvider>,
     certificate_chain: Vec<CertificateDer<'static>>,
     private_key: PrivateKeyDer<'static>,
     protocols: &[&str],
     trust: Arc<RwLock<Trust>>,
-) -> Result<(Arc<ServerConfig>, Arc<ClientConfig>), Error> {
+) -> Result<(Arc<ServerConfig>, TlsConnector), Error> {
     let verifier = Arc::new(PeerVerifier { trust });
-    let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+    let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier.clone())
         .with_single_cert(certificate_chain.clone(), private_key.clone_key())?;
     server.alpn_protocols = protocols.iter().map(|&name| name.into()).collect();
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
-    server.enable_secret_extraction = true;
 
-    let mut client = ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
+    let mut client = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier)
         .with_client_auth_cert(certificate_chain, private_key)?;
     client.alpn_protocols = server.alpn_protocols.clone();
     client.resumption = Resumption::disabled();
-    client.enable_secret_extraction = true;
-    Ok((Arc::new(server), Arc::new(client)))
+    Ok((Arc::new(server), Arc::new(client).into()))
 }
 
 /// Replaces rustls's default time provider, which panics when the wall clock is before 1970.
