@@ -25,7 +25,7 @@ The rest was lost when members [started again](member-restarts.md#starts-starve-
 |---|---|
 | After an answer that is 100 ms late, all of the member's nodes count as stalled. A cover with words no longer counts as a missing member. | Simulator, 8 seeds: `overloaded` fell from 0.00040 to 0.00004 of the queries, and the median from 128.2 to 123.5 ms, at equal recall |
 | A holder group's votes are counted when a reply arrives, not in every poll | Counting was 6% of the step thread's samples; not measured by itself |
-| The margin is at least 24 ms, or half of the spare time | Not measured by itself: the simulator's runs are too short for the margin to fall |
+| The margin is at least 24 ms ([now 27](slowest-answers.md)), or half of the spare time | Not measured by itself: the simulator's runs are too short for the margin to fall |
 
 Together, on one machine, the median with ten members down fell from 177 to 141 ms. The losses in those seconds, other than at starts, fell from between 60 and 150 to none in most runs.
 
