@@ -55,8 +55,27 @@ fn read_waits_for_a_relay_that_has_the_minimum() {
     cluster.restart_nodes(&relays[..3]);
     assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
 
-    cluster.restart_nodes(&relays[3..]);
+    // The member cannot tell this from three old disks and a relay that missed the write.
+    cluster.restart_nodes(&relays[3..4]);
+    assert_eq!(cluster.read_witness(0, 10 * SECOND), None);
+
+    cluster.restart_nodes(&relays[4..]);
     assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
+}
+
+#[test]
+fn read_completes_with_two_relays_down_if_the_others_run_or_are_attested() {
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    for restart_count in 0..=3 {
+        let mut cluster = Cluster::start(6);
+        let index = write_and_restart_owner(&mut cluster);
+        cluster.kill_nodes(&relays[3..]);
+        cluster.attested_relays.extend(&relays);
+        cluster.restart_nodes(&relays[..restart_count]);
+        cluster.restart_nodes(&list_nodes(OWNER));
+        let witness = cluster.read_witness(0, 5 * SECOND);
+        assert!(witness.unwrap().index >= index, "{restart_count} restarts");
+    }
 }
 
 #[test]
