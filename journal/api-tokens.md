@@ -62,8 +62,9 @@ partition from siblings that are down, and in that case it is all that serves th
 | option | result |
 |---|---|
 | refuse when the lease ends | rejected: the loss of two nodes would stop payments after 3 s |
-| no limit in a group of three, where a revocation needs every node | rejected: the cut-off node may have been replaced |
-| refuse an hour after the last confirmation | chosen. Load balancers move on, and an operator has time to react to the store's alert |
+| refuse after an hour in every group | built, then narrowed: with two of three nodes down it stopped payments that 0.3.0 served, and guarded only against a replaced node that was left running |
+| no limit in a group of three, where a revocation needs every node | chosen. A revocation that is not in effect on three nodes now gets 503; before, it was acknowledged after the request timeout |
+| in a larger group, refuse an hour after the last confirmation | chosen. Load balancers move on, and an operator has time to react to the store's alert |
 
 ## Limits
 

@@ -75,7 +75,8 @@ const MIN_TOKEN_TIMEOUT_S: u32 = 10;
 pub struct StoreSection {
     /// The address on which the node accepts the member's other nodes.
     pub listen: SocketAddr,
-    /// How long a node that cannot reach its siblings accepts API tokens for queries. By default an hour.
+    /// How long a node that cannot reach its siblings accepts API tokens for queries. By default an hour,
+    /// or unlimited in a group of three.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_timeout_s: Option<u32>,
     /// All of the member's nodes, including this one.

@@ -1,5 +1,6 @@
 //! The public handle of a store node.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -100,7 +101,7 @@ impl Store {
             path: config.data_directory.clone(),
             source,
         })?;
-        let group = config
+        let group: BTreeSet<_> = config
             .peers
             .iter()
             .map(|&(node, _)| node)
@@ -132,8 +133,8 @@ impl Store {
         let (controls, control_receiver) = mpsc::channel(MAX_QUEUED_CONTROLS);
         let node = Arc::new(Node {
             number,
+            api_tokens: TokenCache::new(options.token_timeout_ms, group.len()),
             group,
-            api_tokens: TokenCache::new(options.token_timeout_ms),
             options,
             directory: Arc::new(directory),
             links: Arc::new(links),

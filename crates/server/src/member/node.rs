@@ -86,10 +86,11 @@ impl Node {
             .as_ref()
             .and_then(|injection| injection.scoring.clone());
         let delay_sampler = scoring_injection.map(DelaySampler::new).transpose()?;
-        let mut options = StoreOptions::default();
-        if let Some(timeout_s) = config.store.token_timeout_s {
-            options.token_timeout_ms = u64::from(timeout_s) * 1000;
-        }
+        let options = StoreOptions {
+            token_timeout_ms: (config.store.token_timeout_s)
+                .map(|seconds| u64::from(seconds) * 1000),
+            ..StoreOptions::default()
+        };
         let store = Store::start(StoreConfig {
             local: config.node_id(),
             peers: config.store.list_peers(),

@@ -16,8 +16,10 @@ use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
 use crate::node::Node;
+use crate::recovery::rules::get_required_copy_count;
 use crate::replica::Replica;
 
+const DEFAULT_TIMEOUT_MS: u64 = 3_600_000;
 /// Bounds the heartbeat rounds that requests with unknown tokens can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -49,9 +51,14 @@ pub(crate) struct TokenCache {
 }
 
 impl TokenCache {
-    pub(crate) fn new(timeout_ms: u64) -> Self {
+    pub(crate) fn new(timeout_ms: Option<u64>, group_size: usize) -> Self {
+        // A node that every revocation needs cannot miss an acknowledged one.
+        let default_timeout_ms = match get_required_copy_count(group_size) < group_size {
+            true => DEFAULT_TIMEOUT_MS,
+            false => u64::MAX,
+        };
         Self {
-            timeout_ms,
+            timeout_ms: timeout_ms.unwrap_or(default_timeout_ms),
             ..Self::default()
         }
     }
@@ -163,4 +170,26 @@ pub(crate) fn get_known_tokens(node: &Node) -> impl Serialize {
         .freshness
         .take_if(|freshness| *freshness < TokenFreshness::Confirmed);
     known
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_confirmation_expires_by_default_only_if_the_node_can_miss_a_revocation() {
+        for (timeout_ms, group_size, expected_hours) in [
+            (None, 3, None),
+            (None, 4, Some(1)),
+            (None, 5, Some(1)),
+            (Some(7_200_000), 3, Some(2)),
+        ] {
+            let (cache, start_ms) = (TokenCache::new(timeout_ms, group_size), get_boot_time_ms());
+            assert!(!cache.is_confirmed());
+            cache.confirm_table(&TokenTable::default());
+            let until_ms = cache.confirmed_until_ms.load(Ordering::Acquire);
+            let hours = (until_ms < u64::MAX).then(|| (until_ms - start_ms) / 3_600_000);
+            assert_eq!(hours, expected_hours, "{timeout_ms:?} {group_size}");
+        }
+    }
 }

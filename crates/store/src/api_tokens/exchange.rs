@@ -134,9 +134,12 @@ pub(super) async fn reconcile_tokens(
     Ok(table)
 }
 
-/// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it,
-/// or for the request timeout. A follower that has only logged it would not apply it without a leader.
-pub(super) async fn wait_for_revocation(node: &Node, name: TokenName) {
+/// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it.
+/// A follower that has only logged it would not apply it without a leader.
+pub(super) async fn wait_for_revocation(
+    node: &Node,
+    name: TokenName,
+) -> Result<(), Unavailability> {
     let deadline = Instant::now() + node.get_request_timeout();
     while Instant::now() < deadline {
         let responses = fetch_peer_tables(node).await;
@@ -147,8 +150,9 @@ pub(super) async fn wait_for_revocation(node: &Node, name: TokenName) {
         if node.api_tokens.get_table().is_revoked(name)
             && peer_count + 1 >= get_required_copy_count(node.group.len())
         {
-            return;
+            return Ok(());
         }
         sleep(REVOCATION_EXCHANGE_INTERVAL).await;
     }
+    Err(Unavailability::Timeout)
 }

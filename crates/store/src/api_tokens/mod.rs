@@ -143,7 +143,7 @@ impl Store {
                 return Err(Unavailability::InvalidMessage);
             };
             if is_revoked && result.is_ok() {
-                wait_for_revocation(&node, name).await;
+                wait_for_revocation(&node, name).await?;
             }
             Ok(result)
         };

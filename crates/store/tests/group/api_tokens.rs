@@ -88,10 +88,26 @@ async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
     );
 }
 
+/// The reason why such a group needs no `token_timeout_ms`.
+#[tokio::test]
+async fn a_group_of_three_acknowledges_no_revocation_without_a_partitioned_node() {
+    let group = Group::start(3).await;
+    create_token(&group, "payments").await;
+    let leader = group.find_leader().await;
+    group.set_partition((leader + 1) % 3, true, true);
+    let store = group.get_store(leader);
+    assert!(
+        store
+            .revoke_api_token("payments".parse().unwrap())
+            .await
+            .is_err()
+    );
+}
+
 #[tokio::test]
 async fn a_partitioned_node_stops_trusting_its_tokens_and_then_learns_of_a_revocation() {
     let mut group = Group::new(5);
-    group.options.token_timeout_ms = 2000;
+    group.options.token_timeout_ms = Some(2000);
     group.start_all().await;
     let secret = create_token(&group, "payments").await;
     let store = group.get_store(4);
