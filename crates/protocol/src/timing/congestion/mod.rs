@@ -242,7 +242,7 @@ impl CongestionController {
         self.reply_margin = match &self.window {
             // A longer margin would free the window sooner, just when its queue grows.
             Some(window) if !(is_congested && window.is_draining(now)) => MIN_MARGIN,
-            _ if is_congested => {
+            _ if is_congested && (is_surge || self.window.is_some()) => {
                 (evaluation_delay.max(self.delay * 2 / 5)).clamp(MIN_MARGIN, STALL_TIMEOUT)
             }
             _ => 0,
