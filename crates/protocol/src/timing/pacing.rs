@@ -12,8 +12,6 @@ const SCARCE_CORE_WAITS: [Micros; 2] = [100, 300];
 /// The same for the percentage of the cores that other processes use. With many cores, waits only grow
 /// at about 80%, when queries already miss their deadline (journal/scarce-cores.md).
 const SCARCE_CONTENTION_PERCENTS: [u64; 2] = [45, 70];
-/// How many times longer than with idle cores the longest steps are.
-const MAX_SCALE: u64 = 3;
 /// The spare time that no interval may use.
 const RESERVED_TIME: Micros = 2 * MIN_MARGIN;
 
@@ -114,42 +112,51 @@ impl Pacing {
         affordable.clamp(self.configured_interval / 8, self.configured_interval)
     }
 
-    /// Returns the base interval, or a multiple of it while cores are scarce. Fewer steps then shorten
-    /// every wait for a core by more than they add.
-    fn get_scaled_interval(&self) -> Micros {
-        let base = self.get_base_interval();
-        let get_growth = |signal: u64, [low, high]: [u64; 2]| {
-            base * (MAX_SCALE - 1) * (signal.clamp(low, high) - low) / (high - low)
-        };
-        base + get_growth(self.waits.core, SCARCE_CORE_WAITS).max(get_growth(
-            self.waits.contention_percent,
-            SCARCE_CONTENTION_PERCENTS,
-        ))
+    /// Returns 0 while cores are idle, and up to the base interval while they are scarce. Fewer steps then
+    /// shorten every wait for a core by more than they add.
+    fn get_growth(&self) -> Micros {
+        self.get_wait_growth().max(self.get_contention_growth())
+    }
+
+    fn get_wait_growth(&self) -> Micros {
+        self.interpolate_growth(self.waits.core, SCARCE_CORE_WAITS)
+    }
+
+    fn get_contention_growth(&self) -> Micros {
+        self.interpolate_growth(self.waits.contention_percent, SCARCE_CONTENTION_PERCENTS)
+    }
+
+    fn interpolate_growth(&self, signal: u64, [low, high]: [u64; 2]) -> Micros {
+        self.get_base_interval() * (signal.clamp(low, high) - low) / (high - low)
     }
 
     /// Returns the detour that a query may take so that fewer coordinators send batches. It is 0 unless cores are scarce.
     pub fn get_concentration_time(&self) -> Micros {
-        (self.get_scaled_interval() - self.get_base_interval()) / 2
+        self.get_growth()
     }
 
     /// Returns the time between two steps of a busy member node.
     pub fn get_member_interval(&self) -> Micros {
-        self.get_scaled_interval() / 8
+        let growth = (2 * self.get_wait_growth()).max(3 * self.get_contention_growth());
+        (self.get_base_interval() + growth) / 8
     }
 
     /// Returns the time between two steps of a busy aggregator node.
     pub fn get_aggregator_interval(&self) -> Micros {
-        self.get_scaled_interval() / 16
+        let growth = (2 * self.get_wait_growth()).max(self.get_contention_growth());
+        (self.get_base_interval() + growth) / 16
     }
 
     /// Returns the mean time between two frames of a busy link, unless they are urgent.
+    ///
+    /// On a contended machine, shorter waits for frames win back the time that longer steps take.
     pub fn get_frame_interval(&self) -> Micros {
-        self.get_base_interval() / 2
+        (2 * self.get_base_interval() - self.get_contention_growth()) / 4
     }
 
     /// Returns the time between two batches of a busy coordinator.
     pub fn get_batch_interval(&self, member_count: usize) -> Micros {
-        let interval = (2 * self.get_base_interval() + self.get_scaled_interval()) / 3;
+        let interval = self.get_base_interval() + 2 * self.get_growth() / 3;
         let member_count = (member_count as Micros).max(LARGE_CONSORTIUM_SIZE);
         let interval = interval.max(self.configured_interval / 2);
         let scaled = interval * member_count / LARGE_CONSORTIUM_SIZE;
@@ -185,9 +192,17 @@ mod tests {
                 contention_percent,
                 ..ThreadWaits::default()
             });
-            pacing.get_member_interval()
+            [
+                pacing.get_member_interval(),
+                pacing.get_aggregator_interval(),
+                pacing.get_frame_interval(),
+            ]
         });
-        assert_eq!(intervals, [1_000, 1_800, 3_000, 3_000]);
+        let longest = [4_000, 1_000, 2_000];
+        assert_eq!(
+            intervals,
+            [[1_000, 500, 4_000], [2_200, 700, 3_200], longest, longest]
+        );
     }
 
     #[test]
