@@ -11,9 +11,7 @@ use super::{Floats, MAX_LANE_COUNT, Words};
 #[target_feature(enable = "avx2")]
 fn apply_barrier(mut value: __m256i) -> __m256i {
     // SAFETY: the template has no instruction.
-    unsafe {
-        asm!("/* {0} */", inout(ymm_reg) value, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {0} */", inout(ymm_reg) value, options(pure, nomem, nostack)) };
     value
 }
 
@@ -27,7 +25,8 @@ static CONSTANT_VECTORS: [__m256d; CONSTANTS.len()] = {
     unsafe { transmute(vectors) }
 };
 
-/// Runs the text of `limb_products.rs`, and returns the limbs.
+/// Runs the text of `limb_products.rs`, and returns the limbs. Its rounding sets the precision flag of
+/// MXCSR, which rules out the option `preserves_flags`.
 macro_rules! run_assembly {
     ($text:expr, $($operands:tt)*) => {{
         let (h0, h1, h2, h3, h4, h5);
@@ -57,7 +56,7 @@ fn multiply_limbs(left: &[__m256d; 6], right: &[__m256d; 6]) -> [__m256d; 6] {
             left = in(reg) left,
             right = in(reg) right,
             spill = in(reg) spill.as_mut_ptr(),
-            options(nostack, preserves_flags),
+            options(nostack),
         )
     }
 }
@@ -70,7 +69,7 @@ fn square_limbs(limbs: &[__m256d; 6]) -> [__m256d; 6] {
         run_assembly!(
             assemble_squaring!(),
             left = in(reg) limbs,
-            options(readonly, nostack, preserves_flags),
+            options(readonly, nostack),
         )
     }
 }
@@ -83,7 +82,7 @@ fn square_and_double_limbs(limbs: &[__m256d; 6]) -> [__m256d; 6] {
         run_assembly!(
             assemble_squaring!(doubled),
             left = in(reg) limbs,
-            options(readonly, nostack, preserves_flags),
+            options(readonly, nostack),
         )
     }
 }
