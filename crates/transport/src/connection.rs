@@ -49,6 +49,8 @@ impl Workspace {
 
 pub(crate) struct Connection {
     pub(crate) link: Arc<Link>,
+    /// The last turn of the poller that has attended to the connection.
+    pub(crate) turn_number: u64,
     socket: TcpStream,
     tls: rustls::Connection,
     decoder: FrameDecoder,
@@ -72,6 +74,7 @@ impl Connection {
         tls.set_buffer_limit(None);
         Self {
             link,
+            turn_number: 0,
             socket,
             tls,
             decoder: FrameDecoder::default(),

@@ -95,6 +95,8 @@ pub struct Poller {
     workspace: Workspace,
     /// Empty between calls.
     peers: Vec<NodeId>,
+    /// Counts the calls of [`Self::transfer_frames`].
+    turn_number: u64,
 }
 
 impl Poller {
@@ -103,6 +105,7 @@ impl Poller {
             connections: HashMap::default(),
             workspace: Workspace::new(shared, timer),
             peers: Vec::new(),
+            turn_number: 0,
         }
     }
 
@@ -124,6 +127,7 @@ impl Poller {
             std::mem::swap(&mut peers, &mut wakes.peers);
             std::mem::take(&mut wakes.new_connections)
         };
+        self.turn_number += 1;
         let woken_count = peers.len();
         self.workspace.timer.take_due_peers(&mut peers);
         run_unconstrained(|| {
@@ -140,6 +144,12 @@ impl Poller {
                 let Some(connection) = self.connections.get_mut(&peer) else {
                     continue;
                 };
+                // A connection with a backlog wakes itself, so each repetition would recur in every later turn.
+                if std::mem::replace(&mut connection.turn_number, self.turn_number)
+                    == self.turn_number
+                {
+                    continue;
+                }
                 let may_be_readable = index < woken_count;
                 let result = connection.make_progress(
                     &mut self.workspace,

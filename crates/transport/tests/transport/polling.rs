@@ -93,3 +93,20 @@ async fn dropping_the_poller_closes_its_connections() {
     server.expect_event(Event::Disconnected(MEMBER)).await;
     assert!(!endpoint.is_connected(AGGREGATOR));
 }
+
+#[tokio::test]
+async fn link_that_is_woken_repeatedly_gets_one_share_of_a_transfer() {
+    // A transfer writes 64 KiB of a link's queue, so each of these frames takes one.
+    const FRAME_BYTES: usize = 64 << 10;
+    let (endpoint, mut poller, faults, _server) = connect_polled_member().await;
+    for _ in 0..4 {
+        // Each change of the partition wakes every link.
+        faults.set_partition(false, false);
+        tokio::task::yield_now().await;
+    }
+    for _ in 0..4 {
+        assert!(endpoint.send(AGGREGATOR, vec![7; FRAME_BYTES].into()));
+    }
+    poller.transfer_frames(|_| {});
+    assert_eq!(endpoint.get_queued_bytes(AGGREGATOR) / FRAME_BYTES, 3);
+}
