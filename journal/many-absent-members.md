@@ -27,6 +27,9 @@ The rest was lost when members [started again](member-restarts.md#starts-starve-
 | A holder group's votes are counted when a reply arrives, not in every poll | Counting was 6% of the step thread's samples; not measured by itself |
 | The margin is at least 24 ms ([now 27](slowest-answers.md)), or half of the spare time | Not measured by itself: the simulator's runs are too short for the margin to fall |
 
+The stall now takes a second late answer, to a request that was sent after the first. With one, the first batch after a mere pause did not wait for the
+member. The simulator's `maintenance` load keeps its median of 123.3 ms and its recall of 0.9983.
+
 Together, on one machine, the median with ten members down fell from 177 to 141 ms. The losses in those seconds, other than at starts, fell from between 60 and 150 to none in most runs.
 
 Adding 12 ms to the percentile instead of a floor gave 0.9984 to 0.9990 with 0.1% packet loss, against 0.9996; the seeds' spread is about as large. A higher

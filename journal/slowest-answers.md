@@ -93,3 +93,7 @@ Paxos does not care where a prepare goes, so no message changed.
 | `noisy`: lost queries in 2 s; rejected accepts per query | 11; 0.0006 | **4**; 0.0000 |
 | `coordinator-isolated`: lost queries | 222 | 233 |
 | `packet-loss`, 32 seeds, on an earlier commit | 18; 0.0020 | 12; 0.0004 |
+
+A coordinator that is heard again may never have received the query. The successor then held its value until the prepare timed out, after more than 100 ms.
+It now promises locally at the cut-off, unless it has seen an accept. On 8 seeds, lost queries went from 2 to 0 in `noisy`, 10 to 6 in `packet-loss` and 0 to 1 in
+`short-pauses`, which is within the noise; `coordinator-isolated` was unchanged.

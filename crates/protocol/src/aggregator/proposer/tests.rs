@@ -1,0 +1,111 @@
+use rand::SeedableRng as _;
+
+use super::*;
+use crate::query::{Fingerprint, QueryId};
+
+const POSITION: Position = Position {
+    aggregator: 0,
+    committee: 0,
+    aggregator_count: 3,
+};
+const KEY: QueryKey = QueryKey {
+    query_id: QueryId([1; 16]),
+    member: MemberId(0),
+};
+const FIRST_COORDINATOR: NodeBits = 0b100;
+const CUT_OFF: Micros = 60 * MILLISECOND;
+
+fn create_value() -> (Arc<Basis>, Vec<Entry>) {
+    let basis = Basis {
+        manifest_version: 1,
+        scoring: None,
+    };
+    let entry = Entry {
+        key: KEY,
+        fingerprint: Fingerprint([2; 16]),
+        masked_sums: Default::default(),
+    };
+    (Arc::new(basis), vec![entry])
+}
+
+fn list_destinations(outbox: Outbox) -> Vec<NodeId> {
+    Vec::from_iter(outbox.into_frames().iter().map(|frame| frame.destination))
+}
+
+/// Returns a proposer that has taken a query over at time 0, and has prepared it only at aggregator 1.
+fn start_takeover() -> Proposer {
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    (proposer.failed_peers, proposer.takeover_peers) = (FIRST_COORDINATOR, 0b010);
+    let submit = Submit {
+        query_id: KEY.query_id,
+        fingerprint: Fingerprint([2; 16]),
+        manifest_version: 1,
+        sealed_tokens: Default::default(),
+        cut_off: CUT_OFF,
+        expires_at: 2 * CUT_OFF,
+        failed_coordinators: FIRST_COORDINATOR,
+        successors: Default::default(),
+        share_slacks: Default::default(),
+        is_retry_only: false,
+    };
+    let mut outbox = Outbox::default();
+    proposer.start_query(KEY, 0, &submit, 0);
+    proposer.send_prepares(0, &mut outbox);
+    assert_eq!(list_destinations(outbox), [POSITION.get_node(1)]);
+    proposer
+}
+
+fn add_value(proposer: &mut Proposer) {
+    proposer.handle_values(create_value(), 0, &mut Outbox::default());
+}
+
+fn is_prepared_locally(proposer: &mut Proposer, now: Micros) -> bool {
+    let mut outbox = Outbox::default();
+    proposer.release_prepares(now, &mut outbox);
+    list_destinations(outbox).contains(&POSITION.get_node(0))
+}
+
+#[test]
+fn a_takeover_from_a_silent_coordinator_prepares_locally_once_it_has_a_value() {
+    let mut proposer = start_takeover();
+    assert!(!is_prepared_locally(&mut proposer, 0));
+    add_value(&mut proposer);
+    assert!(is_prepared_locally(&mut proposer, 0));
+}
+
+#[test]
+fn a_second_failure_releases_a_prepare_without_a_value() {
+    let mut proposer = start_takeover();
+    (proposer.failed_peers, proposer.takeover_peers) = (0b110, 0);
+    assert!(is_prepared_locally(&mut proposer, 0));
+}
+
+#[test]
+fn a_coordinator_that_is_heard_again_has_until_the_cut_off_for_its_accept() {
+    let mut proposer = start_takeover();
+    (proposer.failed_peers, proposer.takeover_peers) = (0, 0);
+    add_value(&mut proposer);
+    assert!(!is_prepared_locally(&mut proposer, CUT_OFF - 1));
+    assert!(is_prepared_locally(&mut proposer, CUT_OFF));
+}
+
+#[test]
+fn the_accept_of_a_coordinator_that_is_heard_again_is_not_voided() {
+    let mut proposer = start_takeover();
+    (proposer.failed_peers, proposer.takeover_peers) = (0, 0);
+    let (basis, entries) = create_value();
+    let accept = Accept {
+        roster: 0,
+        proposal: Proposal {
+            ballot: Ballot::default(),
+            basis,
+            entries,
+        },
+        gateways: vec![1],
+        share_slacks: vec![Default::default()],
+        zero_seed: [0; 32],
+        proposed_at_ms: 0,
+    };
+    proposer.adopt_values(&accept, 0, &mut Outbox::default());
+    assert!(!is_prepared_locally(&mut proposer, CUT_OFF));
+}
