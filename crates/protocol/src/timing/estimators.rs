@@ -6,6 +6,9 @@ use crate::time::{Micros, SECOND};
 /// How long the least of a series of times stands for its value without queues. After a change of
 /// route, the new round trip applies within twice this time.
 pub(crate) const BASELINE_WINDOW: Micros = 8 * SECOND;
+/// How long the baseline of a [`StandingDelay`] is 0, since its first samples may be from an overload. Meanwhile
+/// the usual delay of steps and frames counts as a queue too.
+const FIRST_BASELINE_WINDOW: Micros = 2 * SECOND;
 /// How long every sample must be delayed before the delay counts as a queue. It exceeds a round trip,
 /// so that the first request after a pause is answered within it.
 const STANDING_WINDOW: Micros = QUERY_DEADLINE / 5;
@@ -55,8 +58,10 @@ pub(crate) struct StandingDelay {
 
 impl StandingDelay {
     pub fn add_sample(&mut self, time: Micros, now: Micros) {
-        // The first samples may already be from an overload.
-        self.baseline.minima.get_or_insert((0, 0));
+        if self.baseline.minima.is_none() {
+            self.baseline.minima = Some((0, time));
+            self.baseline.window_end = now + FIRST_BASELINE_WINDOW;
+        }
         self.baseline.add_sample(time, now);
         self.recent.add_sample(time, now);
         self.sampled_at = now;
@@ -141,6 +146,14 @@ mod tests {
         assert_eq!(delay.get(2 * SECOND), 0, "the samples are too old");
         add_samples(delay, 1_101..17_000, 65);
         assert_eq!(add_samples(delay, 17_000..17_100, 65), 0);
+    }
+
+    #[test]
+    fn a_delay_from_the_first_sample_on_soon_becomes_the_baseline() {
+        let delay = &mut StandingDelay::default();
+        assert_eq!(add_samples(delay, 0..1_000, 30), 30);
+        add_samples(delay, 1_000..2_001, 30);
+        assert_eq!(add_samples(delay, 2_001..3_000, 30), 0);
     }
 
     #[test]
