@@ -18,7 +18,9 @@ const MIN_PROBE_GROWTH: f64 = 0.002;
 const MAX_PROBE_GROWTH: f64 = 0.05;
 /// The fraction by which an update shrinks the window for each target of delay beyond the first.
 const DELAY_GAIN: f64 = 0.02;
-/// The same if every query times out.
+/// The fraction of queries that must time out for a delay to shrink the window.
+const MIN_TIMEOUT_FRACTION: f64 = 0.005;
+/// The fraction by which an update shrinks the window if every query times out.
 const TIMEOUT_GAIN: f64 = 0.1;
 /// The shrinkage in one update which shows that the window has reached the capacity.
 const SLOW_START_SHRINKAGE: f64 = 0.02;
@@ -76,7 +78,9 @@ impl Window {
         }
         let headroom = 1.0 - feedback.load;
         let mut change = if headroom < 0.0 {
-            DELAY_GAIN * headroom
+            // Noisy machines add a delay that no window removes, and that is harmless while queries finish in time.
+            let has_timeouts = feedback.timeout_fraction > MIN_TIMEOUT_FRACTION;
+            DELAY_GAIN * headroom * f64::from(has_timeouts)
         } else if self.size < feedback.usual_size {
             MAX_GROWTH
         } else if now >= self.full_at + QUERY_DEADLINE / 2 {
