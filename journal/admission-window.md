@@ -5,7 +5,7 @@
 Overload should leave 90% of the best verdict rate, with under 0.1% of the answers late. The [rate limit](congestion-control.md#admission) left 0.4 to
 1.4% late in the simulator, refused queries during maintenance and slow syncs, and gave one gateway at eight times its capacity no verdict.
 
-Figures are from `--example load --scale 4` with 2 to 6 seeds, while other changes were landing. Runs are chaotic: differences under about 5% of a
+Figures are from `--example load --scale 4` with 2 to 6 seeds, on several successive commits. Runs are chaotic: differences under about 5% of a
 rate, or a factor of 1.5 in late answers, are noise. Rates exclude the first second, unless stated.
 
 ## Why answers were late
@@ -65,7 +65,7 @@ needs 1.3 further cores for each one that serves, and with `worker_threads` they
 ## Real runs
 
 One run of 4 to 10 s each, on 32 cores with AVX-512 IFMA that **other work shared**, with 1 million identifiers. A new window had 60% of the surge's rate, and a
-slow start of 4%. The rate limit's executable also lacks that day's other changes.
+slow start of 4%. The rate limit's executable also lacks other changes since bb5dcd5.
 
 | workload | offered | rate limit: verdicts/s, late | window |
 |---|---|---|---|

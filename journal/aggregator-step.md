@@ -40,8 +40,8 @@ The same change on f682534, at 30,000 queries/s with IFMA, **one run each**. Bot
 | 0 | 74% | 111 | 626 | 137 | 0.966 |
 | 1 | 62% | 91 + 31 | 629 | 135 | 0.980 |
 
-**The verdict fraction at saturation is not measured.** Other jobs took the cores in all 14 runs at 50,000 to 60,000/s, which gave 0 to 68% with either variant. The writer
-relieves the step by a sixth and costs about 10 us per query, so it can help only where cores are idle. The patch is not applied until separate machines show a gain.
+**The verdict fraction at saturation was not measured on this machine.** Other jobs took the cores in all 14 runs at 50,000 to 60,000/s, which gave 0 to 68% with either variant. The writer
+relieves the step by a sixth and costs about 10 us per query, so it can help only where cores are idle. The patch is not applied, because [separate machines](slowest-answers.md#comparing-variants-on-noisy-machines) showed no gain.
 
 ## Smaller attempts
 

@@ -58,7 +58,7 @@ without going idle, got 35 to 50% of its core, and was preempted 1,500 to 2,000 
 A start takes 245 ms of CPU time, and 60% of that clears huge pages. While the new processes occupy the idle cores, the member threads that an aggregator
 wakes start on the aggregator's own core.
 
-Each row is one run of `maintenance.toml` cut to 14 s, with two starts of 15 nodes. Builds kept the machine's load average between 35 and 150, so rows differ by
+Each row is one run of `maintenance.toml` cut to 14 s, with two starts of 15 nodes. Other builds kept the machine's load average between 35 and 150, so rows differ by
 noise too. They ran in other scheduler autogroups, where `SCHED_IDLE` does not make them yield; the benchmark therefore got its own autogroup at nice -20.
 
 | variant | queries lost around the two starts |
