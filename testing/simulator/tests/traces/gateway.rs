@@ -70,7 +70,7 @@ fn overload_uplink(nodes: &[u8]) -> Vec<Outcome> {
 fn an_uplink_node_that_its_own_clients_overload_returns_the_queries_of_its_siblings() {
     let outcomes = overload_uplink(&[0]);
     let is_verdict = |outcome: &&Outcome| matches!(outcome, Outcome::Verdict { .. });
-    // The rate limit may admit one, which then times out.
+    // The admission window may admit one, which then times out.
     assert!(
         outcomes.iter().filter(is_verdict).count() >= 9,
         "{outcomes:?}"
@@ -78,7 +78,7 @@ fn an_uplink_node_that_its_own_clients_overload_returns_the_queries_of_its_sibli
 }
 
 #[test]
-fn siblings_do_not_bypass_the_rate_limit_in_an_overload_that_they_share() {
+fn siblings_do_not_bypass_the_admission_window_in_an_overload_that_they_share() {
     let outcomes = overload_uplink(&[0, 1]);
     let is_shed = |outcome: &&Outcome| **outcome == Outcome::Rejected(Rejection::Overloaded);
     assert!(outcomes.iter().filter(is_shed).count() >= 5, "{outcomes:?}");
