@@ -98,15 +98,20 @@ class Recorder:
         response = await self.client.send_request(node, "POST", "/v1/reports", document)
         return self._record_exchange("save", node, report_id, identifiers, response)
 
-    async def save_batch(self, node: Node, report_ids: list[str], identifiers: list[str]) -> None:
-        """Records one exchange for each report, whose body is that report's receipt."""
-        document = {"reports": [encode_report(report_id, identifiers) for report_id in report_ids]}
+    async def save_batch(self, node: Node, subjects: dict[str, str], **options: str) -> bool:
+        """Saves a report for each ID in `subjects`, and returns whether they were acknowledged.
+
+        Records one exchange for each report, whose body is that report's receipt.
+        """
+        reports = [encode_report(report_id, [subject]) for report_id, subject in subjects.items()]
+        document = {"reports": reports, **options}
         response = await self.client.send_request(node, "POST", "/v1/reports/batch", document)
         receipts = json.loads(response.body)["results"] if response.status == 200 else None
-        for index, report_id in enumerate(report_ids):
+        for index, (report_id, subject) in enumerate(subjects.items()):
             if receipts is not None:
                 response.body = json.dumps(receipts[index])
-            self._record_exchange("save", node, report_id, identifiers, response)
+            self._record_exchange("save", node, report_id, [subject], response)
+        return receipts is not None
 
     async def retract_report(self, node: Node, report_id: str) -> Exchange:
         response = await self.client.send_request(node, "DELETE", f"/v1/reports/{report_id}")

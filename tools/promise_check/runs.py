@@ -21,11 +21,13 @@ from .workload import Workload
 
 
 async def record_run(
-    recorder: Recorder, options: argparse.Namespace, run_faults: Callable[[], Awaitable[None]]
+    recorder: Recorder,
+    workload: Workload,
+    options: argparse.Namespace,
+    run_faults: Callable[[], Awaitable[None]],
 ) -> None:
     # A full collection over the growing history would stall the client for over 100 ms.
     gc.set_threshold(700, 10, 1_000_000)
-    workload = Workload(recorder, options.seed)
     stall_monitor = asyncio.create_task(recorder.record_stalls())
     recorder.record_phase("start")
     await workload.start_traffic(options.query_rate, options.report_rate)
@@ -42,7 +44,8 @@ async def record_run(
 
 async def run_remote(options: argparse.Namespace) -> History:
     recorder = await create_recorder(load_cluster(options.dir))
-    await record_run(recorder, options, lambda: asyncio.sleep(options.duration_s))
+    workload = Workload(recorder, options.seed)
+    await record_run(recorder, workload, options, lambda: asyncio.sleep(options.duration_s))
     return recorder.history
 
 
@@ -86,7 +89,8 @@ async def run_local(options: argparse.Namespace) -> History:
     try:
         processes.start_nodes(cluster.list_nodes())
         recorder = await create_recorder(cluster)
-        scenarios = Scenarios(recorder, processes, options.seed)
+        workload = Workload(recorder, options.seed)
+        scenarios = Scenarios(recorder, workload, processes, options.seed)
 
         phases = [(name, getattr(scenarios, name)) for name in options.scenarios]
         if options.previous_binary:
@@ -105,7 +109,7 @@ async def run_local(options: argparse.Namespace) -> History:
                 await run_phase()
                 await recorder.client.wait_until_ready(cluster.list_nodes())
 
-        await record_run(recorder, options, run_faults)
+        await record_run(recorder, workload, options, run_faults)
         for message in processes.list_crashes():
             recorder.record_failure("P6", message)
     finally:

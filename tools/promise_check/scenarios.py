@@ -6,6 +6,7 @@ import random
 import re
 import signal
 from collections.abc import Awaitable, Callable, Sequence
+from datetime import UTC, datetime, timedelta
 
 from .audit import wait_until_covered
 from .cluster import Node
@@ -13,6 +14,7 @@ from .padding import pad_log
 from .processes import Processes
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
+from .workload import Workload
 
 SNAPSHOT_PATTERN = re.compile(r"^nilhaven_store_snapshots_received_total [1-9]", re.MULTILINE)
 # Long enough that the writes just before a fault must count during it.
@@ -26,13 +28,19 @@ CONSISTENCY_SCENARIO_NAMES = (
     "pause_uplinks",
     "kill_uplinks",
 )
-CLOCK_SCENARIO_NAMES = ("skew_single_clocks", "skew_all_clocks", "restart_with_wrong_clocks")
+CLOCK_SCENARIO_NAMES = (
+    "skew_single_clocks",
+    "skew_all_clocks",
+    "restart_with_wrong_clocks",
+    "purge_with_wrong_clocks",
+)
 # Faults that release 0.3.0 fails by itself.
 SINGLE_RELEASE_SCENARIO_NAMES = (
     "skew_single_clocks",
     "restart_with_wrong_clocks",
     "empty_member_disks",
     "roll_back_member_disks",
+    "purge_with_wrong_clocks",
 )
 # Longer than the 10 s for which siblings avoid an uplink node that has fallen silent.
 UPLINK_CYCLE_S = 12
@@ -45,8 +53,11 @@ TAKEOVER_PATTERN = re.compile(
 
 
 class Scenarios:
-    def __init__(self, recorder: Recorder, processes: Processes, seed: int) -> None:
+    def __init__(
+        self, recorder: Recorder, workload: Workload, processes: Processes, seed: int
+    ) -> None:
         self._recorder = recorder
+        self._workload = workload
         self._processes = processes
         self._random = random.Random(seed)
         self._members = recorder.cluster.members
@@ -147,6 +158,22 @@ class Scenarios:
     def _set_all_clocks(self, offset_s: int) -> None:
         self._set_clocks(self._recorder.cluster.list_nodes(), offset_s)
         self._recorder.clock_offset_s = offset_s
+
+    async def _purge_reports(self, offset_s: int) -> None:
+        """Asks every member node to erase what has expired by a clock that is `offset_s` ahead."""
+        wrong_time = datetime.now(UTC) + timedelta(seconds=offset_s)
+        document = {"expired_before": wrong_time.isoformat(timespec="seconds")}
+        nodes = [node for nodes in self._members for node in nodes]
+        send_request = self._recorder.client.send_request
+        responses = await asyncio.gather(
+            *(send_request(node, "POST", "/v1/report-purges", document) for node in nodes)
+        )
+        for node, response in zip(nodes, responses, strict=True):
+            evidence = f"a purge at {node.name} gave {response.status}: {response.body}"
+            if response.status not in (200, 503):
+                self._recorder.record_failure("P7", f"inconclusive: {evidence}")
+            elif response.status == 200 and json.loads(response.body)["purged"]:
+                self._recorder.record_failure("P7", evidence)
 
     async def _run_member_on_backups(self, member: int) -> None:
         """Runs every node of `member` on its backup, then returns the leader's real directory.
@@ -400,6 +427,32 @@ class Scenarios:
         for _ in range(25):
             await self._restart_nodes(self._random.sample(nodes, len(nodes) // 6), 0)
             await asyncio.sleep(self._random.uniform(0, 0.8))
+
+    async def kill_replicas_during_import(self) -> None:
+        """Kills a minority of member 0 with its leader, or all of it, while batches are applied."""
+        nodes = self._members[0]
+        for count in (len(nodes) // 2, len(nodes)) * 6:
+            selected = (await self._shuffle_groups())[1][:count]
+            imports = []
+            # An acknowledgement comes long after the apply, so the kill does not wait for one.
+            for _ in range(4):
+                imports.append(asyncio.create_task(self._workload.import_reports(0)))
+                await asyncio.sleep(self._random.uniform(0.02, 0.15))
+            await self._restart_nodes(selected, 0)
+            await self._recorder.client.wait_until_ready(nodes)
+            await asyncio.gather(*imports)
+
+    async def purge_with_wrong_clocks(self) -> None:
+        """Purges while all clocks are past the reports' expiry, also after a restart."""
+        self._set_all_clocks(LARGE_OFFSET_S)
+        await asyncio.sleep(OUTAGE_S)
+        await self._purge_reports(LARGE_OFFSET_S)
+        await self._restart_with_bad_disks(restarts_whole_groups=True)
+        await self._recorder.client.wait_until_ready(self._recorder.cluster.list_nodes())
+        for _ in range(3):
+            await self._purge_reports(LARGE_OFFSET_S)
+            await asyncio.sleep(5)
+        self._set_all_clocks(0)
 
 
 SCENARIO_NAMES = [name for name in vars(Scenarios) if not name.startswith("_")]

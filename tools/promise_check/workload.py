@@ -26,6 +26,8 @@ from .scan import ERASED_MARKER, compute_marker
 MAX_QUERY_IDENTIFIERS = 8
 RETRY_DELAY_S = 1.0
 RECENT_SUBJECT_COUNT = 300
+IMPORT_BATCH_SIZE = 1000
+QUERIED_SUBJECTS_PER_IMPORT = 25
 
 Operation = Callable[[Node], Awaitable[Exchange]]
 
@@ -119,7 +121,8 @@ class Workload:
             await asyncio.gather(retract(), save())
         elif case == "batch":
             report_ids = [report_id, self._create_name("r"), self._create_name("r")]
-            await self._recorder.save_batch(self.select_node(member), report_ids, [subject])
+            subjects = dict.fromkeys(report_ids, subject)
+            await self._recorder.save_batch(self.select_node(member), subjects)
         else:
             await save()
         if case == "retract" or (case == "batch" and self._random.random() < 0.5):
@@ -130,6 +133,19 @@ class Workload:
         # A repeated save would repair a lost report, so most reports get none.
         if self._random.random() < 0.3:
             await save()
+
+    async def import_reports(self, member: int) -> None:
+        """Saves three concurrent batches, each with one report on the same new subjects."""
+        subjects = [self._create_subject(member) for _ in range(QUERIED_SUBJECTS_PER_IMPORT)]
+        subjects += [f"{subjects[0]}-{index}" for index in range(len(subjects), IMPORT_BATCH_SIZE)]
+
+        async def save_batch() -> None:
+            batch = {self._create_name("r"): subject for subject in subjects}
+            save = partial(self._recorder.save_batch, subjects=batch, allowance="import")
+            while not await save(self.select_node(member)) and not self._stop_event.is_set():
+                await self._sleep_randomly(2 * RETRY_DELAY_S)
+
+        await asyncio.gather(save_batch(), save_batch(), save_batch())
 
     def _select_identifiers(self) -> list[str]:
         subjects: list[str] = []
