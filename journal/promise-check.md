@@ -21,6 +21,10 @@ says how to run it.
 | With right clocks, a query ID can be retried for the whole retention period | for the length of a run |
 | Takeovers, hedges and repeated accepts do not affect safety; a snapshot gives a complete replica | yes |
 | A failed store leader, or one that is cut off in one direction, pauses writes for about 1 s and lookups not at all | measured, not judged |
+| Wall clocks that are ahead neither hide nor purge a report while a machine of its member stays up; after a gap they purge none | yes; the gap in one run (finding 18) |
+| A crash loses no row of a deferred write, and reads include such rows | with SIGKILL, not with power loss |
+| Dropped work and the admission window cost only refusals | in one run on two cores |
+| `confirm-time`; 503 for an unverified export; the one-hour limit on unconfirmed tokens; the clients' outlier avoidance; the limit on connections without a token | no |
 | Report expiry, quotas, manifest changes, several committees, scoring services, overload | no; the end-to-end tests and the benchmark cover them |
 
 ## Design
@@ -348,3 +352,58 @@ a first version of that, 11 of 2,503 verdicts were incomplete, against 10 of 1,2
 Eight of those were the first queries after a failure. A hedge costs 45 ms, and they close at their cut-off, 28 ms before the deadline and about 10 ms before their farthest members answer.
 Three had a cover without a confirmation, and were presumably its holder's own queries. A gateway also keeps submitting to a coordinator that no longer hears it, unless that is one
 of its OPRF servers; those queries get provisional refusals for up to 1.3 s. None of this is fixed.
+
+## Commit e491180
+
+Since 6e65601, the takeover's prepare, the links' poller, the queues' expiry, the store's write of large transactions, the observed time and admission had changed.
+The 30 earlier scenarios ran once, unchanged, on clusters with the seeds 1 to 4, and 26 of them beside 0.3.0 with the seeds 1 to 3.
+[The page](../docs/promise-check.md) adds the two new scenarios to those figures. Nothing was repeated to get a better result.
+
+| run | seed | takeovers | P2 to P7 | other violations |
+|---|---|---|---|---|
+| `provoke_false_takeovers` in the schedule; with mixed releases | 2 | 11; 5 | 0 | none |
+| 400 cases/s: false takeovers twice, paused coordinators | 5 | 174 | 0 | none |
+| the same once, with mixed releases and both halves of the upgrade | 10 | 119 | 0 | none; 9,189 verdicts of the upgrade were complete |
+| 400 cases/s: killed and partitioned minorities, bad disks, interrupted recoveries | 11 | not counted | 0 | a refusal at 203 ms |
+| 400 cases/s, 3 aggregators and 3 nodes per member: takeovers, kills, bad disks, the first import scenario | 12 | 88 | 0 | none |
+| 500 cases/s, all nodes on two cores: takeovers, paused minorities, stopped members | 8 | 112 | 0 | 3,573 late, up to 1,468 ms; 382 of 7,369 verdicts incomplete |
+
+The last run had 3,747 `overloaded` refusals, so admission was active. Its counters of dropped work were not read.
+
+### Review of the checker's changes for 0.4.0
+
+A reader who had not written them went through fcd2d14 and 786cf6e. The audit no longer judges a 410 or 422 itself, but `check_rejected_ids` does, with
+2 s of tolerance instead of 1 s. These allowances are wider than their reasons, and were left unchanged:
+
+| allowance | effect in the first 30 scenarios and the runs at higher rates |
+|---|---|
+| A connection that closes without a response is excused at a paused node, like a timeout. | none did |
+| A failed connection is excused for 1 s after any downtime, also a pause of 10 ms over plain HTTP. | none failed after a pause |
+| A query ID from a wrong clock may get 410 or 422 at any time, and its decision is not read back. | 658 of 27,653 final IDs in this release's schedule; their sums and repeated answers are checked |
+
+### 17. Two changes had no scenario
+
+**Imports.** `pad` saves large batches, but nothing reads them back. `kill_replicas_during_import` saves three concurrent batches on the same 1,000 subjects, so a
+transaction can need the tallies of the previous one. Every node's export is checked for each report, and 25 subjects of each import are queried.
+The first version killed when an import was acknowledged. That is long after the apply, and it interrupted 3 batches in one run and none in another (no violation in either).
+Killing during staggered imports left 15 batches without a response, and 30 with mixed releases. No report was lost or doubled. Whether a kill fell between an apply and
+its deferred write cannot be seen from outside, and no faulty build served as a control.
+
+**Purges.** `skew_all_clocks` stays below the reports' expiry, and no scenario purged. As a control, bb5dcd5 fails `purge_with_wrong_clocks` with 4,192 violations,
+including erased reports. e491180 has none.
+
+### 18. After a gap, clocks that are ahead hide live reports (P4 under P7; not fixed)
+
+A variant of `purge_with_wrong_clocks` changed `boot_id` in `clock.json` on all nodes of one member, and restarted them. Then 310 verdicts counted that member and
+lacked its reports, and 53 reads gave `expired`. No purge erased anything, and the audit after the correction was right. The checker also reported P2 and P5, because it
+infers the counted members from the hidden probes. [Agreed time](agreed-time.md) chose this: an outage and a clock error of equal length look the same. P7 would hold
+only if the member stayed out of verdicts until `confirm-time`, after every reboot of all its machines.
+
+### 19. Findings 13 and 14 on e491180
+
+No upgraded node was late after a pause, against 157 responses on 6e65601. Two refusals took 203 and 204 ms.
+
+Nine of the 11 incomplete verdicts in `partition_member_links` came within 0.8 s of a failure, and took 168 to 183 ms, as before. The other two took 97 and 113 ms, 3.1 and 1.9 s after
+a failure, so they reached no cut-off. In each decision one member neither answered nor was covered. That was not explained.
+
+Three of the four in rolling upgrades were sent within 0.12 s of the stop of an aggregator of 0.3.0, and took 172 to 176 ms. The fourth was not examined.
