@@ -372,7 +372,7 @@ The last run had 3,747 `overloaded` refusals, so admission was active. Its count
 
 ### Review of the checker's changes for 0.4.0
 
-A reader who had not written them went through fcd2d14 and 786cf6e. The audit no longer judges a 410 or 422 itself, but `check_rejected_ids` does, with
+The changes are fcd2d14 and 786cf6e. The audit no longer judges a 410 or 422 itself, but `check_rejected_ids` does, with
 2 s of tolerance instead of 1 s. These allowances are wider than their reasons, and were left unchanged:
 
 | allowance | effect in the first 30 scenarios and the runs at higher rates |
