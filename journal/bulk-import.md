@@ -164,3 +164,12 @@ These do not isolate any change's gain. Four readers took 5.6 µs of CPU per rep
 version lock and the same filter blocks. In one more pair, two readers took 7.5 s and 64 s of CPU against 8.6 and 72, so the limit is two.
 More batches in flight were not kept, because they tripled the wait in the log, which live writes share. A second `fjall` worker was not
 tried: by its source, the first one requeues compaction requests in a loop while the second is busy.
+
+## On an idle machine
+
+`measure_bulk_commands.py` with 1,000,000 rows on 32 AMD EPYC cores without IFMA, one run each, in rows/s:
+
+| commit | `import` | the same file again | `export` | `backup` | `restore` |
+|---|---|---|---|---|---|
+| release 0.3.0 | 116,377 | 169,420 | 203,287 | 196,084 | 117,592 |
+| e491180 | 157,664 | 187,286 | 202,695 | 195,501 | 192,080 |

@@ -124,3 +124,78 @@ The guess that intervals shrink too far in `wide.toml` was wrong. Longer ones sa
 | no frame interval; steps of 0.5 and 0.25 ms, batches every 4 ms | 0.836 | 0.63 | 1,485 |
 | no frame interval; steps of 1 and 0.25 ms, batches every 2 ms | 0.839 | 0.61 | 1,296 |
 | no frame interval; steps of 1 and 0.5 ms, batches every 8 ms | 0.807 | 0.59 | 1,094 |
+
+## Runs of e491180 and 240a7e4
+
+These are all the runs behind [One machine](../docs/performance.md#one-machine). None had a violation or a node failure. At most 0.1 cores were
+stolen; b82d1f6 does not report that figure. Each used `--set history.identifiers=1000000`. A series of rates ran in ascending order on the
+same processes, each with 3 s of warm-up and 8 s measured. `peak.toml` had its burst from 5 to 15 s of 20, and `short-pauses.toml` its first 20 s.
+b82d1f6 was built without its `.cargo/config.toml`, which selects IFMA. The batched peer reports no recall.
+
+`late` is `late_at_running_node`/`late`, `idle` is in cores, and the last four columns are `lost` by cause: `late_verdict`, `generator_lag`,
+`overloaded` and `quorum_unreachable`. No other cause occurred.
+
+```text
+build    workload     run   rate verdicts      late recall complete p50 p99.9 cpu_us idle late_v lag overloaded quorum
+0.3.0    steady         1  30000 0.970944     31/31 0.9883    0.880 147   196    663 10.2      5   2       2238   4734
+0.3.0    steady         1  40000 0.998882       2/2 0.9956    0.932 151   193    559  7.4      2   0        197    159
+0.3.0    steady         1  45000 0.986268     26/26 0.9844    0.853 159   195    521  6.3     21   5       1836   3068
+0.3.0    peak           1  12000 1.000000       0/0 0.9999    0.999 125   182    879 17.9      0   0          0      0
+e491180  faults         1  12000 0.999543      0/55 0.9973    0.952 145   188   1067 16.7     53   2          0    649
+peer     steady         1  30000 0.999754     59/59      -        - 108   197    268 22.5     53   6          0      0
+e491180  steady         1  30000 1.000000       0/0 0.9985    0.978 139   179    570 13.0      0   0          0      0
+e491180  steady         1  40000 0.995251       6/6 0.9949    0.929 146   195    487 10.4      5   1         51   1463
+e491180  steady         1  45000 0.985670     21/21 0.9801    0.799 150   196    483  8.0     13   0        940   4192
+e491180  steady         1  50000 0.989533     72/72 0.9884    0.831 155   196    466  6.2     20   3          0   4156
+e491180  peak           1  12000 1.000000       0/0 0.9997    0.996 128   175    869 17.9      0   0          0      0
+e491180  overload       1  90000 0.449778 6759/6759 0.8995    0.454 102   260    251  4.9    355 516     360038  35294
+e491180  short-pauses   1  17000 0.997818       2/2 0.9971    0.969 139   195    821 16.5      0   0          0    744
+e491180  wide           1  12000 0.829163     27/27 0.6230    0.019 189   198   1475 12.9      7   0       2264  13943
+0.3.0    steady         2  30000 0.999900       0/0 0.9994    0.992 139   186    652 10.6      0   0          0     24
+0.3.0    steady         2  40000 0.996089       5/5 0.9962    0.941 151   194    562  7.3      3   2        204   1043
+0.3.0    steady         2  45000 0.981308     17/17 0.9787    0.812 162   195    525  6.2     14   2       2886   3809
+0.3.0    peak           2  12000 0.999263       0/0 0.9999    0.999 127   190    950 16.8      0   0          0    214
+e491180  maintenance    1  12000 0.999708       0/0 0.9945    0.888 138   184   1023 18.4      0   0          0    210
+e491180  gateway        1  25000 1.000000       0/0 0.9993    0.986 143   180    406 20.6      0   0          0      0
+e491180  gateway        1 200000 0.129885       0/0 0.7785    0.245   3   181     46  8.4      0   0    1375391  18425
+peer     steady         2  30000 0.999954     11/11      -        - 114   197    252 23.0     10   1          0      0
+e491180  steady         2  30000 1.000000       0/0 0.9986    0.987 138   177    559 13.4      0   0          0      0
+e491180  steady         2  40000 0.999981       0/0 0.9973    0.932 147   180    493 10.1      0   0          0      6
+e491180  steady         2  45000 0.993003       3/3 0.9871    0.841 153   195    486  7.9      1   1          0   2510
+e491180  steady         2  50000 0.981595     71/71 0.9657    0.709 160   197    476  5.8     29   7        421   6891
+e491180  peak           2  12000 1.000000       0/0 0.9995    0.996 128   175    843 18.4      0   0          0      0
+e491180  overload       2  90000 0.471904 4635/4635 0.9194    0.508 138   258    254  5.0     84 207     347112  32868
+e491180  short-pauses   2  17000 0.998502       0/0 0.9966    0.975 139   195    802 16.8      0   0          0    511
+e491180  wide           2  12000 0.876829       1/1 0.6329    0.019 189   198   1460 13.1      0   1          0  11689
+0.3.0    steady         3  30000 1.000000       0/0 0.9993    0.990 138   185    636 11.1      0   0          0      0
+0.3.0    steady         3  40000 0.990940       1/1 0.9952    0.919 150   195    556  7.6      0   0         52   2848
+0.3.0    steady         3  45000 0.983074       3/3 0.9909    0.894 157   195    511  6.9      3   0       2406   3668
+0.3.0    peak           3  12000 1.000000       0/0 1.0000    0.999 125   183    880 17.9      0   0          0      0
+peer     steady         3  30000 0.999979       5/5      -        - 113   197    254 22.9      4   1          0      0
+e491180  steady         3  30000 1.000000       0/0 0.9989    0.977 138   177    557 13.5      0   0          0      0
+e491180  steady         3  40000 1.000000       0/0 0.9967    0.929 146   180    496 10.0      0   0          0      0
+e491180  steady         3  45000 0.996950       0/0 0.9920    0.881 151   193    471  8.6      0   0          9   1086
+e491180  steady         3  50000 0.955732   106/106 0.9606    0.653 161   198    472  5.9     16   7       2302  15349
+e491180  peak           3  12000 1.000000       0/0 0.9998    0.997 128   175    819 18.7      0   0          0      0
+e491180  overload       3  90000 0.465417 4171/4171 0.9191    0.481 133   255    251  5.2    204 480     348311  35947
+e491180  short-pauses   3  17000 0.998683       0/0 0.9963    0.978 139   195    796 16.9      0   0          0    449
+e491180  wide           3  12000 0.875439       9/9 0.6281    0.021 188   198   1439 13.3      8   0       2259   9555
+b82d1f6  steady         1   6000 1.000000       0/0 0.9281        - 119   175   3239    -      -   -          -      -
+b82d1f6  steady         1   9000 0.999986       1/1 0.9097        - 128   189   2555    -      -   -          -      -
+b82d1f6  steady         1  12000 0.971070 2741/2741 0.9210        - 154   243   2012    -      -   -          -      -
+240a7e4  steady         1  12000 1.000000       0/0 0.9998    0.996 132   176   1021 18.4      0   0          0      0
+240a7e4  steady         1  35000 0.998359       0/0 0.9950    0.941 144   193    544 11.0      0   0         25    435
+240a7e4  steady         1  40000 0.999962       0/0 0.9959    0.910 147   181    494 10.2      0   0          0     12
+b82d1f6  steady         2   6000 1.000000       0/0 0.8984        - 119   174   2989    -      -   -          -      -
+b82d1f6  steady         2   9000 1.000000       0/0 0.8999        - 125   181   2514    -      -   -          -      -
+b82d1f6  steady         2  12000 0.986185 1315/1315 0.9197        - 149   230   2003    -      -   -          -      -
+240a7e4  steady         2  12000 1.000000       0/0 0.9995    0.994 131   176    982 19.0      0   0          0      0
+240a7e4  steady         2  35000 1.000000       0/0 0.9961    0.935 142   177    529 11.6      0   0          0      0
+240a7e4  steady         2  40000 0.998057       3/3 0.9972    0.921 146   193    494 10.2      3   0          0    617
+b82d1f6  steady         3   6000 1.000000       0/0 0.9017        - 119   174   3139    -      -   -          -      -
+b82d1f6  steady         3   9000 1.000000       0/0 0.9218        - 123   178   2515    -      -   -          -      -
+b82d1f6  steady         3  12000 0.956995 4091/4091 0.9233        - 152   290   2000    -      -   -          -      -
+240a7e4  steady         3  12000 1.000000       0/0 0.9995    0.997 131   175   1031 18.3      0   0          0      0
+240a7e4  steady         3  35000 0.999996       0/0 0.9955    0.924 145   180    535 11.3      0   0          0      1
+240a7e4  steady         3  40000 0.999768       1/1 0.9965    0.920 148   182    496 10.1      0   1          0     73
+```
