@@ -77,8 +77,30 @@ slow start of 4%. The rate limit's executable also lacks other changes since bb5
 
 So the targets are met in the simulator's separate machines, and not shown on a real one.
 
+## Separate machines refused what the simulator served
+
+The first runs of the window on separate machines were far worse than the rate limit's. Other tenants took up to 3 of an aggregator's 8 cores.
+
+| version | queries/s | verdict fraction | `overloaded` | timeouts |
+|---|---|---|---|---|
+| the rate limit, between the next two runs | 45,000 | 0.908 | 6.6% | 2.0% |
+| the window | 45,000 | 0.739, 0.549 | 25%, 41% | 0.7%, 3.9% |
+| the same, for 24 s | 45,000 | 0.867 | 32% at first, and under 4% after 16 s | 0.9% |
+| the same | 17,000 | 0.918 | 7.5% | 0.5% |
+| twice the target delay while no query times out | 45,000 | 0.587 | 34% | 6.6% |
+| **a baseline of 0 for 2 s instead of 16** | 17,000; 45,000 | 0.972; 0.665 | 0.1%; 31% | 2.6%; 2.4% |
+| **and no shrinking without timeouts**, after three machines were replaced | 45,000 | 0.975, 0.9979, 0.9986 | 2.1%, 0, 0.1% | 0.3%, 0.1%, 0.01% |
+
+The cold start began a window at every gateway. The usual delay of steps, frames and noise then counted as a queue, which no window could remove, so the windows kept shrinking.
+The last change was not measured on the noisiest machines, so its own gain is unknown. Doubling the target also failed two of the simulator's overload tests.
+
+Two more changes came from the simulator. Giving up early on timeouts alone refused the queries that a takeover was about to save: limiting that to a surge or a window took the
+loss to an isolated coordinator from 233 to 192, against 154 with the rate limit. Learning the usual rate twice as fast halved the losses near capacity, but took late answers
+under retries from 0.05% to 0.13%, and was dropped.
+
 ## Open
 
+- A gateway cannot tell a noisy machine from an overloaded one. While timeouts last, it may refuse far more than they would cost.
 - A cold start at 45,000/s overloads the nearest aggregator for 300 ms. The windows that this starts refuse 0.3% of the next second's queries.
 - The simulator's shared cores give no warning before they saturate. There the window still overshoots about once a second, and keeps about 80% of the best rate.
 - When every query times out without any congestion, as with syncs of 120 ms, stolen time makes 2% of the refusals late.

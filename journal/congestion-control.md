@@ -101,7 +101,6 @@ regressions, and several were set after the measurement, below the target. An in
 
 ## Open
 
-- On noisy machines, losses come in bursts of a second, in which one machine is paused. Which hop loses them was not traced for the last version.
 - When the tokenizer finds a server silent, other pending OPRF requests still wait for their own hedge timers.
-- Responders, acceptors and queued curve jobs still do expired work, and four queues have no size limit of their own.
-- One event loop for a member's links and requests, and profile-guided optimization of this version, were not tried.
+
+Later entries trace [the slowest answers](slowest-answers.md), and replace the rate limit by [a window](admission-window.md).

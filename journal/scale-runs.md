@@ -364,3 +364,27 @@ and the aggregators' steal just before it was 3.3 cores, against 2.0 before 0.4.
 
 With three committees at 150,000/s, 3% of answers were late and almost none were refused as `overloaded`. The six 4-core load machines and the member machines were
 not profiled, so the limit is not known. The history of 2 billion identifiers and an MTU of 1,500 were not run.
+
+## Fifth series
+
+The same layout, with commit abd3ae9; [performance](../docs/performance.md#separate-machines) has its figures. Six machines were replaced first, for stolen time. Another
+cluster was given up, because its load generators were up to 90 ms late at 17,000/s. The fourth series, of 3ccb834, had quieter hosts, by 0.3.0's results:
+
+| situation | fourth series | fifth |
+|---|---|---|
+| 17,000/s | 0.99993, 0.99998, 0.99954 | 0.99905, 0.99974, 0.99989 |
+| 0.3.0 at that rate | 0.99945, 0.99998, 0.99737 | 0.957, 0.9974, 0.9970 |
+| 45,000/s | 0.9969, 0.9973, 0.9975 | 0.975, 0.9979, 0.9986 |
+| 0.3.0 at that rate | 0.954, 0.951, 0.964 | 0.890, 0.848, 0.9940 |
+| 60,000/s; 75,000/s | 0.9990; 0.974 | not run; 0.969 |
+| 0.1% packet loss | 0.99993 | 0.9993 |
+| queries lost while an aggregator fails | 75 | 950 |
+| three committees at 90,000 or 100,000/s; at 150,000/s | 0.9972; 0.957 | 0.900; 0.609 and 0.806 |
+| 200 members at 6,000/s | 0.9927 | not run |
+| 2 billion identifiers | not run; 0.9921 with bb5dcd5 | 0.9969 |
+
+**The failure and the three committees are much worse, and the two commits did not alternate, so a regression is not ruled out.** In the failure, 103 and 813 queries were lost in two
+seconds that were 3 s apart, as the partition and the power loss were. With three committees at 150,000/s, the six machines that were probed had over half of their cores idle, and no thread
+above 62%, while the generator's lag reached 721 ms. The new generator raises its priority above the network tunnel's, which may be why it did worse than 0.3.0's.
+
+With 2 billion identifiers, all 40 members could be covered 244 and 251 s after the nodes started.

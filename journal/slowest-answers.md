@@ -60,6 +60,9 @@ for a coordinator's recent stalls were no better than the baseline, in a run tha
 simulator's recall near capacity from 0.991 to 0.985 for almost no verdicts, and a floor of 30 ms took it to the target of 0.998 under packet loss. So only the floor moved,
 by half as much, which was not measured apart on machines.
 
+**Kept: only a timeout in the opening lengthens that margin.** Any timeout did, and it falls by only 0.01 ms for each query that closes at its cut-off, so one bad second cost members long after.
+In the simulator, recall near capacity rose from 0.9936 to 0.9950.
+
 Not kept:
 
 - **Ranking by the farthest members.** The gain is within the noise. The simulator shows none, and 7% more frames.
