@@ -387,4 +387,8 @@ cluster was given up, because its load generators were up to 90 ms late at 17,00
 seconds that were 3 s apart, as the partition and the power loss were. With three committees at 150,000/s, the six machines that were probed had over half of their cores idle, and no thread
 above 62%, while the generator's lag reached 721 ms. The new generator raises its priority above the network tunnel's, which may be why it did worse than 0.3.0's.
 
+A second run had two such failures. It lost about 1,500 queries a second for its first 8 s, starting 3.7 s before the first failure, just after the nodes with 2 billion identifiers
+had been killed; that is unexplained. The second failure lost 29 queries in the second of the partition, 34 and **318 in the two that end with the power loss**, and 42 at the restart.
+A partitioned machine's power cannot matter to the others, but links close after 3 s of silence. So the next trace should look at what a node does when those links close.
+
 With 2 billion identifiers, all 40 members could be covered 244 and 251 s after the nodes started.
