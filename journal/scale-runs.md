@@ -367,7 +367,7 @@ not profiled, so the limit is not known. The history of 2 billion identifiers an
 
 ## Fifth series
 
-The same layout, with commit abd3ae9; [performance](../docs/performance.md#separate-machines) has its figures. Six machines were replaced first, for stolen time. Another
+The same layout, with commit abd3ae9; [performance](../docs/performance.md#separate-machines) has its figures. Each side used its own load generator, and so its own client. Six machines were replaced first, for stolen time. Another
 cluster was given up, because its load generators were up to 90 ms late at 17,000/s. The fourth series, of 3ccb834, had quieter hosts, by 0.3.0's results:
 
 | situation | fourth series | fifth |
@@ -381,7 +381,7 @@ cluster was given up, because its load generators were up to 90 ms late at 17,00
 | queries lost while an aggregator fails | 75 | 950 |
 | three committees at 90,000 or 100,000/s; at 150,000/s | 0.9972; 0.957 | 0.900; 0.609 and 0.806 |
 | 200 members at 6,000/s | 0.9927 | not run |
-| 2 billion identifiers | not run; 0.9921 with bb5dcd5 | 0.9969 |
+| 2 billion identifiers | not run; 0.9921 with a tracing build of bb5dcd5 | 0.9969 |
 
 **The failure and the three committees are much worse, and the two commits did not alternate, so a regression is not ruled out.** In the failure, 103 and 813 queries were lost in two
 seconds that were 3 s apart, as the partition and the power loss were. With three committees at 150,000/s, the six machines that were probed had over half of their cores idle, and no thread
