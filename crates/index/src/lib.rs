@@ -184,6 +184,12 @@ impl Index {
         Ok(())
     }
 
+    /// Describes the corrupt file that a background compaction has found, if any. Lookups are still
+    /// right, but the index cannot be opened again.
+    pub fn get_corruption(&self) -> Option<&str> {
+        self.worker.corruption.get().map(String::as_str)
+    }
+
     /// Returns the marker of the last completed checkpoint, if there is one.
     pub fn get_durable_marker(&self) -> Option<Vec<u8>> {
         self.durable_marker.lock().clone()

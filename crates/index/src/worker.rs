@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::thread::{self, JoinHandle};
 
@@ -40,19 +41,24 @@ pub(crate) struct Worker {
     /// `None` asks the thread to exit.
     jobs: mpsc::Sender<Option<Job>>,
     thread: Option<JoinHandle<()>>,
+    /// The first corruption that a background compaction has found.
+    pub corruption: Arc<OnceLock<String>>,
 }
 
 impl Worker {
     pub fn start(disk: Disk) -> Result<Self, IndexError> {
         let directory = disk.directory.clone();
         let (jobs, receiver) = mpsc::channel();
+        let corruption = Arc::<OnceLock<String>>::default();
+        let found_corruption = corruption.clone();
         let thread = thread::Builder::new()
             .name("index-disk".into())
-            .spawn(move || run_jobs(disk, &receiver))
+            .spawn(move || run_jobs(disk, &receiver, &found_corruption))
             .map_err(IndexError::with_path(&directory))?;
         Ok(Self {
             jobs,
             thread: Some(thread),
+            corruption,
         })
     }
 
@@ -80,13 +86,16 @@ impl Drop for Worker {
     }
 }
 
-fn run_jobs(mut disk: Disk, jobs: &mpsc::Receiver<Option<Job>>) {
+fn run_jobs(mut disk: Disk, jobs: &mpsc::Receiver<Option<Job>>, corruption: &OnceLock<String>) {
     while let Ok(Some(job)) = jobs.recv() {
         job(&mut disk);
         // One step follows each job, so a continuous stream of jobs cannot starve compaction.
         while disk.is_compaction_due() {
             if let Err(error) = disk.advance_compaction() {
                 tracing::error!(%error, "index compaction failed; it restarts after the next checkpoint");
+                if matches!(error, IndexError::Corrupt { .. }) {
+                    corruption.get_or_init(|| error.to_string());
+                }
                 break;
             }
             match jobs.try_recv() {

@@ -338,6 +338,28 @@ fn compaction_preserves_the_state_when_interrupted_and_frees_the_logs() {
 }
 
 #[test]
+fn corruption_that_a_background_compaction_finds_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    Index::build(&directory, create_entries(0..80_000), vec![0]).unwrap();
+    let index = Index::open(&directory).unwrap();
+    for path in list_files(directory.path()) {
+        if path.extension().is_some() {
+            let mut contents = fs::read(&path).unwrap();
+            contents.iter_mut().for_each(|byte| *byte ^= 4);
+            fs::write(path, contents).unwrap();
+        }
+    }
+    assert_eq!(index.get_corruption(), None);
+    insert_range(&index, 80_000..200_000);
+    index.checkpoint(vec![1]).wait().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while index.get_corruption().is_none() {
+        assert!(Instant::now() < deadline, "no corruption was reported");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
 fn damage_to_any_file_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     install_stream(&directory, FIXTURE, 100).unwrap();

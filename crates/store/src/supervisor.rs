@@ -51,9 +51,10 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
     metrics::counter!("nilhaven_store_storage_failures_total").increment(0);
     metrics::counter!("nilhaven_scoring_service_errors_total").increment(0);
     let mut reopen_delay = MIN_REOPEN_DELAY;
+    let mut last_failure = None;
     loop {
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
-        let Err(error) = run_on_storage(node, disk.clone(), &mut controls).await;
+        let Err(error) = run_on_storage(node, disk.clone(), last_failure, &mut controls).await;
         node.lease.revoke();
         metrics::gauge!("nilhaven_store_ready").set(0);
         tracing::error!(%error, "the store has stopped, and will reopen its data directory");
@@ -62,7 +63,8 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
         }
         tokio::time::sleep(reopen_delay).await;
         reopen_delay = MAX_REOPEN_DELAY.min(reopen_delay * 2);
-        if disk.get_failure() == Some(Failure::Corrupt) {
+        last_failure = disk.get_failure();
+        if last_failure == Some(Failure::Corrupt) {
             tracing::error!(
                 "moving the store's data to quarantine; it will be fetched from the other nodes"
             );
@@ -78,9 +80,13 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
 async fn run_on_storage(
     node: &Node,
     disk: DiskExecutor,
+    last_failure: Option<Failure>,
     controls: &mut mpsc::Receiver<Control>,
 ) -> io::Result<Infallible> {
     let mut storage = Storage::open(node.directory.clone(), &node.options, disk).await?;
+    if last_failure == Some(Failure::Unexplained) {
+        storage.verify_tables().await?;
+    }
     storage.prepare_for_run().await?;
     let mut raft_id = RaftId::generate(node.number);
     loop {

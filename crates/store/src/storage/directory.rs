@@ -13,7 +13,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ const FORMAT_3: &str = "nilhaven-store 3\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
+const PRIVATE_MODE: u32 = 0o700;
 
 /// A data directory that this process has locked.
 pub(crate) struct DataDirectory {
@@ -47,10 +48,7 @@ impl DataDirectory {
         runtime_directory: Option<&Path>,
     ) -> io::Result<Self> {
         // Reports hold plaintext identifiers.
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(path)?;
+        create_private_directory(path)?;
         let path = path.canonicalize()?;
         let lock = File::create(path.join("LOCK"))?;
         lock.try_lock().map_err(|error| {
@@ -111,6 +109,7 @@ impl DataDirectory {
     pub(crate) fn create_incoming(&self) -> io::Result<TempDir> {
         tempfile::Builder::new()
             .prefix(INCOMING_PREFIX)
+            .permissions(fs::Permissions::from_mode(PRIVATE_MODE))
             .tempdir_in(&self.path)
     }
 
@@ -196,6 +195,22 @@ impl DataDirectory {
             }
         }
         Ok(entries)
+    }
+}
+
+/// Creates `path` if needed, and restricts it to its owner.
+pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(PRIVATE_MODE)
+        .create(path)?;
+    if fs::metadata(path)?.permissions().mode() & 0o077 == 0 {
+        return Ok(());
+    }
+    match fs::set_permissions(path, fs::Permissions::from_mode(PRIVATE_MODE)) {
+        // Another user may own a mount point. The databases in it are restricted on their own.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        result => result,
     }
 }
 

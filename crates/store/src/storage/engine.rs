@@ -6,6 +6,7 @@ use std::path::Path;
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode};
 
+use super::directory::create_private_directory;
 use super::engine_check::verify_database;
 use crate::codec::create_corruption_error;
 
@@ -15,19 +16,34 @@ const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 /// A smaller memtable is not worth a table file.
 const MIN_FLUSH_BYTES: u64 = 256 << 10;
 const MAX_CACHED_FILES: usize = 256;
+/// No checksum covers a journal's sequence numbers, and `fjall` panics when they reach 2^63.
+const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 
 /// Verifies and opens a database that [`create_database`] made.
 pub(super) fn open_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
-    verify_database(path).map_err(|error| {
-        io::Error::new(
-            error.kind(),
-            format!("cannot verify {}: {error}", path.display()),
-        )
-    })?;
-    create_database(path, cache_bytes)
+    let open = || {
+        verify_database(path)?;
+        let database = create_database(path, cache_bytes)?;
+        if database.seqno() > MAX_SEQUENCE_NUMBER {
+            return Err(create_corruption_error(
+                "a journal has an invalid sequence number",
+            ));
+        }
+        Ok(database)
+    };
+    open().map_err(|error| {
+        let kind = match error.kind() {
+            // The result of seeking to the trailer of a table file that is shorter than a trailer.
+            io::ErrorKind::InvalidInput => io::ErrorKind::InvalidData,
+            kind => kind,
+        };
+        io::Error::new(kind, format!("cannot open {}: {error}", path.display()))
+    })
 }
 
 pub(super) fn create_database(path: &Path, cache_bytes: u64) -> io::Result<Database> {
+    // `fjall` creates its files with the process's umask, and they hold plaintext identifiers.
+    create_private_directory(path)?;
     Database::builder(path)
         .cache_size(cache_bytes)
         .worker_threads(1)

@@ -22,11 +22,18 @@ pub(super) fn verify_database(path: &Path) -> io::Result<()> {
             verify_keyspace(&entry.path())?;
         }
     }
+    let mut has_journal = false;
     for entry in fs::read_dir(path)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "jnl") {
             evict_file(&path)?;
+            has_journal = true;
         }
+    }
+    // `fjall` would create one and restart its sequence numbers, which hides the flushed rows from
+    // scans and makes the next start skip the new ones.
+    if !has_journal {
+        return Err(create_corruption_error("the journal is missing"));
     }
     // A child process that is starting shares the descriptor, so closing it may not unlock.
     lock.unlock()

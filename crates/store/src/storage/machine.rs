@@ -31,8 +31,9 @@ pub(crate) struct AppliedState {
 
 struct Shared {
     current: watch::Sender<AppliedState>,
-    /// The only session that may write. It is locked for the duration of each write.
-    writer_session: Mutex<u64>,
+    /// The only session that may write. It is locked for the duration of each write. `None` once a
+    /// write has failed: the index may then be ahead of the records, and must not be checkpointed.
+    writer_session: Mutex<Option<u64>>,
     directory: Arc<DataDirectory>,
     options: StoreOptions,
 }
@@ -66,7 +67,7 @@ impl StateMachine {
             });
             Ok(Shared {
                 current,
-                writer_session: Mutex::new(0),
+                writer_session: Mutex::new(Some(0)),
                 directory,
                 options,
             })
@@ -107,10 +108,11 @@ impl StateMachine {
     pub(super) async fn fence_and_sync(&self) -> io::Result<Self> {
         let shared = self.shared.clone();
         let fence = move || {
-            let mut session = shared.writer_session.lock();
-            *session += 1;
+            let mut writer_session = shared.writer_session.lock();
+            let previous = writer_session.take().ok_or_else(create_fenced_error)?;
             let state = shared.current.borrow().state.clone();
-            state.sync().map(|()| *session)
+            state.sync()?;
+            Ok(*writer_session.insert(previous + 1))
         };
         Ok(Self {
             session: self.disk.run(fence).await?,
@@ -125,16 +127,19 @@ impl StateMachine {
     ) -> io::Result<T> {
         let (shared, session) = (self.shared.clone(), self.session);
         let run = move || {
-            let writer_session = shared.writer_session.lock();
+            let mut writer_session = shared.writer_session.lock();
+            if writer_session
+                .take_if(|writer| *writer == session)
+                .is_none()
+            {
+                return Ok(None);
+            }
             let current = shared.current.borrow().clone();
-            (*writer_session == session)
-                .then(|| operation(&shared, current))
-                .transpose()
+            let result = operation(&shared, current)?;
+            *writer_session = Some(session);
+            Ok(Some(result))
         };
-        self.disk
-            .run(run)
-            .await?
-            .ok_or_else(|| io::Error::other("this run of Raft has been superseded"))
+        self.disk.run(run).await?.ok_or_else(create_fenced_error)
     }
 
     /// Like [`Self::run_exclusive`], for an `operation` that leaves the progress unchanged.
@@ -163,6 +168,10 @@ impl StateMachine {
         }
         Ok(())
     }
+}
+
+fn create_fenced_error() -> io::Error {
+    io::Error::other("this run of Raft has been superseded, or an earlier write has failed")
 }
 
 impl RaftStateMachine<Types> for StateMachine {

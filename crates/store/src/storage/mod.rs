@@ -1,6 +1,7 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
 mod backfill;
+mod batch_sequence;
 pub(crate) mod directory;
 mod engine;
 mod engine_check;
@@ -45,17 +46,23 @@ use crate::error::Unavailability;
 pub(crate) enum Failure {
     /// The disk is full or failing. Its contents are still valid.
     Unavailable,
+    /// The cause is unknown. The engine reports a corrupt table in this way if its background
+    /// compaction is the first to read it.
+    Unexplained,
     /// The contents are invalid, or belong to a history that the group has abandoned.
     Corrupt,
 }
 
 impl Failure {
     pub(crate) fn from_error(error: &io::Error) -> Self {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-        if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) {
-            Self::Corrupt
-        } else {
-            Self::Unavailable
+        use io::ErrorKind::{
+            InvalidData, IsADirectory, NotADirectory, NotFound, Other, UnexpectedEof,
+        };
+        match error.kind() {
+            InvalidData | NotFound | UnexpectedEof | IsADirectory | NotADirectory => Self::Corrupt,
+            // No error of the operating system has this kind.
+            Other => Self::Unexplained,
+            _ => Self::Unavailable,
         }
     }
 }
@@ -132,6 +139,16 @@ impl Storage {
             machine: machine?,
             disk,
         })
+    }
+
+    /// Reads both databases in full, and records a failure if a table is corrupt.
+    pub(crate) async fn verify_tables(&self) -> io::Result<()> {
+        let (log, state) = (self.log.database.clone(), self.machine.get_current().state);
+        let verify = move || {
+            log.rows.verify_tables()?;
+            state.database.verify_tables()
+        };
+        self.disk.run(verify).await
     }
 
     /// Starts moving recent writes from memory to table files.

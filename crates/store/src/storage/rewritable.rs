@@ -9,7 +9,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use super::batch_sequence::{BatchSequence, SEQUENCE_PREFIX};
 use super::directory::sync_path;
 use super::engine::{
     convert_error, create_database, create_keyspace, flush_memtables, open_database, open_keyspace,
@@ -46,11 +47,29 @@ pub(super) struct DatabaseVersion {
     pub keyspaces: Vec<Keyspace>,
     pub database: Database,
     number: u64,
+    /// One for each keyspace. It is locked during each write.
+    sequences: Mutex<Vec<BatchSequence>>,
 }
 
 impl DatabaseVersion {
+    fn new(database: Database, keyspaces: Vec<Keyspace>, number: u64) -> io::Result<Self> {
+        let sequences = keyspaces.iter().map(BatchSequence::read_verified);
+        Ok(Self {
+            sequences: Mutex::new(sequences.try_collect()?),
+            keyspaces,
+            database,
+            number,
+        })
+    }
+
     fn write_rows(&self, rows: Vec<RowWrite>) -> io::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        let mut sequences = self.sequences.lock();
+        for (index, keyspace) in self.keyspaces.iter().enumerate() {
+            if rows.iter().any(|row| row.0 == index) {
+                sequences[index].append_batch(&mut batch, keyspace);
+            }
+        }
         for (keyspace, key, value) in rows {
             match value {
                 Some(value) => batch.insert(&self.keyspaces[keyspace], key, value),
@@ -84,6 +103,8 @@ pub(super) struct RewritableDatabase {
     changed_keys: Mutex<Option<Vec<(usize, Slice)>>>,
     /// Held while a version other than the current one is being created or deleted.
     rewrite_lock: Mutex<()>,
+    /// The version before the current one, whose files must outlast its readers.
+    previous: Mutex<Weak<DatabaseVersion>>,
     base_path: PathBuf,
     cache_bytes: u64,
 }
@@ -110,13 +131,10 @@ impl RewritableDatabase {
             .map(|name| open_keyspace(&database, name))
             .try_collect()?;
         let opened = Self {
-            current: ArcSwap::from_pointee(DatabaseVersion {
-                keyspaces,
-                database,
-                number,
-            }),
+            current: ArcSwap::from_pointee(DatabaseVersion::new(database, keyspaces, number)?),
             changed_keys: Mutex::default(),
             rewrite_lock: Mutex::default(),
+            previous: Mutex::default(),
             base_path,
             cache_bytes,
         };
@@ -158,9 +176,20 @@ impl RewritableDatabase {
         flush_memtables(&version.database, &version.keyspaces)
     }
 
+    /// Reads every row, which verifies the checksum of every data block.
+    pub(super) fn verify_tables(&self) -> io::Result<()> {
+        let version = self.get_version();
+        let mut rows = version.keyspaces.iter().flat_map(Keyspace::iter);
+        rows.try_for_each(|row| row.key().map(drop).map_err(convert_error))
+    }
+
     /// Returns once no file holds a row that was deleted or overwritten before the call. After an
     /// error or a cancellation the database is intact.
     pub(super) async fn rewrite_files(self: &Arc<Self>) -> io::Result<()> {
+        // A cancelled call may have left the previous version with a reader.
+        while self.previous.lock().strong_count() > 0 {
+            tokio::time::sleep(READER_POLL_INTERVAL).await;
+        }
         let (sender, receiver) = oneshot::channel();
         let this = self.clone();
         spawn_blocking(move || {
@@ -184,6 +213,9 @@ impl RewritableDatabase {
     /// Makes a copy current, and returns the previous version.
     fn replace_version(&self, is_cancelled: &dyn Fn() -> bool) -> io::Result<Arc<DatabaseVersion>> {
         let _exclusive = self.rewrite_lock.lock();
+        if self.previous.lock().strong_count() > 0 {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
         self.delete_other_versions()?;
         let source = self.get_version();
         *self.changed_keys.lock() = Some(Vec::new());
@@ -209,7 +241,7 @@ impl RewritableDatabase {
         for source_keyspace in &source.keyspaces {
             let keyspace = create_keyspace(&database, source_keyspace.name())?;
             let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
-            for (row_index, row) in source_keyspace.iter().enumerate() {
+            for (row_index, row) in source_keyspace.range(..SEQUENCE_PREFIX).enumerate() {
                 if row_index % CHECK_INTERVAL_ROWS == 0 {
                     if is_cancelled() {
                         return Err(io::ErrorKind::Interrupted.into());
@@ -225,11 +257,7 @@ impl RewritableDatabase {
             ingestion.finish().map_err(convert_error)?;
             keyspaces.push(keyspace);
         }
-        Ok(DatabaseVersion {
-            keyspaces,
-            database,
-            number,
-        })
+        DatabaseVersion::new(database, keyspaces, number)
     }
 
     fn publish_copy(&self, source: &DatabaseVersion, copy: DatabaseVersion) -> io::Result<()> {
@@ -255,7 +283,7 @@ impl RewritableDatabase {
             fs::remove_file(path.join(COMPLETE_FILE))?;
             return Err(error);
         }
-        self.current.store(Arc::new(copy));
+        *self.previous.lock() = Arc::downgrade(&self.current.swap(Arc::new(copy)));
         Ok(())
     }
 
@@ -325,7 +353,7 @@ mod tests {
     fn read_rows(database: &RewritableDatabase) -> BTreeMap<Slice, Slice> {
         let version = database.get_version();
         version.keyspaces[0]
-            .iter()
+            .range(..SEQUENCE_PREFIX)
             .map(|row| row.into_inner().unwrap())
             .collect()
     }
@@ -361,6 +389,20 @@ mod tests {
         assert_eq!(list_versions(&database.base_path).unwrap(), [4]);
         drop(database);
         assert!(read_rows(&open_rewritable(directory.path())) == expected);
+    }
+
+    #[tokio::test]
+    async fn repeated_rewrite_keeps_the_files_of_a_reader() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = open_rewritable(directory.path());
+        let reader = database.get_version();
+        // This is what a cancelled rewrite leaves.
+        database.replace_version(&|| false).unwrap();
+        assert!(database.replace_version(&|| false).is_err());
+        assert!(database.base_path.exists());
+        drop(reader);
+        database.rewrite_files().await.unwrap();
+        assert_eq!(list_versions(&database.base_path).unwrap(), [2]);
     }
 
     #[test]

@@ -16,6 +16,7 @@
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
 //! | `x` | which erasures await a compaction |
+//! | 255, batch number | not replicated; see [`super::batch_sequence`] |
 
 use std::borrow::Cow;
 use std::io;

@@ -12,6 +12,7 @@ use nilhaven_index::SnapshotReceiver;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use super::batch_sequence::SEQUENCE_PREFIX;
 use super::directory::DataDirectory;
 use super::engine::convert_error;
 use super::rewritable::DatabaseVersion;
@@ -80,7 +81,7 @@ impl SnapshotSource {
         } = self;
         let mut index = futures::executor::block_on(index)?;
         let record_chunks = records
-            .iter(&version.keyspaces[RECORDS])
+            .range(&version.keyspaces[RECORDS], ..SEQUENCE_PREFIX)
             .batching(move |rows| {
                 // A superseded version or state is deleted when its last reference is dropped.
                 let _keep_open = (&version, &state);

@@ -19,6 +19,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use super::batch_sequence::SEQUENCE_PREFIX;
 use super::engine::{convert_error, create_database, create_keyspace, sync_database};
 use super::erasure::Erasure;
 use super::level_rules::LevelRules;
@@ -222,7 +223,7 @@ impl State {
             )));
         }
         self.checkpoints.lock().pruned_before = pruned_before;
-        for row in version.keyspaces[CHANGES].range(marker.to_be_bytes()..) {
+        for row in version.keyspaces[CHANGES].range(&marker.to_be_bytes()[..]..SEQUENCE_PREFIX) {
             let changes: IndexChanges = decode(&row.value().map_err(convert_error)?)?;
             self.index.apply(&changes);
             self.checkpoints
@@ -239,6 +240,9 @@ impl State {
         changes: &IndexChanges,
         progress: &Progress,
     ) -> io::Result<()> {
+        if let Some(cause) = self.index.get_corruption() {
+            return Err(create_corruption_error(cause));
+        }
         let mut checkpoints = self.checkpoints.lock();
         // Raft has committed the changes, so lookups may see them before the rows are written.
         std::thread::scope(|scope| {
@@ -395,6 +399,9 @@ pub(super) fn encode_marker(applied: Option<LogId>) -> Vec<u8> {
 pub(super) fn convert_index_error(error: IndexError) -> io::Error {
     match error {
         IndexError::Corrupt { .. } => create_corruption_error(error.to_string()),
+        IndexError::Io { ref source, .. } if source.kind() == io::ErrorKind::StorageFull => {
+            io::Error::new(source.kind(), error)
+        }
         _ => io::Error::other(error),
     }
 }

@@ -116,6 +116,10 @@ impl WriteBehindDatabase {
         self.database.flush_memtables()
     }
 
+    pub(super) fn verify_tables(&self) -> io::Result<()> {
+        self.database.verify_tables()
+    }
+
     /// See [`RewritableDatabase::rewrite_files`].
     pub(super) async fn rewrite_files(&self) -> io::Result<()> {
         if let Some(write) = self.latest.load_full() {
@@ -143,6 +147,7 @@ mod tests {
 
     use super::*;
     use crate::codec::encode;
+    use crate::storage::batch_sequence::SEQUENCE_PREFIX;
     use crate::storage::engine::{create_database, create_keyspace};
 
     fn open_database(directory: &Path) -> WriteBehindDatabase {
@@ -182,7 +187,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let database = create_database_with_deferred_rows(directory.path());
         assert_eq!(read_values(&database), EXPECTED_VALUES);
-        let rows = database.get_version().unwrap().keyspaces[0].iter();
+        let rows = database.get_version().unwrap().keyspaces[0].range(..SEQUENCE_PREFIX);
         let keys = Vec::from_iter(rows.map(|row| row.key().unwrap()));
         assert_eq!(keys, ["a", "b", "d"].map(Slice::from));
     }

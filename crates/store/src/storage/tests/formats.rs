@@ -33,7 +33,7 @@ use crate::test_data::{create_entry, create_report, mutate_bytes};
 const DIRECTORY_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v1.postcard");
 /// The same in version 2, for [`create_version_2_entries`].
-const VERSION_2_FIXTURE: &[u8] =
+pub(super) const VERSION_2_FIXTURE: &[u8] =
     include_bytes!("../../../tests/fixtures/data-directory-v2.postcard");
 /// The chunks of a snapshot of that directory.
 const SNAPSHOT_FIXTURE: &[u8] = include_bytes!("../../../tests/fixtures/snapshot-v2.postcard");
@@ -383,7 +383,7 @@ proptest! {
     }
 }
 
-async fn assert_corrupt(path: &Path, description: &str) {
+pub(super) async fn assert_corrupt(path: &Path, description: &str) {
     let error = open_storage(path, &StoreOptions::default()).await.err();
     let failure = error.as_ref().map(Failure::from_error);
     assert_eq!(failure, Some(Failure::Corrupt), "{description}: {error:?}");

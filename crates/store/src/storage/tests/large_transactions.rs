@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use super::reference::{DAY_MS, generate_operation};
 use crate::config::StoreOptions;
 use crate::raft_types::{Entry, Outcome};
+use crate::storage::batch_sequence::SEQUENCE_PREFIX;
 use crate::storage::state::{RECORDS, State};
 use crate::storage::transaction::Transaction;
 use crate::test_data::create_entry;
@@ -39,7 +40,7 @@ fn apply_and_reopen(entries: &[Entry], transaction_entries: usize) -> AppliedRes
     drop(state);
     let (state, _) = open_state();
     let version = state.database.get_version().unwrap();
-    let rows = version.keyspaces[RECORDS].iter();
+    let rows = version.keyspaces[RECORDS].range(..SEQUENCE_PREFIX);
     AppliedResult {
         outcomes,
         index_entries: Vec::from_iter(

@@ -1,12 +1,13 @@
 //! Tests of storage without a group.
 
+mod disk_faults;
 mod formats;
 mod large_transactions;
 mod reference;
 mod service_floor;
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,6 +129,21 @@ fn new_data_directory_is_private() {
     let path = parent.path().join("data");
     DataDirectory::open(&path).unwrap();
     assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700);
+}
+
+#[tokio::test]
+async fn existing_data_directory_and_its_databases_become_private() {
+    let directory = TempDir::new().unwrap();
+    formats::unpack_fixture(formats::VERSION_2_FIXTURE, directory.path());
+    let paths = ["", "log", "state-0/records"].map(|name| directory.path().join(name));
+    for path in &paths {
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let modes = paths.map(|path| path.metadata().unwrap().mode() & 0o777);
+    assert_eq!(modes, [0o700; 3]);
 }
 
 #[tokio::test]
