@@ -43,15 +43,19 @@ pub struct Attestation {
 #[serde(default, deny_unknown_fields)]
 pub struct Injection {
     /// Cuts traffic from other nodes.
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub partition_inbound: bool,
     /// Cuts traffic to other nodes.
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub partition_outbound: bool,
     /// Limits both partitions to the nodes of the members with these IDs. `None` means all peers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub partition_members: Option<Vec<u16>>,
     /// Extra one-way delay on all links.
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub link_delay_ms: u32,
     /// Extra delay of the scorer; no effect on an aggregator.
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub scoring_delay_ms: u32,
     /// Extra time of each sync of the decision log; no effect on a member node.
     #[serde(skip_serializing_if = "Option::is_none")]

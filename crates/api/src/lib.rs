@@ -55,3 +55,14 @@ pub use token::{
     ScopeSet, TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenList, TokenName,
     TokenRequest, TokenRestoreReceipt, TokenSecret, parse_token_name,
 };
+
+/// Deserializes an optional request field, for which `null` equals an omitted field.
+fn deserialize_or_default<
+    'de,
+    D: serde::Deserializer<'de>,
+    T: serde::Deserialize<'de> + Default,
+>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    <Option<T> as serde::Deserialize>::deserialize(deserializer).map(Option::unwrap_or_default)
+}

@@ -312,11 +312,12 @@ pub struct ReportBatchRequest {
     /// The reports, within the batch limits of [`crate::limits`].
     pub reports: Vec<ReportRequest>,
     /// The quota to charge.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "crate::deserialize_or_default")]
     pub allowance: Allowance,
     /// Whether the reports come from a backup, and may have identifiers that only an earlier
     /// release accepted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(deserialize_with = "crate::deserialize_or_default")]
     pub restore: bool,
 }
 

@@ -3,12 +3,12 @@
 use nilhaven_api::{FieldError, ProblemCode};
 use serde::de::{Deserialize, DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
+use serde_path_to_error::{Path, Segment};
 
 use crate::response::Rejection;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
-/// Field names and causes can quote the request, so they are cut to this length.
-const MAX_QUOTED_CHARACTERS: usize = 240;
+const MAX_FIELD_NAME_LENGTH: usize = 32;
 
 /// Parses a body that must be a JSON object.
 ///
@@ -28,8 +28,9 @@ pub(crate) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Re
         return Err(FieldError::new("body", "expected a JSON object").into());
     }
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    serde_path_to_error::deserialize(&mut deserializer)
-        .map_err(|error| describe_field_error(&error.path().to_string(), error.inner()).into())
+    serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+        describe_field_error(&format_path(String::new(), error.path()), error.inner()).into()
+    })
 }
 
 /// Parses the entry at `index` of the top-level array `field`.
@@ -41,9 +42,17 @@ pub(crate) fn parse_array_entry<T: DeserializeOwned>(
     serde_json::from_str(entry.get()).or_else(|_| {
         let mut deserializer = serde_json::Deserializer::from_str(entry.get());
         serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
-            let path = format!("{field}[{index}].{}", error.path());
-            describe_field_error(path.trim_end_matches('.'), error.inner())
+            let path = format_path(format!("{field}[{index}]"), error.path());
+            describe_field_error(&path, error.inner())
         })
+    })
+}
+
+fn format_path(parent: String, path: &Path) -> String {
+    path.iter().fold(parent, |parent, segment| match segment {
+        Segment::Seq { index } => format!("{parent}[{index}]"),
+        _ if parent.is_empty() => redact_name(&segment.to_string()).to_owned(),
+        _ => format!("{parent}.{}", redact_name(&segment.to_string())),
     })
 }
 
@@ -57,7 +66,7 @@ fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {
         .into_iter()
         .find_map(|prefix| message.strip_prefix(prefix)?.strip_suffix('`'));
     let field = match (path, named_field) {
-        (".", Some(name)) => name.to_owned(),
+        ("", Some(name)) => name.to_owned(),
         (_, Some(name)) => format!("{path}.{name}"),
         (_, None) => path.to_owned(),
     };
@@ -75,7 +84,7 @@ fn describe_field_error(path: &str, error: &serde_json::Error) -> FieldError {
     } else {
         remove_quoted_value(message)
     };
-    FieldError::new(truncate_text(&field), truncate_text(&cause)).with_code(code)
+    FieldError::new(field, cause).with_code(code)
 }
 
 /// Turns ``invalid type: integer `41`, expected a string`` into
@@ -87,13 +96,22 @@ fn remove_quoted_value(message: &str) -> String {
         .next()
         .unwrap_or_default()
         .trim_end();
+    // The expectation follows the value, except in an object that has no fields.
+    let message = message
+        .strip_suffix("there are no fields")
+        .map_or(message, |_| kind);
     match message.rsplit_once(", expected ") {
         Some((_, expected)) if kind.len() < message.len() => format!("{kind}, expected {expected}"),
         _ => kind.to_owned(),
     }
 }
 
-/// Cuts text from a request to a length that is safe to repeat in a response.
-pub(crate) fn truncate_text(text: &str) -> String {
-    text.chars().take(MAX_QUOTED_CHARACTERS).collect()
+/// Returns a key from a request if it has the form of a field name. Any other may be an identifier.
+pub(crate) fn redact_name(name: &str) -> &str {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphabetic() || b"_-".contains(&byte);
+    if (1..=MAX_FIELD_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_name_byte) {
+        name
+    } else {
+        "<redacted>"
+    }
 }

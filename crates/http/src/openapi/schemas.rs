@@ -57,6 +57,9 @@ pub(super) fn describe_nonempty_array(item_schema: &str, max_items: usize) -> Va
 
 pub(super) fn allow_null(mut schema: Value) -> Value {
     schema["type"] = json!([schema["type"], "null"]);
+    if let Some(Value::Array(values)) = schema.get_mut("enum") {
+        values.push(Value::Null);
+    }
     schema
 }
 
@@ -229,8 +232,8 @@ fn build_report_schemas() -> Value {
             describe_nonempty_array("ReportRequest", MAX_BATCH_REPORTS),
             json!({"description": format!("At most {MAX_BATCH_IDENTIFIERS} identifiers in all.")}),
         ]),
-        "allowance": describe_enum(&[Allowance::Live, Allowance::Import]),
-        "restore": {"type": "boolean", "description": "Also accept identifiers that only an earlier release accepted."},
+        "allowance": allow_null(describe_enum(&[Allowance::Live, Allowance::Import])),
+        "restore": {"type": ["boolean", "null"], "description": "Also accept identifiers that only an earlier release accepted."},
     });
     let receipt = json!({
         "report_id": reference_schema("ReportId"),
@@ -394,15 +397,15 @@ fn build_admin_schemas() -> Value {
             "type": "object",
             "additionalProperties": false,
             "properties": {
-                "partition_inbound": flag,
-                "partition_outbound": flag,
+                "partition_inbound": allow_null(flag.clone()),
+                "partition_outbound": allow_null(flag.clone()),
                 "partition_members": {
                     "type": ["array", "null"],
                     "items": {"type": "integer", "minimum": 0, "maximum": u16::MAX},
                     "description": "Limits both partitions to the members with these IDs.",
                 },
-                "link_delay_ms": delay,
-                "scoring_delay_ms": delay,
+                "link_delay_ms": allow_null(delay.clone()),
+                "scoring_delay_ms": allow_null(delay.clone()),
                 "sync_delay_ms": allow_null(delay.clone()),
             },
         },

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hyper::header::{self, HeaderMap, HeaderValue};
+use nilhaven_api::ProblemCode::{NotReady, NotSaved};
 use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
 use subtle::ConstantTimeEq;
 
 use super::Request;
+use crate::body::RequestBody;
 use crate::response::Rejection;
 use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
 
@@ -24,6 +27,34 @@ pub(super) enum Access {
     Read(Scope),
     /// Writes to the store.
     Write(Scope),
+}
+
+impl Access {
+    fn get_requirements(self) -> (Option<Scope>, TokenFreshness) {
+        match self {
+            Self::Status => (None, TokenFreshness::Local),
+            Self::Operation => (Some(Scope::Admin), TokenFreshness::Local),
+            Self::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
+            Self::Read(scope) | Self::Write(scope) => (Some(scope), TokenFreshness::Current),
+        }
+    }
+}
+
+/// A request body that a handler gets only if the token is valid once the body has arrived.
+pub(super) struct GuardedBody<'a, B> {
+    authorizer: &'a Authorizer<B>,
+    token: Vec<u8>,
+    body: RequestBody,
+    access: Access,
+}
+
+impl<B: NodeBackend> GuardedBody<'_, B> {
+    /// Reads the whole body, which may have up to `max_bytes`, and then checks the token.
+    pub(super) async fn read_all(self, max_bytes: usize) -> Result<Bytes, Rejection> {
+        let bytes = self.body.read_all(max_bytes).await?;
+        (self.authorizer.check_access(&self.token, self.access)).await?;
+        Ok(bytes)
+    }
 }
 
 pub(super) struct Authorizer<B> {
@@ -46,14 +77,45 @@ impl<B: NodeBackend> Authorizer<B> {
         }
     }
 
+    /// Authorizes a request whose body is not read.
     pub(super) async fn authorize(
         &self,
         request: &Request,
         access: Access,
     ) -> Result<Caller, Rejection> {
-        let caller = self.check_token(request.headers(), access).await?;
+        let token = parse_bearer_token(request.headers())?;
+        let caller = self.check_access(token, access).await?;
         request.body().connection.mark_authenticated();
         Ok(caller)
+    }
+
+    /// Lets a token that the node's own table accepts send a body. That check does not wait for the
+    /// store, because an unread body holds the flow-control window of its HTTP/2 connection.
+    pub(super) async fn guard_body(
+        &self,
+        request: Request,
+        access: Access,
+    ) -> Result<(Caller, GuardedBody<'_, B>), Rejection> {
+        let (token, body) = split_request(request)?;
+        let caller = match (self.check_token(&token, access, TokenFreshness::Local)).await {
+            Err(rejection) if matches!(rejection.get_code(), NotSaved | NotReady) => {
+                self.check_access(&token, access).await?
+            }
+            result => result?,
+        };
+        body.connection.mark_authenticated();
+        let body = GuardedBody {
+            authorizer: self,
+            token,
+            body,
+            access,
+        };
+        Ok((caller, body))
+    }
+
+    async fn check_access(&self, token: &[u8], access: Access) -> Result<Caller, Rejection> {
+        let (_, freshness) = access.get_requirements();
+        self.check_token(token, access, freshness).await
     }
 
     fn classify_token<'a>(&self, token: &'a [u8]) -> Credential<'a> {
@@ -64,19 +126,18 @@ impl<B: NodeBackend> Authorizer<B> {
         }
     }
 
-    async fn check_token(&self, headers: &HeaderMap, access: Access) -> Result<Caller, Rejection> {
-        let token = parse_bearer_token(headers)?;
+    async fn check_token(
+        &self,
+        token: &[u8],
+        access: Access,
+        freshness: TokenFreshness,
+    ) -> Result<Caller, Rejection> {
         let is_equal = |expected: &str| bool::from(token.ct_eq(expected.as_bytes()));
         if self.recovery_token.as_deref().is_some_and(is_equal) {
             return Ok(Caller::from_reserved_name(RECOVERY_TOKEN_NAME));
         }
         let credential = self.classify_token(token);
-        let (scope, freshness) = match access {
-            Access::Status => (None, TokenFreshness::Local),
-            Access::Operation => (Some(Scope::Admin), TokenFreshness::Local),
-            Access::WithoutStore(scope) => (Some(scope), TokenFreshness::Confirmed),
-            Access::Read(scope) | Access::Write(scope) => (Some(scope), TokenFreshness::Current),
-        };
+        let (scope, _) = access.get_requirements();
         match (self.backend.find_caller(credential, freshness).await, scope) {
             (Ok(Some(caller)), Some(scope)) if !caller.scopes.permits(scope) => {
                 let scopes = scope.get_parent().into_iter().chain([scope]);
@@ -95,8 +156,8 @@ impl<B: NodeBackend> Authorizer<B> {
             )),
             (Err(cause), _) => {
                 let code = match access {
-                    Access::Write(_) => ProblemCode::NotSaved,
-                    _ => ProblemCode::NotReady,
+                    Access::Write(_) => NotSaved,
+                    _ => NotReady,
                 };
                 Err(Rejection::new(code, cause.0))
             }
@@ -105,19 +166,29 @@ impl<B: NodeBackend> Authorizer<B> {
 }
 
 impl<B: MemberBackend> Authorizer<B> {
-    /// Replaces the `not_ready` rejection of a query with a provisional refusal, if the node's own
-    /// table has the token. The connection stays unauthenticated, because the token may be revoked.
-    pub(super) fn convert_to_refusal(
+    /// Returns `None` if a query may run, or a provisional refusal if only the node's own table has
+    /// its token. The connection then stays unauthenticated, because the token may be revoked.
+    pub(super) async fn authorize_query(
         &self,
-        request: &Request,
-        rejection: Rejection,
-    ) -> Result<QueryOutcome, Rejection> {
-        if rejection.get_code() != ProblemCode::NotReady {
-            return Err(rejection);
+        token: &[u8],
+    ) -> Result<Option<QueryOutcome>, Rejection> {
+        match (self.check_access(token, Access::WithoutStore(Scope::Query))).await {
+            Ok(_) => Ok(None),
+            Err(rejection) if rejection.get_code() == NotReady => {
+                let credential = self.classify_token(token);
+                let refusal = self.backend.refuse_unconfirmed_query(credential);
+                refusal.map(Some).ok_or(rejection)
+            }
+            Err(rejection) => Err(rejection),
         }
-        let credential = self.classify_token(parse_bearer_token(request.headers())?);
-        (self.backend.refuse_unconfirmed_query(credential)).ok_or(rejection)
     }
+}
+
+/// Returns a copy of the bearer token, and the body. A header that is kept while the body arrives
+/// would keep the connection's read buffer allocated.
+pub(super) fn split_request(request: Request) -> Result<(Vec<u8>, RequestBody), Rejection> {
+    let token = parse_bearer_token(request.headers())?.to_vec();
+    Ok((token, request.into_body()))
 }
 
 fn parse_bearer_token(headers: &HeaderMap) -> Result<&[u8], Rejection> {

@@ -8,7 +8,7 @@ use nilhaven_api::{
 };
 
 use super::AUDIT_TARGET;
-use crate::body::RequestBody;
+use super::authorization::GuardedBody;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 use crate::{MemberBackend, PurgeCursor};
@@ -16,7 +16,7 @@ use crate::{MemberBackend, PurgeCursor};
 pub(super) async fn purge_reports(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let PurgeRequest {
         expired_before,
@@ -41,7 +41,7 @@ fn parse_cursor(text: &str) -> Result<PurgeCursor, FieldError> {
 pub(super) async fn request_compaction(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let CompactionRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "compaction requested");
@@ -54,7 +54,7 @@ pub(super) async fn request_compaction(
 pub(super) async fn confirm_time(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let TimeConfirmationRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "time confirmation requested");

@@ -4,15 +4,15 @@ use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{Caller, LossAcceptanceReceipt, LossAcceptanceRequest};
 
 use super::AUDIT_TARGET;
+use super::authorization::GuardedBody;
 use crate::MemberBackend;
-use crate::body::RequestBody;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn accept_loss(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let LossAcceptanceRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "loss acceptance requested");

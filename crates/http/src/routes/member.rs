@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hyper::Method;
+use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{NodeRole, Scope};
 
-use super::authorization::Access;
+use super::authorization::{Access, split_request};
 use super::node::NodeRoutes;
 use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
@@ -40,7 +41,8 @@ impl<B: MemberBackend> MemberRouter<B> {
     async fn route_other_request(&self, request: Request) -> Result<Response, Rejection> {
         let path = request.uri().path();
         let id_segment = path.strip_prefix("/v1/reports/");
-        let authorize = |access| self.node.authorizer.authorize(&request, access);
+        let authorizer = &self.node.authorizer;
+        let authorize = |access| authorizer.authorize(&request, access);
         if let Some(name) = path.strip_prefix("/v1/tokens/") {
             if request.method() != Method::DELETE {
                 return Ok(reject_method("DELETE"));
@@ -57,16 +59,20 @@ impl<B: MemberBackend> MemberRouter<B> {
         }
         match (request.method(), path, id_segment) {
             (&Method::POST, "/v1/reports", _) => {
-                authorize(Access::Write(Scope::Submit)).await?;
-                self.reports.save_report(request.into_body()).await
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Submit))
+                    .await?;
+                self.reports.save_report(body).await
             }
             (&Method::GET, "/v1/reports", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
                 self.reports.export_reports(caller, request.uri()).await
             }
             (&Method::POST, "/v1/reports/batch", _) => {
-                authorize(Access::Write(Scope::Submit)).await?;
-                self.reports.save_batch(request.into_body()).await
+                let (_, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Submit))
+                    .await?;
+                self.reports.save_batch(body).await
             }
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
@@ -80,46 +86,59 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await
             }
             (&Method::POST, "/v1/normalizations", _) => {
-                authorize(Access::Status).await?;
-                normalize_request(request.into_body()).await
+                let (_, body) = authorizer.guard_body(request, Access::Status).await?;
+                normalize_request(body).await
             }
             (_, "/v1/normalizations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/report-searches", _) => {
-                let caller = authorize(Access::Read(Scope::Read)).await?;
-                self.reports
-                    .search_reports(caller, request.into_body())
-                    .await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Read(Scope::Read))
+                    .await?;
+                self.reports.search_reports(caller, body).await
             }
             (&Method::POST, "/v1/report-purges", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                erasure::purge_reports(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                erasure::purge_reports(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/compactions", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                erasure::request_compaction(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                erasure::request_compaction(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/time-confirmations", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                erasure::confirm_time(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                erasure::confirm_time(&*self.backend, caller, body).await
             }
             (_, "/v1/time-confirmations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/rescorings", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                rescoring::request_rescoring(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                rescoring::request_rescoring(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/loss-acceptances", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                history::accept_loss(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                history::accept_loss(&*self.backend, caller, body).await
             }
             (&Method::POST, "/v1/manifest-approvals", _) => {
-                let caller = authorize(Access::WithoutStore(Scope::Admin)).await?;
-                manifest_approval::approve_manifest(&*self.backend, caller, request.into_body())
-                    .await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::WithoutStore(Scope::Admin))
+                    .await?;
+                manifest_approval::approve_manifest(&*self.backend, caller, body).await
             }
             (_, "/v1/manifest-approvals" | "/v1/loss-acceptances", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/tokens", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                tokens::create_token(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                tokens::create_token(&*self.backend, caller, body).await
             }
             (&Method::GET, "/v1/tokens", _) => {
                 authorize(Access::Read(Scope::Admin)).await?;
@@ -130,8 +149,10 @@ impl<B: MemberBackend> MemberRouter<B> {
                 tokens::back_up_tokens(&*self.backend, caller).await
             }
             (&Method::POST, "/v1/token-backup", _) => {
-                let caller = authorize(Access::Write(Scope::Admin)).await?;
-                tokens::restore_tokens(&*self.backend, caller, request.into_body()).await
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Admin))
+                    .await?;
+                tokens::restore_tokens(&*self.backend, caller, body).await
             }
             (&Method::GET, "/v1/traffic", _) => {
                 authorize(Access::Status).await?;
@@ -157,13 +178,19 @@ impl<B: MemberBackend> MemberRouter<B> {
 impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
-            let access = Access::WithoutStore(Scope::Query);
             let authorizer = &self.node.authorizer;
-            if let Err(rejection) = authorizer.authorize(&request, access).await {
-                let refusal = authorizer.convert_to_refusal(&request, rejection)?;
-                return Box::pin(self.verdicts.refuse_query(request.into_body(), refusal)).await;
+            let (token, body) = split_request(request)?;
+            if authorizer.authorize_query(&token).await?.is_none() {
+                body.connection.mark_authenticated();
             }
-            self.verdicts.answer_query(request.into_body()).await
+            let received_at = Instant::now();
+            let body = body.read_all(MAX_BODY_BYTES).await?;
+            // The token may have been revoked while the body arrived.
+            let refusal = authorizer.authorize_query(&token).await?;
+            match refusal {
+                Some(refusal) => self.verdicts.refuse_query(&body, refusal, received_at),
+                None => self.verdicts.answer_query(&body, received_at).await,
+            }
         } else {
             // Boxed, so that the other handlers' state does not enlarge each query's future.
             Box::pin(self.route_other_request(request)).await

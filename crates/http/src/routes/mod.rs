@@ -28,10 +28,11 @@ pub(crate) use self::member::MemberRouter;
 use crate::background::run_in_background;
 use crate::body::RequestBody;
 use crate::connection_table::{Budget, MemoryCharge};
-use crate::json::truncate_text;
+use crate::json::redact_name;
 use crate::response::{Rejection, Response, charge_response};
 
 /// The log target of the lines that say which token read or erased reports, or changed tokens.
+/// A write is logged before it starts, because one that fails or is cancelled may still take effect.
 const AUDIT_TARGET: &str = "nilhaven_audit";
 
 pub(crate) type Request = hyper::Request<RequestBody>;
@@ -100,7 +101,7 @@ fn parse_parameters<const N: usize>(
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         let Some(index) = names.iter().position(|known| *known == name) else {
             let cause = format!("unknown parameter, expected one of {}", names.join(", "));
-            return Err(FieldError::new(truncate_text(&name), cause));
+            return Err(FieldError::new(redact_name(&name), cause));
         };
         if values[index].replace(value.into_owned()).is_some() {
             return Err(FieldError::new(name, "the parameter is repeated"));

@@ -8,7 +8,7 @@ use hyper::header::{self, HeaderValue};
 use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_MANIFEST_BYTES};
 use nilhaven_api::{Attestation, Caller, Injection, NodeRole, ProblemCode, Status};
 
-use super::authorization::{Access, Authorizer};
+use super::authorization::{Access, Authorizer, GuardedBody};
 use super::{AUDIT_TARGET, Request, assets, reject_method};
 use crate::exposition::render_metrics;
 use crate::json::parse_json;
@@ -37,7 +37,8 @@ impl<B: NodeBackend> NodeRoutes<B> {
     }
 
     pub(super) async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
-        let authorize = |access| self.authorizer.authorize(&request, access);
+        let authorizer = &self.authorizer;
+        let authorize = |access| authorizer.authorize(&request, access);
         match (request.method(), request.uri().path()) {
             // OPTIONS is the default method of HAProxy's health checks.
             (&Method::GET | &Method::OPTIONS, "/healthz") => Ok(create_response(TEXT, "ok\n")),
@@ -66,16 +67,16 @@ impl<B: NodeBackend> NodeRoutes<B> {
                 Ok(create_response(JSON, self.backend.get_manifest().await))
             }
             (&Method::PUT, "/v1/manifest") => {
-                authorize(Access::Operation).await?;
-                self.submit_manifest(request).await
+                let (_, body) = authorizer.guard_body(request, Access::Operation).await?;
+                self.submit_manifest(body).await
             }
             (&Method::PUT, "/v1/attestation") => {
-                let caller = authorize(Access::Operation).await?;
-                self.attest_disk(caller, request).await
+                let (caller, body) = authorizer.guard_body(request, Access::Operation).await?;
+                self.attest_disk(caller, body).await
             }
             (&Method::PUT, "/v1/injection") => {
-                authorize(Access::Operation).await?;
-                self.set_injection(request).await
+                let (_, body) = authorizer.guard_body(request, Access::Operation).await?;
+                self.set_injection(body).await
             }
             (_, "/healthz" | "/readyz" | "/readyz/queries") => {
                 Ok(reject_method("GET, HEAD, OPTIONS"))
@@ -120,8 +121,8 @@ impl<B: NodeBackend> NodeRoutes<B> {
         }
     }
 
-    async fn submit_manifest(&self, request: Request) -> Result<Response, Rejection> {
-        let body = request.into_body().read_all(MAX_MANIFEST_BYTES).await?;
+    async fn submit_manifest(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
+        let body = body.read_all(MAX_MANIFEST_BYTES).await?;
         let receipt = self
             .backend
             .submit_manifest(body)
@@ -135,9 +136,12 @@ impl<B: NodeBackend> NodeRoutes<B> {
         Ok(create_json_response(&receipt))
     }
 
-    async fn attest_disk(&self, caller: Caller, request: Request) -> Result<Response, Rejection> {
-        let attestation: Attestation =
-            parse_json(&request.into_body().read_all(MAX_BODY_BYTES).await?)?;
+    async fn attest_disk(
+        &self,
+        caller: Caller,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let attestation: Attestation = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
         self.backend
             .attest_disk(u64::from_be_bytes(attestation.incarnation))
             .map_err(|error| Rejection::new(ProblemCode::AttestationRefused, error.to_string()))?;
@@ -145,9 +149,8 @@ impl<B: NodeBackend> NodeRoutes<B> {
         Ok(create_json_response(&attestation))
     }
 
-    async fn set_injection(&self, request: Request) -> Result<Response, Rejection> {
-        let injection: Injection =
-            parse_json(&request.into_body().read_all(MAX_BODY_BYTES).await?)?;
+    async fn set_injection(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
+        let injection: Injection = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
         self.backend
             .set_injection(injection.clone())
             .map_err(|error| Rejection::new(ProblemCode::NotFound, error.to_string()))?;

@@ -4,7 +4,8 @@ use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_REPORT_IDENTIFIERS};
 use nilhaven_api::{Identifier, Rules, check_identifier_count, normalize_identifier};
 use serde::{Deserialize, Serialize};
 
-use crate::body::RequestBody;
+use super::authorization::GuardedBody;
+use crate::NodeBackend;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
@@ -20,7 +21,9 @@ struct NormalizationResponse {
     identifiers: Vec<Option<Identifier>>,
 }
 
-pub(super) async fn normalize_request(body: RequestBody) -> Result<Response, Rejection> {
+pub(super) async fn normalize_request(
+    body: GuardedBody<'_, impl NodeBackend>,
+) -> Result<Response, Rejection> {
     let request: NormalizationRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     check_identifier_count(request.identifiers.len(), MAX_REPORT_IDENTIFIERS)?;
     let identifiers = (request.identifiers.iter().enumerate())

@@ -16,8 +16,8 @@ use nilhaven_api::{
 use percent_encoding::percent_decode_str;
 use tokio::sync::Semaphore;
 
+use super::authorization::GuardedBody;
 use super::{AUDIT_TARGET, parse_integer, parse_parameters};
-use crate::body::RequestBody;
 use crate::json::parse_json;
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
@@ -41,7 +41,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
         }
     }
 
-    pub(super) async fn save_report(&self, body: RequestBody) -> Result<Response, Rejection> {
+    pub(super) async fn save_report(
+        &self,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
         let request = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
         let (report, error_if_new) =
             validate_report(&request, Rules::Current, Some(self.get_unix_ms()))?;
@@ -65,7 +68,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         Ok(response)
     }
 
-    pub(super) async fn save_batch(&self, body: RequestBody) -> Result<Response, Rejection> {
+    pub(super) async fn save_batch(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
         let _permit = self.batch_permits.try_acquire().map_err(|_| {
             let detail = format!("{MAX_CONCURRENT_BATCHES} batches are already in progress");
             Rejection::new(ProblemCode::NotSaved, detail)
@@ -174,7 +177,6 @@ impl<B: MemberBackend> ReportRoutes<B> {
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let is_restore = parse_flag(uri, "restore")?;
-        // Logged first, because a write that fails or is cancelled may still take effect.
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, ?report_id, "retraction requested");
         let outcome = if is_restore {
             self.backend.restore_retraction(&report_id).await?
@@ -214,7 +216,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
     pub(super) async fn search_reports(
         &self,
         caller: Caller,
-        body: RequestBody,
+        body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let request: ReportSearchRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
         let identifier =

@@ -8,15 +8,15 @@ use nilhaven_api::{
 };
 
 use super::AUDIT_TARGET;
+use super::authorization::GuardedBody;
 use crate::MemberBackend;
-use crate::body::RequestBody;
 use crate::json::parse_json;
 use crate::response::{Rejection, Response, create_json_response};
 
 pub(super) async fn create_token(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let request: TokenRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     let holder = Caller::new(&request.name, &request.scopes)?;
@@ -28,8 +28,9 @@ pub(super) async fn create_token(
         let cause = "expected `nh_` and 48 random lower-case hexadecimal digits";
         return Err(FieldError::new("token", cause).into());
     }
-    backend.create_token(holder, &token).await??;
     let (name, scopes) = (holder.name, holder.scopes.to_vec());
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token creation requested");
+    backend.create_token(holder, &token).await??;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, ?scopes, "token created");
     let mut response = create_json_response(&CreatedToken {
         name: request.name,
@@ -51,6 +52,7 @@ pub(super) async fn revoke_token(
     name: &str,
 ) -> Result<Response, Rejection> {
     let name = parse_token_name(name)?;
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revocation requested");
     let token = backend.revoke_token(name).await??;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, %name, "token revoked");
     Ok(create_json_response(&token))
@@ -68,7 +70,7 @@ pub(super) async fn back_up_tokens(
 pub(super) async fn restore_tokens(
     backend: &impl MemberBackend,
     caller: Caller,
-    body: RequestBody,
+    body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
     let backup: TokenBackup = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
     if backup.tokens.len() > MAX_TOKENS {
@@ -78,6 +80,7 @@ pub(super) async fn restore_tokens(
         );
         return Err(FieldError::new("tokens", cause).into());
     }
+    tracing::info!(target: AUDIT_TARGET, caller = %caller.name, token_count = backup.tokens.len(), "token restore requested");
     let receipt = backend.restore_tokens(backup).await??;
     if receipt.same_owner {
         tracing::info!(target: AUDIT_TARGET, caller = %caller.name, active = ?receipt.active, "tokens restored");

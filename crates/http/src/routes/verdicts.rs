@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nilhaven_api::limits::{MAX_BODY_BYTES, MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
+use nilhaven_api::limits::{MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
     FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
     RefusalResponse, Rules, Verdict, VerdictResponse, check_identifier_count, normalize_identifier,
@@ -11,7 +11,6 @@ use nilhaven_api::{
 use serde_json::value::RawValue;
 use uuid::Uuid;
 
-use crate::body::RequestBody;
 use crate::json::{parse_array_entry, parse_json};
 use crate::query_id::QueryIdResolver;
 use crate::request_metrics::RequestMetrics;
@@ -51,13 +50,15 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         }
     }
 
-    pub(super) async fn answer_query(&self, body: RequestBody) -> Result<Response, Rejection> {
-        let received_at = Instant::now();
-        let body = body.read_all(MAX_BODY_BYTES).await?;
-        let (query_id, outcome, skipped) = match self.run_query(&body, received_at).await {
+    pub(super) async fn answer_query(
+        &self,
+        body: &[u8],
+        received_at: Instant,
+    ) -> Result<Response, Rejection> {
+        let (query_id, outcome, skipped) = match self.run_query(body, received_at).await {
             Ok(answer) => answer,
             Err(rejection) => {
-                let answer = Box::pin(self.find_earlier_answer(&body, received_at)).await;
+                let answer = Box::pin(self.find_earlier_answer(body, received_at)).await;
                 answer.ok_or(rejection)?
             }
         };
@@ -67,14 +68,13 @@ impl<B: MemberBackend> VerdictRoutes<B> {
     }
 
     /// Answers a caller whose token may be revoked with `refusal`, without reading the identifiers.
-    pub(super) async fn refuse_query(
+    pub(super) fn refuse_query(
         &self,
-        body: RequestBody,
+        body: &[u8],
         refusal: QueryOutcome,
+        received_at: Instant,
     ) -> Result<Response, Rejection> {
-        let received_at = Instant::now();
-        let body = body.read_all(MAX_BODY_BYTES).await?;
-        let request: QueryRequest<&RawValue> = parse_json(&body)?;
+        let request: QueryRequest<&RawValue> = parse_json(body)?;
         let query_id = match request.payment_id {
             // The derived ID would link `payment_id` to the query that the aggregators see.
             Some(_) => Uuid::nil(),

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, DecisionRecord, IdentifierResult, Injection, ManifestReceipt, NodeStatus,
-    ReportOutcome, ReportState, ValidReport, Verdict,
+    Allowance, CONFIG_TOKEN_NAME, Caller, Credential, DecisionRecord, IdentifierResult, Injection,
+    ManifestReceipt, NodeStatus, ReportOutcome, ReportState, TokenFreshness, ValidReport, Verdict,
 };
 use nilhaven_http::{
     AggregatorBackend, InjectionDisabled, ManifestError, MemberBackend, NodeBackend, QueryError,
@@ -22,6 +23,10 @@ pub const COMMITTEE_UNIX_MS: u64 = 0x0194_3f2e_7c00;
 pub struct MockBackend {
     pub member_secret: [u8; 32],
     pub status: Mutex<NodeStatus>,
+    pub is_token_revoked: AtomicBool,
+    pub token_check_count: AtomicUsize,
+    /// Token checks that need the store do not complete while a test holds the write lock.
+    pub lease_lock: RwLock<()>,
     pub queries: Mutex<Vec<ValidQuery>>,
     /// Replaces the default answer, which is `clear` for every identifier.
     pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
@@ -51,6 +56,20 @@ impl NodeBackend for MockBackend {
 
     async fn get_status(&self) -> NodeStatus {
         self.status.lock().clone()
+    }
+
+    async fn find_caller(
+        &self,
+        credential: Credential<'_>,
+        freshness: TokenFreshness,
+    ) -> Result<Option<Caller>, Unavailable> {
+        if freshness == TokenFreshness::Current {
+            drop(self.lease_lock.read().await);
+        }
+        let is_valid = matches!(credential, Credential::Config)
+            && !self.is_token_revoked.load(Ordering::SeqCst);
+        self.token_check_count.fetch_add(1, Ordering::SeqCst);
+        Ok(is_valid.then(|| Caller::from_reserved_name(CONFIG_TOKEN_NAME)))
     }
 
     async fn get_manifest(&self) -> Bytes {

@@ -341,3 +341,25 @@ async fn a_compressed_body_gets_415() {
         assert_eq!(reply.unwrap().status, expected_status, "{encoding}");
     }
 }
+
+#[tokio::test]
+async fn an_error_does_not_repeat_an_identifier_that_is_sent_as_a_key() {
+    let node = TestNode::start_member().await;
+    for secret in ["4539148803436467", "jane.doe@example.com"] {
+        let nested = json!({"identifiers": [{secret: "card"}]});
+        for (route, body, field) in [
+            (ROUTE, &nested, "identifiers[0].<redacted>"),
+            ("POST /v1/reports", &nested, "identifiers[0].<redacted>"),
+            (ROUTE, &json!({secret: "card"}), "<redacted>"),
+            (
+                &format!("GET /v1/reports?{secret}"),
+                &json!({}),
+                "<redacted>",
+            ),
+        ] {
+            let reply = node.send_request(route, body).await;
+            assert_eq!(reply.parse_json()["field"], field, "{}", reply.text);
+            assert!(!reply.text.contains(secret), "{}", reply.text);
+        }
+    }
+}

@@ -218,3 +218,16 @@ async fn confirmed_at_far_in_the_future_is_refused_unless_it_is_restored_or_alre
     );
     assert_eq!(node.send_request(SAVE_BATCH, &batch).await.status, 200);
 }
+
+#[tokio::test]
+async fn null_equals_an_omitted_field_of_a_batch() {
+    let node = TestNode::start_member().await;
+    let report = json!({
+        "report_id": "r1", "category": "mule_account", "confirmed_at": "2024-01-05T09:30:00Z",
+        "identifiers": [{"type": "email", "value": "a@example.com"}],
+    });
+    let batch = json!({"reports": [report], "allowance": null, "restore": null});
+    let reply = node.send_request("POST /v1/reports/batch", batch).await;
+    assert_eq!(reply.status, 200, "{}", reply.text);
+    assert_eq!(*node.backend.allowances.lock(), [Allowance::Live]);
+}
