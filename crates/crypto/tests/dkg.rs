@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 
 use common::{create_rng, list_subsets, run_oprf};
 use nilhaven_crypto::dkg::{
-    self, DkgError, RepairSigma, Round1Package, Round1Secret, Round2Package, Round2Secret,
+    self, DkgError, RepairKey, RepairTerm, Round1Package, Round1Secret, Round2Package, Round2Secret,
 };
 use nilhaven_crypto::oprf::{Client, CombinedKey, KeyShare, PublicKeys, Verification};
+use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,36 +46,28 @@ fn run_all_round2(
     (states, received)
 }
 
-fn compute_sigmas(
+fn compute_terms(
     public_keys: &PublicKeys,
     shares: &[KeyShare],
     helpers: &[u8],
     target: u8,
     rng: &mut StdRng,
-) -> Vec<RepairSigma> {
-    let deltas: Vec<_> = helpers
-        .iter()
-        .map(|&helper| {
-            dkg::create_repair_deltas(
-                &shares[usize::from(helper)],
-                public_keys,
-                helpers,
-                target,
-                rng,
-            )
-            .unwrap()
-        })
-        .collect();
-    helpers
-        .iter()
-        .map(|helper| {
-            let received: Vec<_> = deltas
-                .iter()
-                .map(|by_recipient| round_trip(&by_recipient[helper]))
-                .collect();
-            round_trip(&dkg::sum_repair_deltas(&received))
-        })
-        .collect()
+) -> Vec<RepairTerm> {
+    let session = rng.random();
+    let keys = derive_keys(shares, helpers, &session);
+    let compute_term = |&helper: &u8| {
+        let share = &shares[usize::from(helper)];
+        round_trip(&dkg::compute_repair_term(share, public_keys, &keys, target, &session).unwrap())
+    };
+    helpers.iter().map(compute_term).collect()
+}
+
+fn derive_keys(shares: &[KeyShare], helpers: &[u8], session: &[u8; 32]) -> BTreeMap<u8, RepairKey> {
+    let derive_key = |&helper: &u8| {
+        let share = &shares[usize::from(helper) % shares.len()];
+        (helper, round_trip(&dkg::derive_repair_key(share, session)))
+    };
+    helpers.iter().map(derive_key).collect()
 }
 
 #[test]
@@ -180,9 +173,9 @@ fn any_three_helpers_repair_any_other_share() {
     for mut helpers in list_subsets(5, 3) {
         helpers.rotate_left(1);
         for target in (0..5).filter(|target| !helpers.contains(target)) {
-            let sigmas = compute_sigmas(&public_keys, &shares, &helpers, target, rng);
+            let terms = compute_terms(&public_keys, &shares, &helpers, target, rng);
             assert_eq!(
-                dkg::recover_share(&sigmas, target, &public_keys).unwrap(),
+                dkg::recover_share(&terms, target, &public_keys).unwrap(),
                 shares[usize::from(target)]
             );
         }
@@ -190,13 +183,13 @@ fn any_three_helpers_repair_any_other_share() {
 }
 
 #[test]
-fn repair_refuses_incomplete_or_mixed_sigmas() {
+fn repair_refuses_incomplete_or_mixed_terms() {
     let rng = &mut create_rng(7);
     let (public_keys, shares) = dkg::run_local_ceremony(5, rng).unwrap();
-    let mut sigmas = compute_sigmas(&public_keys, &shares, &[0, 1, 2], 4, rng);
-    sigmas[2] = compute_sigmas(&public_keys, &shares, &[0, 1, 2], 4, rng).remove(2);
+    let mut terms = compute_terms(&public_keys, &shares, &[0, 1, 2], 4, rng);
+    terms[2] = compute_terms(&public_keys, &shares, &[0, 1, 2], 4, rng).remove(2);
     for count in [0, 2, 3] {
-        let result = dkg::recover_share(&sigmas[..count], 4, &public_keys);
+        let result = dkg::recover_share(&terms[..count], 4, &public_keys);
         assert_eq!(result, Err(DkgError::ShareMismatch { aggregator: 4 }));
     }
 }
@@ -206,11 +199,33 @@ fn repair_refuses_invalid_helper_sets() {
     let rng = &mut create_rng(8);
     let (public_keys, shares) = dkg::run_local_ceremony(5, rng).unwrap();
     for helpers in [&[0, 1][..], &[0, 1, 1], &[1, 2, 3], &[0, 1, 4], &[0, 1, 5]] {
-        let error = dkg::create_repair_deltas(&shares[0], &public_keys, helpers, 4, rng).err();
+        let keys = derive_keys(&shares, helpers, &[0; 32]);
+        let error = dkg::compute_repair_term(&shares[0], &public_keys, &keys, 4, &[0; 32]).err();
         assert_eq!(
             error,
             Some(DkgError::InvalidHelpers { threshold: 3 }),
             "helpers {helpers:?}"
         );
     }
+}
+
+#[test]
+fn any_majority_of_the_largest_committee_repairs_a_share() {
+    let rng = &mut create_rng(9);
+    let (public_keys, shares) = dkg::run_local_ceremony(9, rng).unwrap();
+    for (helpers, target) in [(&[0, 1, 2, 3, 4][..], 8), (&[1, 2, 3, 4, 5, 6, 7, 8], 0)] {
+        let terms = compute_terms(&public_keys, &shares, helpers, target, rng);
+        let share = dkg::recover_share(&terms, target, &public_keys).unwrap();
+        assert_eq!(share, shares[usize::from(target)]);
+    }
+}
+
+#[test]
+fn repair_refuses_a_key_that_would_make_a_mask_public() {
+    let (public_keys, shares) = dkg::run_local_ceremony(3, &mut create_rng(10)).unwrap();
+    let mut keys = derive_keys(&shares, &[0, 1], &[0; 32]);
+    let identity = serde_json::Value::from("00".repeat(32));
+    keys.insert(1, serde_json::from_value(identity).unwrap());
+    let error = dkg::compute_repair_term(&shares[0], &public_keys, &keys, 2, &[0; 32]).err();
+    assert_eq!(error, Some(DkgError::InvalidPackage { aggregator: 1 }));
 }

@@ -117,6 +117,11 @@ pub enum SetupError {
     /// The manifest's OPRF key is not the one that this aggregator holds a share of.
     #[error("the key share does not belong to this aggregator under the manifest's OPRF key")]
     WrongKeyShare,
+    /// A withdrawn version has activated the refreshed share, which its replacement does not list.
+    #[error(
+        "a withdrawn version has replaced this aggregator's key share with the refreshed one; draft the replacement with --refresh-shares"
+    )]
+    RefreshNotListed,
     /// An aggregator cannot be replaced while it has a valid key share.
     #[error(
         "{0} took part in the refresh and would keep a valid key share; repeat the refresh with --exclude {0}"
@@ -176,6 +181,11 @@ pub enum Prerequisite {
     /// Round 1 of a refresh has been run.
     #[error("no refresh is in progress; run `nilhaven refresh round1` first")]
     RefreshStarted,
+    /// The exchange has the latest repair request of this organization.
+    #[error(
+        "this organization directory has no key for the repair request in the exchange; run `nilhaven repair request` first"
+    )]
+    RepairRequested,
     /// A refresh has produced new key shares.
     #[error(
         "there is no refreshed key share; every participant, and so every signer, must run `nilhaven refresh finish` first"

@@ -268,10 +268,7 @@ impl Proposal {
             let accepted = aggregator.accept_manifests(&self.exchange, None)?;
             let previous = accepted.manifest();
             manifest.check_succession(previous)?;
-            if manifest.roster != previous.roster {
-                check_refresh(aggregator, &self.exchange, manifest, previous)?;
-            }
-            return Ok(());
+            return check_refresh(aggregator, &self.exchange, manifest, previous);
         }
         if aggregator.open_manifests()?.find_latest_version()? > 0 {
             return Err(ConfigError::ConflictingManifest(1).into());

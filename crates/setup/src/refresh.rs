@@ -243,15 +243,26 @@ pub(crate) fn read_refreshed_keys(
     Ok(outcome.public_keys.clone())
 }
 
-/// Checks that `manifest` lists the refresh that `signer` took part in. The signatures of a
-/// majority then show that enough shares exist to keep the key.
+/// Checks that a refresh in `manifest` is the one that `signer` took part in, and that `manifest`
+/// omits none that has replaced `signer`'s share. The signatures of a majority then show that
+/// enough shares exist to keep the key.
 pub(crate) fn check_refresh(
     signer: &Organization,
     exchange: &Exchange,
     manifest: &Manifest,
     previous: &Manifest,
 ) -> Result<(), SetupError> {
-    let path = signer.get_staged_share_path();
+    let is_active = has_active_refreshed_share(signer, exchange, previous)?;
+    if manifest.roster == previous.roster {
+        return match is_active {
+            true => Err(SetupError::RefreshNotListed),
+            false => Ok(()),
+        };
+    }
+    let path = match is_active {
+        true => signer.get_key_share_path(),
+        false => signer.get_staged_share_path(),
+    };
     if !path.exists() {
         return Err(SetupError::OutOfOrder(Prerequisite::RefreshFinished));
     }
@@ -265,6 +276,21 @@ pub(crate) fn check_refresh(
         return Err(SetupError::WrongKeyShare);
     }
     Ok(())
+}
+
+/// Returns whether `signer`'s share is from the refresh after `previous`, as it is after accepting
+/// a version that was then withdrawn.
+fn has_active_refreshed_share(
+    signer: &Organization,
+    exchange: &Exchange,
+    previous: &Manifest,
+) -> Result<bool, SetupError> {
+    if !signer.get_key_share_path().exists() {
+        return Ok(false);
+    }
+    let share = signer.read_key_share()?;
+    Ok(!share.matches(&previous.oprf.public_keys)
+        && read_refreshed_keys(previous, exchange, None).is_ok_and(|keys| share.matches(&keys)))
 }
 
 fn read_state(organization: &Organization) -> Result<State, SetupError> {

@@ -2,40 +2,65 @@
 //!
 //! The target runs [`request_repair`]. Every helper runs [`split_share`], and then [`sum_parts`].
 //! The target runs [`finish_repair`]. No helper learns the lost share, and the target learns no
-//! helper's share. The target needs its signing and encryption keys.
+//! helper's share. The target needs its signing key. No message is encrypted to a long-term key,
+//! since a copy of a node's files would then yield every later share from the exchange.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
-use nilhaven_config::files::Document;
-use nilhaven_crypto::dkg::{self, DkgError, RepairDelta, RepairSigma};
+use nilhaven_config::{
+    ConfigError,
+    files::{Access, Document},
+};
+use nilhaven_crypto::{
+    dkg::{self, DkgError, RepairKey, RepairTerm},
+    envelope::{EncryptionPublicKey, EncryptionSecretKey},
+    oprf::KeyShare,
+};
 use nilhaven_manifest::{SignedManifest, hash_value};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Exchange, Organization, SetupError,
+    Exchange, Organization, Prerequisite, SetupError,
     changes::{find_aggregator, find_aggregators},
     messages::{Body, Channel},
 };
+
+const STATE_FILE: &str = "repair-state.json";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Request {
     helpers: Vec<u8>,
-    /// Separates this repair from earlier ones with the same helpers.
-    #[serde(with = "hex")]
-    nonce: [u8; 16],
+    /// The sums are encrypted to this key, which exists only for this repair.
+    encryption_key: EncryptionPublicKey,
 }
 
 impl Body for Request {
-    const KIND: &'static str = "request";
+    const KIND: &'static str = "repair_request";
 }
 
-impl Body for RepairDelta {
-    const KIND: &'static str = "split";
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MaskKey {
+    key: RepairKey,
 }
 
-impl Body for RepairSigma {
-    const KIND: &'static str = "sum";
+impl Body for MaskKey {
+    const KIND: &'static str = "repair_split";
+}
+
+impl Body for RepairTerm {
+    const KIND: &'static str = "repair_sum";
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    encryption_key: EncryptionSecretKey,
+}
+
+impl Document for State {
+    const KIND: &'static str = "repair_state";
+    const ACCESS: Access = Access::Private;
 }
 
 /// One organization's view of the repair of `target`.
@@ -67,20 +92,39 @@ impl Repair {
             directory: &self.directory,
             aggregators: &manifest.aggregators,
             session: hash_value(
-                "nilhaven v1 share repair",
+                "nilhaven v2 share repair",
                 &(&manifest.oprf, self.target, request),
             ),
         }
     }
 
-    /// Returns the requested helpers, and the channel of their messages.
-    fn read_request(&self) -> Result<(Vec<u8>, Channel<'_>), SetupError> {
-        let requests = self
+    /// Returns the request, and the channel of its helpers' messages.
+    fn read_request(&self) -> Result<(Request, Channel<'_>), SetupError> {
+        let mut requests = self
             .open_channel(None)
             .read_messages::<Request>(&[self.target])?;
-        let request = &requests[&self.target];
+        let request = requests
+            .remove(&self.target)
+            .expect("each sender has a message");
         self.check_helpers(&request.helpers)?;
-        Ok((request.helpers.clone(), self.open_channel(Some(request))))
+        let channel = self.open_channel(Some(&request));
+        Ok((request, channel))
+    }
+
+    fn read_helper_share(
+        &self,
+        helper: &Organization,
+        request: &Request,
+    ) -> Result<KeyShare, SetupError> {
+        let manifest = self.accepted.manifest();
+        if !(request.helpers).contains(&helper.find_own_index(&manifest.aggregators)?) {
+            return Err(helper.describe_not_listed("the requested helpers"));
+        }
+        let share = helper.read_key_share()?;
+        if !share.matches(&manifest.oprf.public_keys) {
+            return Err(SetupError::WrongKeyShare);
+        }
+        Ok(share)
     }
 
     fn check_helpers(&self, helpers: &[u8]) -> Result<(), DkgError> {
@@ -107,66 +151,77 @@ pub fn request_repair(
     let repair = Repair::open(target, exchange, target.get_name())?;
     let helpers = find_aggregators(repair.accepted.manifest(), helper_names)?;
     repair.check_helpers(&helpers)?;
+    let encryption_key = EncryptionSecretKey::generate(&mut rand::rng());
     let request = Request {
         helpers,
-        nonce: rand::random(),
+        encryption_key: encryption_key.public_key(),
     };
+    State { encryption_key }.write_to(&target.directory.join(STATE_FILE))?;
     repair.open_channel(None).write_message(target, request)
 }
 
-/// Splits `helper`'s contribution into random parts, and encrypts one to each helper.
+/// Publishes the key from which `helper` and each other helper derive their mask.
 pub fn split_share(
     helper: &Organization,
     exchange: &Exchange,
     target_name: &str,
 ) -> Result<(), SetupError> {
     let repair = Repair::open(helper, exchange, target_name)?;
-    let (helpers, channel) = repair.read_request()?;
-    let public_keys = &repair.accepted.manifest().oprf.public_keys;
-    let share = helper.read_key_share()?;
-    let parts = dkg::create_repair_deltas(
-        &share,
-        public_keys,
-        &helpers,
-        repair.target,
-        &mut rand::rng(),
-    )?;
-    channel.write_secrets(helper, parts)
+    let (request, channel) = repair.read_request()?;
+    let share = repair.read_helper_share(helper, &request)?;
+    let key = dkg::derive_repair_key(&share, &channel.session);
+    channel.write_message(helper, MaskKey { key })
 }
 
-/// Adds the parts that are addressed to `helper`, and encrypts the sum to the target.
+/// Adds the masks to `helper`'s term of the lost share, and encrypts the sum to the request's key.
 pub fn sum_parts(
     helper: &Organization,
     exchange: &Exchange,
     target_name: &str,
 ) -> Result<(), SetupError> {
     let repair = Repair::open(helper, exchange, target_name)?;
-    let (helpers, channel) = repair.read_request()?;
-    if !helpers.contains(&helper.find_own_index(channel.aggregators)?) {
-        return Err(helper.describe_not_listed("the requested helpers"));
-    }
-    let parts: Vec<RepairDelta> = channel
-        .read_secrets(&helpers, helper)?
-        .into_values()
-        .collect();
-    channel.write_secrets(
-        helper,
-        BTreeMap::from([(repair.target, dkg::sum_repair_deltas(&parts))]),
-    )
+    let (request, channel) = repair.read_request()?;
+    let share = repair.read_helper_share(helper, &request)?;
+    let messages = channel.read_messages::<MaskKey>(&request.helpers)?;
+    let keys = (messages.into_iter()).map(|(index, message)| (index, message.key));
+    let term = dkg::compute_repair_term(
+        &share,
+        &repair.accepted.manifest().oprf.public_keys,
+        &keys.collect(),
+        repair.target,
+        &channel.session,
+    )?;
+    let mut aggregators = channel.aggregators.to_vec();
+    aggregators[usize::from(repair.target)].keys.encryption = request.encryption_key;
+    let channel = Channel {
+        aggregators: &aggregators,
+        ..channel
+    };
+    channel.write_secrets(helper, BTreeMap::from([(repair.target, term)]))
 }
 
-/// Recovers the share from the helpers' sums, verifies it against the manifest and stores it.
+/// Recovers the share from the helpers' sums, verifies it against the manifest, stores it and
+/// deletes the secret state.
 pub fn finish_repair(target: &Organization, exchange: &Exchange) -> Result<(), SetupError> {
     let repair = Repair::open(target, exchange, target.get_name())?;
-    let (helpers, channel) = repair.read_request()?;
-    let sums: Vec<RepairSigma> = channel
-        .read_secrets(&helpers, target)?
+    let state_path = target.directory.join(STATE_FILE);
+    if !state_path.exists() {
+        return Err(SetupError::OutOfOrder(Prerequisite::RepairRequested));
+    }
+    let state = State::read_from(&state_path)?;
+    let (request, channel) = repair.read_request()?;
+    if request.encryption_key != state.encryption_key.public_key() {
+        return Err(SetupError::OutOfOrder(Prerequisite::RepairRequested));
+    }
+    let terms: Vec<RepairTerm> = channel
+        .decrypt_secrets(&request.helpers, repair.target, &state.encryption_key)?
         .into_values()
         .collect();
     let share = dkg::recover_share(
-        &sums,
+        &terms,
         repair.target,
         &repair.accepted.manifest().oprf.public_keys,
     )?;
-    Ok(share.write_to(&target.get_key_share_path())?)
+    share.write_to(&target.get_key_share_path())?;
+    Ok(fs::remove_file(&state_path).map_err(ConfigError::wrap_io("remove", &state_path))?)
 }

@@ -1,4 +1,4 @@
-//! Distributed generation of the OPRF key, and refresh and repair of its shares, on `frost-ristretto255`.
+//! Distributed generation of the OPRF key and refresh of its shares, on `frost-ristretto255`, and share repair.
 //!
 //! Every aggregator runs [`run_round1`], [`run_round2`] and [`run_round3`]. Round 1 packages are
 //! broadcast. A round 2 package is secret and needs a confidential, authenticated channel to its
@@ -15,9 +15,7 @@ pub use ceremony::{
     compute_transcript_hash, run_local_ceremony, run_round1, run_round2, run_round3,
 };
 pub use refresh::Refresh;
-pub use repair::{
-    RepairDelta, RepairSigma, create_repair_deltas, recover_share, sum_repair_deltas,
-};
+pub use repair::{RepairKey, RepairTerm, compute_repair_term, derive_repair_key, recover_share};
 
 use crate::MAX_AGGREGATORS;
 use crate::oprf::OprfError;

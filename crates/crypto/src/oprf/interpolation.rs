@@ -30,6 +30,18 @@ pub(super) fn compute_coefficients(
     })
 }
 
+/// Like [`compute_coefficients`], divided by the common denominator.
+pub(crate) fn compute_lagrange_coefficients(
+    quorum: &[u8],
+    aggregator_count: u8,
+    target: u8,
+) -> Vec<Scalar> {
+    let scale = convert_to_scalar(compute_common_denominator(aggregator_count)).invert();
+    compute_coefficients(quorum, aggregator_count, target)
+        .map(|coefficient| convert_to_scalar(coefficient) * scale)
+        .collect()
+}
+
 pub(super) fn convert_to_scalar(value: i32) -> Scalar {
     let magnitude = Scalar::from(value.unsigned_abs());
     if value < 0 { -magnitude } else { magnitude }

@@ -28,6 +28,7 @@ pub use blinding::{BlindPool, Blinds, Verification};
 pub use client::{Canary, Client};
 pub use deferred::{Challenge, ChallengeOutcome, EvaluationLog};
 pub use error::OprfError;
+pub(crate) use interpolation::compute_lagrange_coefficients;
 pub use keys::{CombinedKey, KeyShare, PublicKeys};
 pub use nilhaven_curve::{Backend, CompressedPoint};
 

@@ -23,7 +23,7 @@ pub enum RepairCommand {
         #[arg(long, value_name = "NAME,..", value_delimiter = ',', required = true)]
         helpers: Vec<String>,
     },
-    /// As a helper, publish an encrypted part for each helper
+    /// As a helper, publish a key for the masks that it shares with the other helpers
     Split(HelperOptions),
     /// As a helper, publish an encrypted sum for the target, once all helpers have run split
     Sum(HelperOptions),

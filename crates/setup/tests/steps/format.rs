@@ -13,10 +13,8 @@ use crate::{copy_directory, list_names};
 #[test]
 fn a_stored_consortium_continues_from_every_kind_of_file() {
     let root = tempfile::tempdir().unwrap();
-    copy_directory(
-        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1"),
-        root.path(),
-    );
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    copy_directory(&fixtures.join("v1"), root.path());
     let mut consortium = LocalConsortium::open(root.path()).unwrap();
     let (exchange, genesis) = (consortium.get_exchange(), consortium.get_manifest().clone());
     let [a0, a1] = ["a0", "a1"].map(|name| consortium.open_organization(name).unwrap());
@@ -52,6 +50,12 @@ fn a_stored_consortium_continues_from_every_kind_of_file() {
 
     let share = a0.read_key_share().unwrap();
     fs::remove_file(a0.get_key_share_path()).unwrap();
+    // The fixture's unfinished repair is encrypted to long-term keys, so it must start again.
+    assert!(matches!(
+        repair::finish_repair(&a0, &exchange),
+        Err(SetupError::OutOfOrder(Prerequisite::RepairRequested))
+    ));
+    copy_directory(&fixtures.join("repair-v2"), root.path());
     repair::sum_parts(&a1, &exchange, "a0").unwrap();
     repair::finish_repair(&a0, &exchange).unwrap();
     assert!(a0.read_key_share().unwrap() == share);

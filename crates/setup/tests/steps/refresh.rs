@@ -225,3 +225,39 @@ fn participants_must_be_a_majority_and_agree_on_their_inputs() {
     ));
     assert!(!a0.get_staged_share_path().exists());
 }
+
+#[test]
+fn accepted_refresh_that_is_withdrawn_must_be_in_the_replacement() {
+    let (_root, mut consortium) = create_consortium(3);
+    let exchange = consortium.get_exchange();
+    let aggregators = refresh_shares(&consortium, &[]);
+    let mut changes = ManifestChanges {
+        refresh_shares: true,
+        ..ManifestChanges::default()
+    };
+    let withdrawn_hash = consortium.sign_successor(&changes).unwrap().hash();
+    for each in &aggregators {
+        each.accept_manifests(&exchange, None).unwrap();
+        std::fs::remove_file(each.open_manifests().unwrap().get_file_path(2)).unwrap();
+    }
+    std::fs::remove_file(exchange.open_manifests().unwrap().get_file_path(2)).unwrap();
+
+    let sign_replacement = |changes: &ManifestChanges| {
+        let proposal = Proposal::create(&exchange, changes, true)?;
+        let hash = proposal.assemble_manifest()?.hash();
+        for each in &aggregators {
+            proposal.sign_manifest(each, hash, Some(withdrawn_hash))?;
+        }
+        proposal.finalize_manifest()
+    };
+    assert!(matches!(
+        sign_replacement(&ManifestChanges::default()),
+        Err(SetupError::RefreshNotListed)
+    ));
+    changes.min_responders = Some(3);
+    let manifest = sign_replacement(&changes).unwrap().share_manifest();
+    for each in &aggregators {
+        each.accept_manifests(&exchange, None).unwrap();
+        assert!((each.read_key_share().unwrap()).matches(&manifest.oprf.public_keys));
+    }
+}
