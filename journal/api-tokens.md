@@ -29,8 +29,8 @@ In 0.3.0 a starting node trusted the disks of a majority. Tests showed four ways
 | A revocation shares a batch with a report, and waits for its publication. | Token changes and compactions bypass the write queue. | Answering early from the shared batch: a full queue would still refuse a revocation. |
 
 A missing token is committed as a creation, followed in the same entry by its revocation if it has one, so nodes of 0.3.0 need no new
-command. Revocations are always inherited. Active tokens are inherited only by a table that was never changed; otherwise a stale disk
-could bring back a token that its own history revoked later. A node no longer tells peers that it has read its disk, since a peer of
+command. Revocations are always inherited. Active tokens are not inherited from an abandoned history, which may have revoked them
+later (`bug-tokens-lost-on-old-disks.md`). A node no longer tells peers that it has read its disk, since a peer of
 0.3.0 would count that towards a majority.
 
 The costs:

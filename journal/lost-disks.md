@@ -70,5 +70,5 @@ a compaction deletes only a quarantine of the same one. A diverged store with re
 ## What remains
 
 - A node of 0.3.0 does not check, and as leader it publishes. Its minimums also lack the index.
-- A member that has never stored a minimum has no record. It has then acknowledged no write either.
+- A member that has never stored a minimum has no record. It has then acknowledged no write either, unless it ran 0.2.0 (`bug-first-start-after-0-2-0.md`).
 - A copy is missed if all that it lacks was acknowledged in the last second before the nodes died, while the member was withdrawn.

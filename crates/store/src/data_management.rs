@@ -5,6 +5,7 @@ use nilhaven_identifier::NormalizedIdentifier;
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::{Operation, Outcome};
+use crate::recovery::history::HistoryRequirement;
 use crate::report::{ReportRecord, validate_report_id};
 use crate::storage::schema::ExpiryEntry;
 use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
@@ -77,7 +78,7 @@ impl Store {
     /// A node has finished once its [`crate::StoreStatus::compacted_index`] reaches the result.
     pub async fn request_compaction(&self) -> Result<u64, StoreError> {
         let commit = self.run_on_store_thread(|node| async move {
-            commit_ungated_operation(&node, Operation::Compact).await
+            commit_ungated_operation(&node, Operation::Compact, HistoryRequirement::Current).await
         });
         match commit.await? {
             Outcome::Compact { log_index } => Ok(log_index),

@@ -95,6 +95,11 @@ pub enum Unavailability {
     /// The write is durable, but standby answers might not include it yet.
     #[error("the write is saved, but a majority of aggregators has not confirmed its publication")]
     Unpublished,
+    /// This node's history check does not permit the operation. It is never sent to a peer.
+    #[error(
+        "the node has not verified that its store has the member's acknowledged writes; `nilhaven status` gives the cause"
+    )]
+    UnverifiedHistory,
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

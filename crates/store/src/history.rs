@@ -2,23 +2,28 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::Instant;
 
+use crate::api_tokens::exchange::commit_known_tokens;
 use crate::error::{StoreError, Unavailability};
 use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
-use crate::recovery::history::{HistoryError, Witness, WitnessSource, get_next_history_epoch};
+use crate::recovery::history::{
+    HistoryError, HistoryRequirement, HistorySettings, Witness, WitnessSource, get_history_number,
+};
 use crate::recovery::rules;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
 use crate::store::Store;
 use crate::writer::{commit_operations, commit_ungated_operation, take_batch};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
 impl Store {
+    /// Sets the settings of the history check, before [`Self::set_witness_source`]. Later calls are ignored.
+    pub fn set_history_settings(&self, settings: HistorySettings) {
+        let _ = self.inner.node.history.settings.set(settings);
+    }
+
     /// Sets where the witness is read. The store verifies no history before the first call, and
     /// ignores later calls.
     pub fn set_witness_source(&self, source: WitnessSource) {
@@ -31,6 +36,11 @@ impl Store {
         self.inner.node.history.get_result()
     }
 
+    /// Like [`Self::check_history`], after a check that is in progress. The caller's runtime needs a timer.
+    pub async fn wait_for_history_check(&self) -> Result<(), HistoryError> {
+        self.inner.node.wait_for_history_check().await
+    }
+
     /// Fails if an export may lack acknowledged reports. The caller's runtime needs a timer.
     ///
     /// Without the witness, it passes if this node has held every write since it last had the witness.
@@ -38,7 +48,7 @@ impl Store {
         let node = &self.inner.node;
         let holds_every_write =
             rules::get_required_copy_count(node.group.len()) == node.group.len();
-        match wait_for_result(node).await {
+        match node.wait_for_history_check().await {
             Err(HistoryError::NoWitness) => (holds_every_write
                 && node.directory.attestor.has_verified_history())
             .then_some(())
@@ -83,20 +93,36 @@ impl Store {
         }
     }
 
-    /// Starts a new history from the present contents of a store that is behind, and returns `true`.
-    /// Returns `false` if the store is not behind. The caller's runtime needs a timer.
+    /// Starts a new history from the present contents of a store that is behind, and returns `true`
+    /// once the write gate has passed it. Returns `false` if the store is not behind. The caller's
+    /// runtime needs a timer.
     pub async fn accept_loss(&self) -> Result<bool, StoreError> {
-        match wait_for_result(&self.inner.node).await {
-            Err(HistoryError::Behind) => {}
-            result => return Ok(result.map(|()| false)?),
+        let node = &self.inner.node;
+        let is_behind = match node.wait_for_history_check().await {
+            Err(HistoryError::Behind) => true,
+            result => result.map(|()| false)?,
+        };
+        if is_behind {
+            self.run_on_store_thread(|node| async move { start_history(&node).await })
+                .await?;
         }
-        self.run_on_store_thread(|node| async move {
-            let witness = (node.history.get_witness()).ok_or(Unavailability::Recovering)?;
-            let operation = Operation::RaiseEpoch(get_next_history_epoch(witness.epoch));
-            commit_ungated_operation(&node, operation).await
-        })
-        .await?;
-        Ok(true)
+        // Until the aggregators have a witness of the new history, the old one can continue.
+        if is_behind || node.history.may_be_unpublished(get_epoch(node)?) {
+            let result = self.wait_for_witness().await;
+            result.inspect_err(|_| node.history.request_recheck())?;
+        }
+        Ok(is_behind)
+    }
+
+    /// Waits until the aggregators have a witness of every committed entry, by writing one without effect.
+    pub(crate) async fn wait_for_witness(&self) -> Result<(), Unavailability> {
+        self.write_operation(Operation::RaiseEpoch(0))
+            .await
+            .map(drop)
+    }
+
+    pub(crate) fn has_accepted_loss(&self) -> Result<bool, Unavailability> {
+        Ok(get_history_number(get_epoch(&self.inner.node)?) > 0)
     }
 
     /// Saves reports from a backup in a store that is behind. They count after [`Self::accept_loss`].
@@ -150,7 +176,8 @@ impl Store {
             let (batch, _) = take_batch(&mut operations);
             let commit = |node: Arc<Node>| async move {
                 let deadline = Instant::now() + node.get_request_timeout();
-                commit_operations(&node, Arc::new(batch), deadline).await
+                commit_operations(&node, Arc::new(batch), HistoryRequirement::Behind, deadline)
+                    .await
             };
             outcomes.extend(self.run_on_store_thread(commit).await?.1);
         }
@@ -162,19 +189,16 @@ impl Store {
     }
 }
 
-/// Gives a check that is in progress the request timeout to finish.
-async fn wait_for_result(node: &Node) -> Result<(), HistoryError> {
-    let (started_at, timeout) = (Instant::now(), node.get_request_timeout());
-    loop {
-        let result = node.history.get_result();
-        let waited = match result {
-            Err(HistoryError::NoWitness) => started_at.elapsed().max(node.history.get_run_age()),
-            Err(HistoryError::Unconfirmed) => started_at.elapsed(),
-            _ => return result,
-        };
-        if waited >= timeout {
-            return result;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+fn get_epoch(node: &Node) -> Result<u64, Unavailability> {
+    let machine = &node.get_replica()?.storage.machine;
+    Ok(machine.inspect_progress(|progress| progress.epoch))
+}
+
+async fn start_history(node: &Node) -> Result<(), Unavailability> {
+    // A later history inherits no API tokens.
+    commit_known_tokens(node).await?;
+    let epoch = node.history.select_replacement_epoch(get_epoch(node)?);
+    let operation = Operation::RaiseEpoch(epoch.ok_or(Unavailability::Recovering)?);
+    commit_ungated_operation(node, operation, HistoryRequirement::Behind).await?;
+    Ok(())
 }

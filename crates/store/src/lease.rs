@@ -6,6 +6,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use tokio::time::Instant;
 
+use crate::api_tokens::inheritance::Inheritance;
 use crate::clock::get_boot_time_ms;
 use crate::error::{Stale, Unavailability};
 use crate::network::messages::Request;
@@ -103,7 +104,8 @@ pub(crate) async fn read_current_state(
     if applied_leader != Some(read_index.leader_id) {
         return Err(Unavailability::Recovering);
     }
-    node.api_tokens.confirm_table(&state.api_tokens.load());
+    let (tokens, inheritance) = Inheritance::read(node, replica);
+    node.api_tokens.confirm_table(&tokens, inheritance);
     Ok(state)
 }
 

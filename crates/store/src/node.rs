@@ -18,7 +18,7 @@ use crate::lease::Lease;
 use crate::network::links::Links;
 use crate::publishing::WriteGate;
 use crate::raft_types::{LogPosition, RaftId};
-use crate::recovery::history::History;
+use crate::recovery::history::{History, HistoryError};
 use crate::recovery::rules;
 use crate::replica::Replica;
 use crate::rescoring::ScoringService;
@@ -97,17 +97,47 @@ impl Node {
             })
     }
 
+    /// Waits until the write gate passes `position`. The gate only compares positions, so this fails
+    /// unless the entry is in the history of the run that the gate publishes.
     pub(crate) async fn wait_for_gate(
         &self,
         position: LogPosition,
         is_import: bool,
     ) -> Result<(), Unavailability> {
+        let replica = self.get_replica()?;
+        let raft_id = replica.raft_id;
+        if position.leader != u64::from(raft_id)
+            && !replica.has_applied_entry(position.to_log_id()).await?
+        {
+            return Err(Unavailability::Unpublished);
+        }
+        // A replica that is held would keep failed storage from reopening.
+        drop(replica);
         let Some(gate) = self.write_gate.read().clone() else {
             return Ok(());
         };
         match tokio::time::timeout(GATE_TIMEOUT, gate(position, is_import)).await {
-            Ok(true) => Ok(()),
+            Ok(true) if self.get_replica()?.raft_id == raft_id => Ok(()),
             _ => Err(Unavailability::Unpublished),
+        }
+    }
+
+    /// Returns the result of the history check. One that is in progress gets the request timeout to finish.
+    pub(crate) async fn wait_for_history_check(&self) -> Result<(), HistoryError> {
+        let (started_at, timeout) = (Instant::now(), self.get_request_timeout());
+        loop {
+            let result = self.history.get_result();
+            let waited = match result {
+                Err(HistoryError::NoWitness) => {
+                    started_at.elapsed().max(self.history.get_run_age())
+                }
+                Err(HistoryError::Unconfirmed) => started_at.elapsed(),
+                _ => return result,
+            };
+            if waited >= timeout {
+                return result;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 

@@ -106,6 +106,10 @@ impl LogPosition {
             index: log_id.index,
         }
     }
+
+    pub(crate) fn to_log_id(self) -> LogId {
+        create_log_id(self.term, self.leader.into(), self.index)
+    }
 }
 
 /// The payload of one log entry: a batch of operations and the leader's clock.

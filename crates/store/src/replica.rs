@@ -20,6 +20,7 @@ use crate::pacing::CommitPacer;
 use crate::raft_types::{
     Command, LogId, LogPosition, Membership, Operation, Outcome, Raft, RaftId, Types,
 };
+use crate::recovery::history::HistoryError;
 use crate::recovery::rules;
 use crate::storage::Storage;
 
@@ -140,11 +141,20 @@ impl Replica {
     }
 
     pub(crate) fn get_leader(&self) -> Option<u8> {
-        self.raft
-            .server_metrics()
-            .borrow_watched()
-            .current_leader
-            .map(RaftId::get_node)
+        self.get_leader_id().map(RaftId::get_node)
+    }
+
+    pub(crate) fn get_leader_id(&self) -> Option<RaftId> {
+        self.raft.server_metrics().borrow_watched().current_leader
+    }
+
+    /// Returns whether the entry `log_id` is part of the applied state's history.
+    pub(crate) async fn has_applied_entry(&self, log_id: LogId) -> Result<bool, Unavailability> {
+        let current = self.storage.machine.get_current();
+        let find_start = move || current.state.find_leader_start(log_id.index);
+        let leader_start = self.storage.disk.run(find_start).await?;
+        let applied = current.progress.applied;
+        Ok(rules::is_in_history(log_id, applied, leader_start))
     }
 
     /// Returns whether this run has applied the change that made it a voter in every voter set.
@@ -209,12 +219,16 @@ impl Replica {
     }
 
     /// Commits one operation on a majority, for the leader's own tasks. No client is told of it,
-    /// so it needs no third copy. Returns whether it is in effect.
+    /// so it needs no third copy. Returns whether it is in effect. It fails while the history is unverified.
     pub(crate) async fn commit_operation(
         &self,
         node: &Node,
         operation: Operation,
     ) -> Result<bool, Unavailability> {
+        match node.wait_for_history_check().await {
+            Ok(()) | Err(HistoryError::Behind) => {}
+            Err(_) => return Err(Unavailability::UnverifiedHistory),
+        }
         let write = self
             .raft
             .client_write(self.create_command(node, Arc::new(vec![operation])));

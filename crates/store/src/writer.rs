@@ -15,6 +15,7 @@ use crate::import_volume::ImportVolume;
 use crate::network::messages::Request;
 use crate::node::{GATE_TIMEOUT, Node};
 use crate::raft_types::{LogPosition, Operation, Outcome};
+use crate::recovery::history::HistoryRequirement;
 use crate::replica::Replica;
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
@@ -171,7 +172,13 @@ async fn write_batch(
         .map(|write| write.deadline)
         .min()
         .unwrap_or(started_at);
-    let response = commit_operations(node, operations.clone(), deadline).await;
+    let response = commit_operations(
+        node,
+        operations.clone(),
+        HistoryRequirement::Current,
+        deadline,
+    )
+    .await;
     drop(in_flight);
     let mut result = match response {
         Ok((position, outcomes)) => pass_gate(node, position, is_import)
@@ -199,23 +206,27 @@ async fn write_batch(
 
 /// Has the leader write `operations` as one log entry, retrying across leader changes until
 /// `deadline`. Returns the entry's position and an outcome for each operation.
+///
+/// Every write of a client passes here. It succeeds only if the entry is in the history of one run
+/// of this node, and that history meets `requirement`.
 pub(crate) async fn commit_operations(
     node: &Node,
     operations: Arc<Vec<Operation>>,
+    requirement: HistoryRequirement,
     deadline: Instant,
 ) -> Result<(LogPosition, Vec<Outcome>), Unavailability> {
     let attempt = |replica: Arc<Replica>| {
         let request = Request::Write(operations.clone());
         async move {
-            replica
-                .call_leader(|leader| {
-                    node.links.call::<(LogPosition, Vec<Outcome>)>(
-                        leader,
-                        request,
-                        node.get_request_timeout(),
-                    )
-                })
-                .await
+            requirement.check_run(node, &replica)?;
+            let expected_leader = replica.get_leader_id().map(u64::from);
+            let (position, outcomes): (LogPosition, Vec<Outcome>) = replica
+                .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
+                .await?;
+            // The leader's node may have restarted, and lead another history under another ID.
+            (Some(position.leader) == expected_leader)
+                .then_some((position, outcomes))
+                .ok_or(Unavailability::NoLeader)
         }
     };
     let (position, outcomes) = node.retry_until(deadline, attempt).await?;
@@ -230,13 +241,15 @@ pub(crate) async fn commit_operations(
 pub(crate) async fn commit_ungated_operation(
     node: &Node,
     operation: Operation,
+    requirement: HistoryRequirement,
 ) -> Result<Outcome, Unavailability> {
     let deadline = Instant::now() + node.get_request_timeout();
-    let (_, outcomes) = commit_operations(node, Arc::new(vec![operation]), deadline).await?;
+    let (_, outcomes) =
+        commit_operations(node, Arc::new(vec![operation]), requirement, deadline).await?;
     Ok(outcomes[0])
 }
 
-/// Waits until the write gate of the current leader passes `position`.
+/// Waits until the current leader has `position` in its history, and its write gate passes it.
 async fn pass_gate(
     node: &Node,
     position: LogPosition,

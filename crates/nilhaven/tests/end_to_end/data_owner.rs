@@ -35,6 +35,19 @@ fn node_refuses_the_data_directory_of_another_member_or_role() {
 }
 
 #[test]
+fn node_with_an_unreadable_token_file_does_not_start() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let node = cluster.file.find_node("m00-0").unwrap();
+    cluster.processes.kill_node("m00-0").unwrap();
+    let path = node.config.with_file_name("manifests/api-tokens.json");
+    std::fs::write(&path, "{").unwrap();
+    let arguments: Vec<&str> = node.command[1..].iter().map(String::as_str).collect();
+    let error = run_failing(&mut build_command(&arguments));
+    assert!(error.contains("api-tokens.json"), "{error}");
+    assert_eq!(std::fs::read(path).unwrap(), b"{");
+}
+
+#[test]
 fn version_1_owner_markers_are_read() {
     let genesis = include_bytes!("../../../manifest/tests/fixtures/v1-genesis.json");
     let genesis = SignedManifest::from_bytes(genesis).unwrap();

@@ -247,7 +247,7 @@ impl MemberBackend for Node {
         reports: Vec<ValidReport>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let path = self.select_write_path(false)?;
+        let path = self.select_write_path(false).await?;
         self.tokenize_and_save(reports, convert_allowance(allowance), path)
             .await
     }
@@ -257,7 +257,7 @@ impl MemberBackend for Node {
         reports: Vec<ValidReport>,
         allowance: nilhaven_api::Allowance,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
-        let path = self.select_write_path(true)?;
+        let path = self.select_write_path(true).await?;
         self.tokenize_and_save(reports, convert_allowance(allowance), path)
             .await
     }
@@ -273,12 +273,12 @@ impl MemberBackend for Node {
     }
 
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
-        self.select_write_path(false)?;
+        self.select_write_path(false).await?;
         convert_retraction(self.store.retract_report(report_id).await)
     }
 
     async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
-        convert_retraction(match self.select_write_path(true)? {
+        convert_retraction(match self.select_write_path(true).await? {
             WritePath::Published => self.store.retract_report(report_id).await,
             WritePath::Restore => self.store.restore_retraction(report_id).await,
         })
@@ -316,7 +316,7 @@ impl MemberBackend for Node {
         before_ms: i64,
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
-        self.select_write_path(false)?;
+        self.select_write_path(false).await?;
         let proven_ms = self.agreed_clock.read_proven_unix_ms().await;
         self.store
             .purge_reports(before_ms, proven_ms, after)
@@ -329,7 +329,7 @@ impl MemberBackend for Node {
     }
 
     async fn request_compaction(&self) -> Result<u64, ReportError> {
-        self.select_write_path(false)?;
+        self.select_write_path(false).await?;
         self.store
             .request_compaction()
             .await
@@ -337,6 +337,7 @@ impl MemberBackend for Node {
     }
 
     async fn request_rescoring(&self) -> Result<u64, ReportError> {
+        self.select_write_path(false).await?;
         self.store
             .request_rescoring()
             .await

@@ -1,7 +1,11 @@
 //! Keeps clients away from a store whose disks are all empty or old.
 
+use std::path::Path;
+
 use nilhaven_api::HistoryState;
+use nilhaven_config::{ManifestDirectory, read_manifest};
 use nilhaven_http::{ReportError, Unavailable};
+use nilhaven_manifest::MemberId;
 use nilhaven_store::HistoryError;
 
 use super::node::Node;
@@ -13,6 +17,14 @@ pub enum WritePath {
     Published,
     /// It refills a store that is behind, and counts once the loss is accepted.
     Restore,
+}
+
+/// Returns whether `member` founded its consortium with release 0.2.0, the last whose first manifest
+/// has normalization version 1. A later version does not show which release published it.
+pub fn has_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::Result<bool> {
+    let genesis = read_manifest(&ManifestDirectory::open(manifest_dir)?.get_file_path(1))?;
+    let genesis = genesis.manifest();
+    Ok(genesis.normalization_version == 1 && genesis.get_member(member).is_some())
 }
 
 impl Node {
@@ -30,13 +42,10 @@ impl Node {
         (error != HistoryError::Unconfirmed).then(|| error.to_string())
     }
 
-    /// Refuses a write that would be lost when the real disks return. While the history is
-    /// unverified, the store's write gate does that.
-    pub fn select_write_path(&self, is_restore: bool) -> Result<WritePath, ReportError> {
-        match self.store.check_history() {
-            Ok(()) | Err(HistoryError::NoWitness | HistoryError::Unconfirmed) => {
-                Ok(WritePath::Published)
-            }
+    /// Refuses a write that the store would refuse, before it uses any quota.
+    pub async fn select_write_path(&self, is_restore: bool) -> Result<WritePath, ReportError> {
+        match self.store.wait_for_history_check().await {
+            Ok(()) => Ok(WritePath::Published),
             Err(HistoryError::Behind) if is_restore => Ok(WritePath::Restore),
             Err(error) => Err(ReportError::NotSaved(error.to_string())),
         }

@@ -12,13 +12,14 @@ use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::DelaySampler;
-use nilhaven_store::{Store, StoreConfig, StoreOptions};
+use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions};
 use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
 use super::agreed_clock::AgreedClock;
 use super::declines::Declines;
 use super::faults::MemberFaults;
+use super::history::has_run_release_0_2_0;
 use super::levels::{ResponderControls, StoredLevels};
 use super::query::Queries;
 use super::token_backup::TokenBackups;
@@ -109,8 +110,12 @@ impl Node {
             options,
         })?;
         store.set_levels_withheld(true);
+        store.set_history_settings(HistorySettings {
+            secret: *identity.fingerprint_key.as_bytes(),
+            predates_witnesses: has_run_release_0_2_0(&config.manifest_dir, member)?,
+        });
         let owner = format_owner(config.node_id(), manifest);
-        let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir);
+        let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir)?;
         let standby = MemberStandby::start(
             config,
             identity.tls.clone(),

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use nilhaven_api::{CONFIG_TOKEN_NAME, FieldError, TokenBackup, TokenRestoreReceipt};
 use nilhaven_config::files::{Access, Document};
-use nilhaven_store::{Store, StoreError, TokenTable};
+use nilhaven_store::{HistoryError, Store, StoreError, TokenTable};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -36,12 +36,16 @@ pub struct TokenBackups {
 
 impl TokenBackups {
     /// Gives `store` the tokens of the file in `manifest_dir`, and keeps that file up to date.
-    pub fn start(store: Store, owner: String, manifest_dir: &Path) -> Arc<Self> {
+    ///
+    /// Fails if the file is unreadable, because it may be the only record of a revocation.
+    pub fn start(store: Store, owner: String, manifest_dir: &Path) -> anyhow::Result<Arc<Self>> {
         let path = manifest_dir.join(FILE_NAME);
-        let table = read_table(&path, &owner).unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "ignoring the node's copy of the API tokens");
-            TokenTable::default()
-        });
+        let table = read_table(&path, &owner).with_context(|| {
+            format!(
+                "cannot load the API tokens and revocations in {}; repair the file, or replace it by that of another node of this member",
+                path.display()
+            )
+        })?;
         store.add_known_api_tokens(&table);
         let backups = Arc::new(Self {
             store,
@@ -58,7 +62,7 @@ impl TokenBackups {
                 }
             }
         });
-        backups
+        Ok(backups)
     }
 
     /// Writes the tokens that the node knows of. Returns whether the file has them, and logs a failure.
@@ -82,6 +86,11 @@ impl TokenBackups {
 
     /// Returns the member's tokens, with every change acknowledged before the call.
     pub async fn create_backup(&self) -> Result<TokenBackup, StoreError> {
+        match self.store.wait_for_history_check().await {
+            // An unverified backup of the reports needs the tokens too.
+            Ok(()) | Err(HistoryError::NoWitness) => {}
+            Err(error) => return Err(error.into()),
+        }
         Ok(self.convert_table(&self.store.read_api_tokens().await?))
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::inheritance::Inheritance;
 use super::table::{SecretHash, TokenRecord, TokenTable};
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
@@ -92,9 +93,11 @@ impl TokenCache {
     }
 
     /// Adopts the table of a state that includes everything committed.
-    pub(crate) fn confirm_table(&self, current: &TokenTable) {
+    pub(crate) fn confirm_table(&self, current: &TokenTable, inheritance: Inheritance) {
         self.update_table(current, Some(TokenFreshness::Confirmed), |table| {
-            table.remove_abandoned_tokens(current);
+            if inheritance == Inheritance::Refused {
+                table.remove_unstored_tokens(current);
+            }
             table.merge_table(current);
         });
     }
@@ -186,7 +189,7 @@ mod tests {
         ] {
             let (cache, start_ms) = (TokenCache::new(timeout_ms, group_size), get_boot_time_ms());
             assert!(!cache.is_confirmed());
-            cache.confirm_table(&TokenTable::default());
+            cache.confirm_table(&TokenTable::default(), Inheritance::Allowed);
             let until_ms = cache.confirmed_until_ms.load(Ordering::Acquire);
             let hours = (until_ms < u64::MAX).then(|| (until_ms - start_ms) / 3_600_000);
             assert_eq!(hours, expected_hours, "{timeout_ms:?} {group_size}");

@@ -10,12 +10,14 @@ use nilhaven_api::{TokenFreshness, TokenName};
 use tokio::time::{Instant, sleep};
 
 use super::cache::KnownTokens;
+use super::inheritance::Inheritance;
 use super::table::TokenTable;
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::Operation;
+use crate::recovery::history::HistoryRequirement;
 use crate::recovery::rules::get_required_copy_count;
 use crate::replica::Replica;
 use crate::writer::commit_operations;
@@ -95,27 +97,31 @@ pub(super) async fn reconcile_tokens(
     restored: &TokenTable,
 ) -> Result<TokenTable, Unavailability> {
     let deadline = Instant::now() + node.get_request_timeout();
-    let attempt =
-        |replica: Arc<Replica>| async move { read_current_state(node, &replica, true).await };
-    let stored = node
-        .retry_until(deadline, attempt)
-        .await?
-        .api_tokens
-        .load_full();
+    let attempt = |replica: Arc<Replica>| async move {
+        read_current_state(node, &replica, true).await?;
+        Ok(Inheritance::read(node, &replica))
+    };
+    let (stored, inheritance) = node.retry_until(deadline, attempt).await?;
     let plan_changes = || {
         let (mut source, mut table) = (node.api_tokens.get_table(), TokenTable::clone(&stored));
+        if inheritance != Inheritance::Allowed
+            && source.remove_unstored_tokens(&stored)
+            && inheritance == Inheritance::Undecided
+        {
+            return Err(Unavailability::UnverifiedHistory);
+        }
         source.merge_table(restored);
         let groups = table.apply_table(&source);
         table.adopt_revocations(&source);
-        (table, groups)
+        Ok((table, groups))
     };
-    let (table, groups) = plan_changes();
+    let (table, groups) = plan_changes()?;
     if groups.is_empty() {
         return Ok(table);
     }
-    // The first change ends the inheritance of tokens, so it must include those of every peer.
+    // A peer may know that one of the tokens is revoked.
     fetch_peer_tables(node).await;
-    let (table, groups) = plan_changes();
+    let (table, groups) = plan_changes()?;
     for chunk in groups.chunks(MAX_TOKENS_PER_ENTRY) {
         let operations = chunk
             .iter()
@@ -123,7 +129,13 @@ pub(super) async fn reconcile_tokens(
             .copied()
             .map(Operation::ChangeApiToken);
         let deadline = Instant::now() + node.get_request_timeout();
-        commit_operations(node, Arc::new(operations.collect()), deadline).await?;
+        commit_operations(
+            node,
+            Arc::new(operations.collect()),
+            HistoryRequirement::Any,
+            deadline,
+        )
+        .await?;
     }
     let token_count = groups.len();
     tracing::info!(
@@ -132,6 +144,14 @@ pub(super) async fn reconcile_tokens(
     );
     node.api_tokens.merge_table(&table, None);
     Ok(table)
+}
+
+/// Commits the tokens and revocations of this node and of its connected peers.
+pub(crate) async fn commit_known_tokens(node: &Node) -> Result<(), Unavailability> {
+    fetch_peer_tables(node).await;
+    reconcile_tokens(node, &TokenTable::default())
+        .await
+        .map(drop)
 }
 
 /// Waits until the committed revocation of `name` is in effect on as many nodes as have logged it.

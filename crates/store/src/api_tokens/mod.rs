@@ -2,6 +2,7 @@
 
 pub(crate) mod cache;
 pub(crate) mod exchange;
+pub(crate) mod inheritance;
 pub(crate) mod table;
 
 use std::sync::Arc;
@@ -13,10 +14,12 @@ use nilhaven_api::{
 
 use self::cache::refresh_tokens;
 use self::exchange::{reconcile_tokens, wait_for_revocation};
+use self::inheritance::Inheritance;
 use self::table::{TokenChange, TokenRecord, TokenTable, hash_credential};
 use crate::error::{StoreError, Unavailability};
 use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
+use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::store::Store;
 use crate::writer::commit_ungated_operation;
 
@@ -26,8 +29,9 @@ const UNKNOWN_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
 impl Store {
     /// Returns the holder of `credential`, or `None` if it is unknown or revoked.
     ///
-    /// For a known token and a `required` below `Current`, it takes no lock and does not allocate
-    /// or wait. It fails if the node cannot reach `required`, or cannot rule out a new token.
+    /// For a known token and a `required` below `Current`, it does not wait, and with a verified
+    /// history it takes no lock and does not allocate.
+    /// It fails if the node cannot reach `required`, or cannot rule out a new token.
     pub async fn find_caller(
         &self,
         credential: Credential<'_>,
@@ -57,6 +61,16 @@ impl Store {
                 .await?;
             (record, _) = node.api_tokens.find_record(&hash);
         }
+        if required > TokenFreshness::Local
+            && !node.history.is_current()
+            && record.is_some_and(|record| !record.is_revoked)
+            && let Ok(replica) = node.get_replica()
+            && let (stored, Inheritance::Undecided) = Inheritance::read(node, &replica)
+            && node.has_lease()
+            && stored.find_record(&hash).is_none()
+        {
+            return Err(Unavailability::UnverifiedHistory);
+        }
         Ok(record
             .filter(|record| !record.is_revoked)
             .map(|record| record.holder))
@@ -77,14 +91,21 @@ impl Store {
     }
 
     /// Creates the token with which `secret` identifies `holder`, with the durability of a save.
+    /// It fails unless the history is current. The caller's runtime needs a timer.
     pub async fn create_api_token(
         &self,
         holder: Caller,
         secret: &TokenSecret,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let hash = hash_credential(Credential::Secret(secret.as_str().as_bytes()));
-        self.change_api_token(holder.name, TokenChange::Create(holder, hash))
-            .await
+        self.wait_for_history_check().await?;
+        let change = TokenChange::Create(holder, hash);
+        let result = self.change_api_token(holder.name, change).await?;
+        // After an accepted loss, old disks that pass the history check would refuse to inherit it.
+        if result.is_ok() && self.has_accepted_loss()? {
+            self.wait_for_witness().await?;
+        }
+        Ok(result)
     }
 
     /// Revokes a token permanently, with the durability of a save. It waits for no other member.
@@ -92,7 +113,15 @@ impl Store {
         &self,
         name: TokenName,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
-        self.change_api_token(name, TokenChange::Revoke(name)).await
+        let history = self.check_history();
+        let result = self
+            .change_api_token(name, TokenChange::Revoke(name))
+            .await?;
+        if result == Err(TokenError::NotFound) {
+            // The real disks may have the token.
+            history?;
+        }
+        Ok(result)
     }
 
     /// Returns the tokens by name. The result reflects every change acknowledged before the call.
@@ -102,12 +131,19 @@ impl Store {
 
     /// Returns the member's table. The result reflects every change acknowledged before the call.
     pub async fn read_api_tokens(&self) -> Result<TokenTable, StoreError> {
-        self.restore_api_tokens(TokenTable::default()).await
+        self.reconcile_api_tokens(TokenTable::default()).await
     }
 
     /// Adds the tokens and revocations of `restored`, with the durability of a save, and returns the
     /// member's table. A revoked token stays revoked, and a name keeps its secret.
     pub async fn restore_api_tokens(&self, restored: TokenTable) -> Result<TokenTable, StoreError> {
+        match self.wait_for_history_check().await {
+            Ok(()) | Err(HistoryError::Behind) => self.reconcile_api_tokens(restored).await,
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn reconcile_api_tokens(&self, restored: TokenTable) -> Result<TokenTable, StoreError> {
         let task = |node: Arc<Node>| async move { reconcile_tokens(&node, &restored).await };
         Ok(self.run_on_store_thread(task).await?)
     }
@@ -118,7 +154,7 @@ impl Store {
     }
 
     /// Adds an earlier result of [`Self::get_known_api_tokens`]. Its revocations apply at once and
-    /// are replicated later; so are its tokens if the replicated table has never been changed.
+    /// are replicated later; so are its tokens, unless they may be from an abandoned history.
     pub fn add_known_api_tokens(&self, table: &TokenTable) {
         self.inner.node.api_tokens.merge_table(table, None);
     }
@@ -134,11 +170,16 @@ impl Store {
         change: TokenChange,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let is_revoked = matches!(change, TokenChange::Revoke(_));
+        // Every history inherits a revocation from the nodes, so it needs no other organization.
+        let requirement = match is_revoked {
+            true => HistoryRequirement::Any,
+            false => HistoryRequirement::Current,
+        };
         let task = |node: Arc<Node>| async move {
             reconcile_tokens(&node, &TokenTable::default()).await?;
             let operation = Operation::ChangeApiToken(change);
             let Outcome::ChangeApiToken(result) =
-                commit_ungated_operation(&node, operation).await?
+                commit_ungated_operation(&node, operation, requirement).await?
             else {
                 return Err(Unavailability::InvalidMessage);
             };

@@ -215,15 +215,12 @@ impl TokenTable {
         groups
     }
 
-    /// Removes the active tokens that `current` lacks. They are from a history that the group has
-    /// abandoned, which may have revoked them later.
-    ///
-    /// A `current` without any change is that of a group on empty disks, which inherits the tokens.
-    pub(super) fn remove_abandoned_tokens(&mut self, current: &Self) {
-        if *current != Self::default() {
-            self.0
-                .retain(|hash, record| record.is_revoked || current.0.contains_key(hash));
-        }
+    /// Removes the active tokens that `stored` lacks, and returns whether there were any.
+    pub(super) fn remove_unstored_tokens(&mut self, stored: &Self) -> bool {
+        let previous_count = self.0.len();
+        self.0
+            .retain(|hash, record| record.is_revoked || stored.0.contains_key(hash));
+        self.0.len() < previous_count
     }
 }
 

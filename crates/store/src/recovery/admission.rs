@@ -190,20 +190,10 @@ async fn find_refusal(
 }
 
 async fn is_compatible(replica: &Replica, applied: Option<LogId>) -> Result<bool, Unavailability> {
-    let Some(applied) = applied else {
-        return Ok(true);
-    };
-    let current = replica.storage.machine.get_current();
-    let leader_start = replica
-        .storage
-        .disk
-        .run(move || current.state.find_leader_start(applied.index))
-        .await?;
-    Ok(rules::is_in_history(
-        applied,
-        current.progress.applied,
-        leader_start,
-    ))
+    match applied {
+        Some(applied) => replica.has_applied_entry(applied).await,
+        None => Ok(true),
+    }
 }
 
 async fn wait_for_catch_up(replica: &Replica, raft_id: RaftId) -> bool {

@@ -5,8 +5,8 @@
 //! overwrites no other log, and a node whose disk has the entry founds the next generation.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
+use super::rules;
+use crate::codec::encode;
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
 use crate::node::Node;
@@ -25,8 +27,10 @@ use crate::storage::machine::AppliedState;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The upper half of an epoch counts the losses that the member's operator has accepted.
 const HISTORY_NUMBER_SHIFT: u32 = 32;
+/// How often a node reads the witness again while it has not seen the one that its history replaces.
+const WITNESS_REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A log entry that was on enough disks to survive the bad ones. The default is in every history.
+/// A log entry that was on enough disks to survive the bad ones. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Witness {
     /// The [`crate::LogPosition::epoch`] when the entry was recorded.
@@ -50,18 +54,39 @@ impl Witness {
         Self::new(self.epoch, log_id).leader == self.leader
     }
 
-    /// Returns whether a history at `epoch` was started to replace this witness's.
-    fn is_replaced_by(self, epoch: u64) -> bool {
+    /// Returns the first epoch of the history with `number` that replaces this witness's.
+    ///
+    /// Its lower half identifies the witness, with a key because the aggregators see epochs and must
+    /// not learn the index. The highest bit of that half is left for later raises.
+    fn compute_replacement_epoch(self, number: u64, settings: &HistorySettings) -> u64 {
+        let fields = encode(&(settings.secret, self.epoch, self.leader, self.index));
+        let [a, b, c, d, ..] = blake3::derive_key("nilhaven v1 replaced witness", &fields);
+        number << HISTORY_NUMBER_SHIFT | u64::from(u32::from_le_bytes([a, b, c, d]) >> 1)
+    }
+
+    fn precedes_history_of(self, epoch: u64) -> bool {
         get_history_number(epoch) > get_history_number(self.epoch)
     }
 
-    /// Returns whether `current` has the entry, or has replaced its history. It blocks.
-    fn is_satisfied_by(self, current: &AppliedState) -> io::Result<bool> {
+    /// Returns whether `current` has the entry, or was started to replace exactly this witness. Any
+    /// other witness shows that the old history has continued. It blocks.
+    fn is_satisfied_by(
+        self,
+        current: &AppliedState,
+        settings: &HistorySettings,
+    ) -> io::Result<bool> {
         let AppliedState { state, progress } = current;
-        if get_history_number(progress.epoch) != get_history_number(self.epoch) {
-            return Ok(self.is_replaced_by(progress.epoch));
+        let number = get_history_number(progress.epoch);
+        if number != get_history_number(self.epoch) {
+            return Ok(self.precedes_history_of(progress.epoch)
+                && progress.epoch == self.compute_replacement_epoch(number, settings));
         }
         let mut index = match (self.leader, self.index, progress.applied) {
+            (0, ..) if number == 0 && settings.predates_witnesses => {
+                return Ok(state
+                    .find_leader_start(0)?
+                    .is_some_and(rules::is_from_release_0_2_0));
+            }
             (0, ..) => return Ok(true),
             (_, 0, applied) => applied.map(|applied| applied.index),
             (_, index, applied) => {
@@ -82,13 +107,47 @@ impl Witness {
     }
 }
 
-fn get_history_number(epoch: u64) -> u64 {
+pub(crate) fn get_history_number(epoch: u64) -> u64 {
     epoch >> HISTORY_NUMBER_SHIFT
 }
 
-/// Returns the first epoch of the history that follows the one at `epoch`.
-pub(crate) fn get_next_history_epoch(epoch: u64) -> u64 {
-    (get_history_number(epoch) + 1) << HISTORY_NUMBER_SHIFT
+/// What the history check knows of the member. It must be equal on all of the member's nodes.
+#[derive(Clone, Copy, Default)]
+pub struct HistorySettings {
+    /// A secret of the member.
+    pub secret: [u8; 32],
+    /// Whether the member ran release 0.2.0, which stored no witness. Without one, only a log that
+    /// this release began is current.
+    pub predates_witnesses: bool,
+}
+
+/// The result of the history check that a write needs.
+#[derive(Clone, Copy)]
+pub(crate) enum HistoryRequirement {
+    /// The group has the witness, so no other disk can replace its log.
+    Current,
+    /// The write refills a store that is behind, or accepts its loss.
+    Behind,
+    /// The write only copies API tokens that the nodes also keep outside the store, or revokes one.
+    Any,
+}
+
+impl HistoryRequirement {
+    /// Fails unless `replica` is the node's present run, and its check has the required result.
+    pub(crate) fn check_run(self, node: &Node, replica: &Replica) -> Result<(), Unavailability> {
+        if node.get_replica()?.raft_id != replica.raft_id {
+            return Err(Unavailability::Recovering);
+        }
+        match (self, node.history.get_result()) {
+            (Self::Current, Ok(()))
+            | (Self::Behind, Err(HistoryError::Behind))
+            | (Self::Any, _) => Ok(()),
+            (Self::Behind, Ok(())) | (_, Err(HistoryError::Unconfirmed)) => {
+                Err(Unavailability::Recovering)
+            }
+            _ => Err(Unavailability::UnverifiedHistory),
+        }
+    }
 }
 
 /// Reads the member's newest witness as of the call or later, however long that takes.
@@ -115,7 +174,7 @@ pub enum HistoryError {
     Unconfirmed,
     /// The group lacks the witness.
     #[error(
-        "the report store is behind: the aggregators have a record of this member's data that its \
+        "the report store is behind: this member has had data that its \
          nodes lack, so their data directories are empty or old; restart the nodes on the real \
          directories, or if those are lost, run `nilhaven restore BACKUP`, or else \
          `nilhaven import --rebuild FILE` for each source file and then `nilhaven accept-loss`"
@@ -161,6 +220,7 @@ impl Run {
 
 pub(crate) struct History {
     pub source: SetOnce<WitnessSource>,
+    pub settings: OnceLock<HistorySettings>,
     run: Mutex<Run>,
     /// Whether `run.result` is `Ok`, for lookups.
     is_current: AtomicBool,
@@ -173,6 +233,7 @@ impl History {
     pub(crate) fn new() -> Self {
         Self {
             source: SetOnce::new(),
+            settings: OnceLock::new(),
             run: Mutex::new(Run::new()),
             is_current: false.into(),
             was_behind: false.into(),
@@ -202,19 +263,35 @@ impl History {
         self.run.lock().started_at.elapsed()
     }
 
-    pub(crate) fn get_witness(&self) -> Option<Witness> {
+    fn get_witness(&self) -> Option<Witness> {
         self.run.lock().witness
+    }
+
+    fn get_settings(&self) -> HistorySettings {
+        self.settings.get().copied().unwrap_or_default()
+    }
+
+    /// Returns the epoch at which a state at `epoch` starts a new history, if the witness has been read.
+    pub(crate) fn select_replacement_epoch(&self, epoch: u64) -> Option<u64> {
+        let witness = self.get_witness()?;
+        let number = get_history_number(epoch.max(witness.epoch)) + 1;
+        Some(witness.compute_replacement_epoch(number, &self.get_settings()))
+    }
+
+    /// Returns whether this run has read no witness of the history at `epoch` or of a later one.
+    pub(crate) fn may_be_unpublished(&self, epoch: u64) -> bool {
+        (self.get_witness()).is_none_or(|witness| witness.precedes_history_of(epoch))
+    }
+
+    pub(crate) fn request_recheck(&self) {
+        self.recheck_requests.notify_one();
     }
 
     /// Returns the witness that the leader of `term` continues from, while none of its own entries is durable.
     pub(crate) fn get_inherited_witness(&self, term: u64, epoch: u64) -> Option<Witness> {
         let run = self.run.lock();
         let witness = run.witness.filter(|_| run.witness_term == Some(term))?;
-        Some(if witness.is_replaced_by(epoch) {
-            Witness::default()
-        } else {
-            witness
-        })
+        (!witness.precedes_history_of(epoch)).then_some(witness)
     }
 
     /// Returns whether the run `raft_id` should found a generation, once for each refusal.
@@ -262,20 +339,44 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     }
 }
 
-/// Keeps `witness` while the group is behind. A leader of release 0.3.0 would publish over it.
-async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) -> io::Result<()> {
+/// Keeps `witness` until the group starts a later history. A leader of release 0.3.0 would publish over it.
+async fn wait_until_satisfied(
+    node: &Node,
+    replica: &Replica,
+    mut witness: Witness,
+) -> io::Result<()> {
     let (history, storage) = (&node.history, &replica.storage);
     while read_current_state(node, replica, true).await.is_err() {
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
-    if !is_in_applied_state(replica, witness).await? {
+    if !is_in_applied_state(node, replica, witness).await? {
         let attestor = node.directory.attestor.clone();
         let record_check = move || attestor.record_history_check(false);
         storage.disk.run(record_check).await?;
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
-        let is_replaced = |current: &AppliedState| witness.is_replaced_by(current.progress.epoch);
-        storage.machine.wait_for_state(is_replaced).await;
+        loop {
+            let is_later =
+                |current: &AppliedState| witness.precedes_history_of(current.progress.epoch);
+            storage.machine.wait_for_state(is_later).await;
+            if is_in_applied_state(node, replica, witness).await? {
+                break;
+            }
+            // The node that accepted the loss may have read another witness than this one.
+            let epoch = storage.machine.inspect_progress(|progress| progress.epoch);
+            let reread = async {
+                tokio::time::sleep(WITNESS_REREAD_INTERVAL).await;
+                history.read_witness().await
+            };
+            tokio::select! {
+                newest = reread => witness = newest,
+                _ = storage.machine.wait_for_state(|current| current.progress.epoch != epoch) => {}
+            }
+            history.run.lock().witness = Some(witness);
+            if is_in_applied_state(node, replica, witness).await? {
+                break;
+            }
+        }
         tracing::warn!(
             "the report store has started a new history, without the data that it lacked"
         );
@@ -293,9 +394,12 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
     Ok(())
 }
 
-async fn is_in_applied_state(replica: &Replica, witness: Witness) -> io::Result<bool> {
-    let current = replica.storage.machine.get_current();
-    let check = move || witness.is_satisfied_by(&current);
+async fn is_in_applied_state(node: &Node, replica: &Replica, witness: Witness) -> io::Result<bool> {
+    let (current, settings) = (
+        replica.storage.machine.get_current(),
+        node.history.get_settings(),
+    );
+    let check = move || witness.is_satisfied_by(&current, &settings);
     replica.storage.disk.run(check).await
 }
 
@@ -305,8 +409,8 @@ pub(crate) async fn confirm_history(node: &Node) -> Result<(), Unavailability> {
     // The read has no timeout, and a replica that is held would keep failed storage from reopening.
     let replica = &*node.get_replica()?;
     read_current_state(node, replica, true).await?;
-    if !is_in_applied_state(replica, witness).await? {
-        node.history.recheck_requests.notify_one();
+    if !is_in_applied_state(node, replica, witness).await? {
+        node.history.request_recheck();
         return Err(Unavailability::Recovering);
     }
     Ok(())
@@ -321,7 +425,7 @@ pub(crate) async fn handle_refusal(node: &Node, replica: &Replica) -> io::Result
     let last_log_id = replica.storage.log.get_last_log_id();
     let is_in_log =
         last_log_id.is_some_and(|last| witness.has_leader_of(last) && last.index >= witness.index);
-    if is_in_log || is_in_applied_state(replica, witness).await? {
+    if is_in_log || is_in_applied_state(node, replica, witness).await? {
         node.history.run.lock().founder = Some(replica.raft_id);
         node.history.set_result(Err(HistoryError::AwaitingNodes));
     } else {

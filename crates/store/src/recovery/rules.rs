@@ -34,6 +34,11 @@ pub(crate) fn get_generation(term: u64) -> u32 {
     (term >> 32) as u32
 }
 
+/// Returns whether release 0.2.0 began the log with `first_entry`. It counted generations from 1.
+pub(crate) fn is_from_release_0_2_0(first_entry: LogId) -> bool {
+    get_generation(first_entry.leader_id.term) < DURABLE_GENERATION_STEP
+}
+
 pub(crate) fn get_first_term(generation: u32) -> u64 {
     u64::from(generation) << 32
 }

@@ -12,7 +12,9 @@ use nilhaven_identifier::{IdentifierType, normalize};
 use nilhaven_index::Features;
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_store::{Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport, Witness};
+use nilhaven_store::{
+    HistorySettings, Role, SaveOutcome, Store, StoreConfig, StoreOptions, StoredReport, Witness,
+};
 use nilhaven_transport::certificates::{self, CertifiedKey};
 use nilhaven_transport::{Faults, LinkDelays, Trust};
 use tempfile::TempDir;
@@ -108,6 +110,7 @@ pub struct Group {
     pub options: StoreOptions,
     /// What the nodes read as their member's witness. Reads wait while it is `None`.
     pub witness: watch::Sender<Option<Witness>>,
+    pub history_settings: HistorySettings,
     /// The `[scorer]` table of each node.
     pub scorers: [ScorerConfig; MAX_NODE_COUNT],
     nodes: Vec<Option<(Store, Faults)>>,
@@ -139,6 +142,7 @@ impl Group {
             size,
             options: StoreOptions::default(),
             witness: watch::Sender::new(Some(Witness::default())),
+            history_settings: HistorySettings::default(),
             scorers: Default::default(),
             nodes: vec![None; MAX_NODE_COUNT],
             addresses: listeners
@@ -210,6 +214,7 @@ impl Group {
 
     pub fn start_store(&self, config: StoreConfig) -> Store {
         let store = Store::start(config).unwrap();
+        store.set_history_settings(self.history_settings);
         let witness = self.witness.clone();
         store.set_witness_source(Arc::new(move || {
             let mut receiver = witness.subscribe();

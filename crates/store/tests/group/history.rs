@@ -1,10 +1,15 @@
 //! Groups whose disks are all empty or old, with a witness in place of the aggregators.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use nilhaven_store::{HistoryError, LogPosition, RetractOutcome, SaveOutcome, StoreError};
+use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
+use nilhaven_store::{HistoryError, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
 
-use crate::harness::{Group, create_reports, look_up_level, save_with_retries, wait_until};
+use crate::harness::{
+    Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_until,
+};
 
 /// A group whose witness includes reports 0 to 9.
 struct Member {
@@ -72,6 +77,18 @@ impl Member {
             is_done
         })
         .await;
+    }
+
+    /// Restarts `nodes` on the directories with the extension `mounted`, and gives their present ones the
+    /// extension `unmounted`. The other nodes restart on their own.
+    fn swap_disks(&mut self, nodes: std::ops::Range<usize>, unmounted: &str, mounted: &str) {
+        self.group.kill_all();
+        for node in nodes {
+            let path = self.group.get_data_directory(node);
+            fs::rename(&path, path.with_extension(unmounted)).unwrap();
+            fs::rename(path.with_extension(mounted), &path).unwrap();
+        }
+        self.group.start_stopped_nodes();
     }
 
     async fn compact_stores(&self) {
@@ -261,4 +278,184 @@ async fn witness_of_release_0_3_0_needs_only_its_leader() {
     }
     member.replace_disks(false);
     member.wait_for_error(HistoryError::Behind).await;
+}
+
+#[tokio::test]
+async fn group_that_is_unverified_or_behind_acknowledges_no_write() {
+    let mut member = Member::start(3).await;
+    let witness = member.group.witness.send_replace(None);
+    member.group.options.request_timeout_ms = 500;
+    member.replace_disks(true);
+    for expected in [HistoryError::NoWitness, HistoryError::Behind] {
+        member.wait_for_error(expected).await;
+        let store = member.group.get_store(0);
+        while store.list_api_tokens().await.is_err() || store.get_status().voters.len() < 3 {
+            tokio::task::yield_now().await;
+        }
+        assert!(store.save_reports(create_reports(20..21)).await.is_err());
+        assert!(store.retract_report("report-9").await.is_err());
+        assert!(store.request_compaction().await.is_err());
+        assert!(create_token(store, "new").await.is_err());
+        assert!(
+            store
+                .revoke_api_token("unknown".parse().unwrap())
+                .await
+                .is_err()
+        );
+        member.group.witness.send_replace(witness);
+    }
+}
+
+/// The gate of the new leader passes every position, as one of a higher term does.
+#[tokio::test]
+async fn write_gate_passes_no_entry_of_a_replaced_history() {
+    let mut group = Group::start(3).await;
+    let is_committed = Arc::new(AtomicBool::new(false));
+    for (_, store) in group.list_running() {
+        let is_committed = is_committed.clone();
+        store.set_write_gate(Arc::new(move |_, _| {
+            is_committed.store(true, Ordering::Relaxed);
+            Box::pin(async { false })
+        }));
+    }
+    // A group with a higher generation, whose disks then replace those of nodes 1 and 2.
+    let mut other = Group::start(3).await;
+    other.kill_all();
+    other.start_all().await;
+    other.kill_all();
+
+    let writer = group.get_store(0).clone();
+    let save = tokio::spawn(async move { writer.save_reports(create_reports(0..1)).await });
+    wait_until("the save waits for the gate", || {
+        is_committed.load(Ordering::Relaxed)
+    })
+    .await;
+    for node in [1, 2] {
+        group.kill_node(node);
+        group.erase_disk(node);
+        copy_directory(
+            &other.get_data_directory(node),
+            &group.get_data_directory(node),
+        );
+    }
+    group.start_stopped_nodes();
+    assert!(save.await.unwrap().is_err());
+    group.wait_until_ready().await;
+    group.wait_for_report_count(0, 0).await;
+}
+
+#[tokio::test]
+async fn unpublished_history_is_behind_once_the_replaced_one_has_continued() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    member.group.get_store(0).accept_loss().await.unwrap();
+    // The new history survives a restart while the witness is the one that it replaces.
+    for _ in 0..3 {
+        member.group.kill_all();
+        member.group.start_all().await;
+    }
+
+    member.swap_disks(0..3, "unpublished", "real");
+    member.group.wait_until_ready().await;
+    save_with_retries(member.group.get_store(0), create_reports(10..11)).await;
+    member.publish_witness().await;
+
+    // Its log is the highest, so this one disk founds the next generation.
+    member.swap_disks(0..1, "real", "unpublished");
+    member.group.wait_until_ready().await;
+    member.group.wait_for_report_count(10, 1).await;
+}
+
+#[tokio::test]
+async fn loss_is_accepted_only_once_the_write_gate_has_passed_the_new_history() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let is_open = Arc::new(AtomicBool::new(false));
+    for (_, store) in member.group.list_running() {
+        let is_open = is_open.clone();
+        store.set_write_gate(Arc::new(move |position, _| {
+            Box::pin(std::future::ready(
+                position.epoch > 0 && is_open.load(Ordering::Relaxed),
+            ))
+        }));
+    }
+    let store = member.group.get_store(0);
+    assert!(store.accept_loss().await.is_err());
+    member.group.wait_until_ready().await;
+    assert!(store.accept_loss().await.is_err());
+    is_open.store(true, Ordering::Relaxed);
+    assert!(!store.accept_loss().await.unwrap());
+}
+
+#[tokio::test]
+async fn member_of_release_0_2_0_without_a_witness_is_behind_on_empty_disks() {
+    let mut group = Group::new(3);
+    group.history_settings.predates_witnesses = true;
+    group.start_stopped_nodes();
+    let member = Member { group };
+    member.wait_for_error(HistoryError::Behind).await;
+    assert!(member.group.get_store(0).accept_loss().await.unwrap());
+    member.group.wait_until_ready().await;
+}
+
+async fn create_token(store: &Store, name: &str) -> Result<TokenSecret, StoreError> {
+    let holder = Caller {
+        name: name.parse().unwrap(),
+        scopes: ScopeSet::new(&[Scope::Admin]),
+    };
+    let secret = TokenSecret::generate();
+    store.create_api_token(holder, &secret).await?.unwrap();
+    Ok(secret)
+}
+
+/// Returns whether the token works on every node.
+async fn is_token_valid(group: &Group, secret: &TokenSecret) -> bool {
+    let mut is_valid = true;
+    for (_, store) in group.list_running() {
+        store.list_api_tokens().await.unwrap();
+        let credential = Credential::Secret(secret.as_str().as_bytes());
+        let caller = store.find_caller(credential, TokenFreshness::Current).await;
+        is_valid &= caller.unwrap().is_some();
+    }
+    is_valid
+}
+
+#[tokio::test]
+async fn old_disks_inherit_the_newer_tokens_of_the_nodes_and_none_of_an_abandoned_history() {
+    let mut member = Member::start(3).await;
+    // The second round starts from a history that has replaced another.
+    for round in 0..2 {
+        let store = member.group.get_store(0);
+        create_token(store, &format!("old-{round}")).await.unwrap();
+        member.group.kill_all();
+        (0..3).for_each(|node| member.group.save_disk(node));
+        member.group.start_all().await;
+        let store = member.group.get_store(0);
+        let secret = create_token(store, &format!("new-{round}")).await.unwrap();
+        let file = store.read_api_tokens().await.unwrap();
+        member.publish_witness().await;
+
+        member.group.kill_all();
+        for node in 0..3 {
+            member.group.restore_disk(node);
+            member.group.start_node(node);
+            member.group.get_store(node).add_known_api_tokens(&file);
+        }
+        member.wait_for_error(HistoryError::Behind).await;
+        assert!(is_token_valid(&member.group, &secret).await);
+        member.group.get_store(0).accept_loss().await.unwrap();
+        member.group.wait_until_ready().await;
+        member.publish_witness().await;
+        assert!(is_token_valid(&member.group, &secret).await);
+    }
+
+    let abandoned = Group::start(1).await;
+    let secret = create_token(abandoned.get_store(0), "abandoned")
+        .await
+        .unwrap();
+    let file = abandoned.get_store(0).read_api_tokens().await.unwrap();
+    member.group.get_store(0).add_known_api_tokens(&file);
+    assert!(!is_token_valid(&member.group, &secret).await);
 }
