@@ -89,6 +89,12 @@ spec:
                 mv /volume/new /volume/manifests
               fi
               until [ -d /volume/manifests ]; do echo "waiting for /volume/manifests"; sleep 5; done
+              for file in manifests/[0-9]*.json; do
+                if [ -f "$file" ] && [ ! -e "/volume/$file" ]; then
+                  cp "$file" /volume/new.json && sync /volume/new.json
+                  mv /volume/new.json "/volume/$file"
+                fi
+              done
               rm -rf data manifests
               ln -s /volume/data /volume/manifests .
               nilhaven config check --config node.toml

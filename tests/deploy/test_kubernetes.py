@@ -150,3 +150,17 @@ def test_node_does_not_start_without_a_tmpfs(consortium, tmp_path):
             node.kill()
     assert node.returncode == 1
     assert "is not on a tmpfs" in errors
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_volume_gains_the_versions_of_a_renewed_secret(role, consortium, tmp_path):
+    pod = Pod(role, consortium, tmp_path)
+    pod.unpack_node_directory()
+    manifests = tmp_path / "volume/manifests"
+    newest = max(manifests.glob("[0-9]*.json"))
+    contents = newest.read_bytes()
+    newest.unlink()
+    (manifests / "api-tokens.json").write_text("kept")
+    pod.unpack_node_directory()
+    assert newest.read_bytes() == contents
+    assert (manifests / "api-tokens.json").read_text() == "kept"

@@ -1,11 +1,15 @@
 //! The manifests that a member's operator has approved on one node.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
-use nilhaven_manifest::{MemberId, SignedManifest, Weakening};
+use nilhaven_manifest::{MemberId, SignedManifest, Weakening, list_unapproved_versions};
 use serde::{Deserialize, Serialize};
 
+use crate::ConfigError;
 use crate::files::{Access, Document};
+
+const FILE_NAME: &str = "approvals.json";
 
 /// The hashes of the approved manifests, in hexadecimal. They need not be installed yet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,30 +27,28 @@ impl Approvals {
         self.0.insert(hex::encode(hash));
     }
 
-    /// Lists each version of `chain` that is not approved, and is weaker for `member` than the last
-    /// version that is not listed. A version that reverts the change thus needs no approval.
+    /// Reads the approvals in a node's manifest directory. Without a file, nothing is approved.
+    pub fn load(manifest_directory: &Path) -> Result<Self, ConfigError> {
+        let path = manifest_directory.join(FILE_NAME);
+        match path.exists() {
+            true => Self::read_from(&path),
+            false => Ok(Self::default()),
+        }
+    }
+
+    /// Stores the approvals durably in a node's manifest directory.
+    pub fn save(&self, manifest_directory: &Path) -> Result<(), ConfigError> {
+        self.write_to(&manifest_directory.join(FILE_NAME))
+    }
+
+    /// Lists the versions of `chain` that `member` must still approve, with their weakenings.
     pub fn list_unapproved(
         &self,
         chain: &[SignedManifest],
         member: MemberId,
     ) -> Vec<(u32, Vec<Weakening>)> {
-        let mut versions = chain
-            .iter()
-            .filter(|signed| signed.manifest().get_member(member).is_some());
-        let mut unapproved = Vec::new();
-        let Some(mut approved) = versions.next() else {
-            return unapproved;
-        };
-        for signed in versions {
-            let weakenings = signed
-                .manifest()
-                .list_weakenings(approved.manifest(), member);
-            if weakenings.is_empty() || self.0.contains(&hex::encode(signed.hash())) {
-                approved = signed;
-            } else {
-                unapproved.push((signed.manifest().version, weakenings));
-            }
-        }
-        unapproved
+        let manifests: Vec<_> = chain.iter().map(SignedManifest::manifest).collect();
+        let is_approved = |index: usize| self.0.contains(&hex::encode(chain[index].hash()));
+        list_unapproved_versions(&manifests, member, is_approved)
     }
 }

@@ -38,4 +38,4 @@ pub use statement::{Signed, Statement, hash_value};
 pub use validation::{
     AGGREGATOR_COUNTS, MAX_CA_CERTIFICATES, MAX_MEMBERS, is_host_and_port, validate_name,
 };
-pub use weakening::Weakening;
+pub use weakening::{Weakening, list_unapproved_versions, list_weakenings};

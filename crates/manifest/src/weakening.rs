@@ -37,8 +37,26 @@ impl fmt::Display for Weakening {
 }
 
 impl Manifest {
-    /// Lists how this version is weaker for `member` than the earlier version `approved`.
-    pub fn list_weakenings(&self, approved: &Manifest, member: MemberId) -> Vec<Weakening> {
+    /// Returns the cohorts that a draft with this version's members and `cohort_size` gets after the
+    /// nonempty chain `earlier`.
+    pub fn derive_cohorts(&self, earlier: &[&Manifest]) -> Vec<Vec<MemberId>> {
+        self.adapt_cohorts(earlier[self.find_cohort_source(earlier)])
+    }
+
+    /// Returns the index of the version whose cohorts this one continues. That is the last one,
+    /// unless this version reverts a lower `cohort_size`: it then restores the former cohorts.
+    fn find_cohort_source(&self, earlier: &[&Manifest]) -> usize {
+        (earlier.iter())
+            .rposition(|version| version.cohort_size >= self.cohort_size)
+            .unwrap_or(earlier.len() - 1)
+    }
+
+    fn adapt_cohorts(&self, source: &Manifest) -> Vec<Vec<MemberId>> {
+        let members: Vec<_> = self.members.iter().map(|entry| entry.id).collect();
+        assign_cohorts(&source.cohorts, &members, self.cohort_size)
+    }
+
+    fn list_lower_settings(&self, approved: &Manifest) -> Vec<Weakening> {
         let settings = [
             (
                 "min_responders",
@@ -47,34 +65,100 @@ impl Manifest {
             ),
             ("cohort_size", approved.cohort_size, self.cohort_size),
         ];
-        let mut weakenings: Vec<_> = (settings.into_iter())
+        (settings.into_iter())
             .filter(|(_, approved, found)| found < approved)
             .map(|(field, approved, found)| Weakening::LowerSetting {
                 field,
                 approved,
                 found,
             })
-            .collect();
-        let members: Vec<_> = self.members.iter().map(|entry| entry.id).collect();
-        if self.cohorts != approved.cohorts
-            && self.cohorts != assign_cohorts(&approved.cohorts, &members, self.cohort_size)
-        {
-            weakenings.push(Weakening::RegroupedCohorts);
-        }
-        if let Some((index, approved_entry)) =
-            self.member_index(member).zip(approved.get_member(member))
-            && approved_entry.declaration.holders.is_some()
-            && approved_entry.declaration.holders == self.members[index].declaration.holders
-        {
-            let holders = &self.assign_holders()[index];
-            let entries = holders
-                .table
-                .iter()
-                .chain(&holders.key)
-                .map(|&holder| &self.members[holder]);
-            let newcomers = entries.filter(|entry| approved.get_member(entry.id).is_none());
-            weakenings.extend(newcomers.map(|entry| Weakening::NewNamedHolder(entry.name.clone())));
-        }
-        weakenings
+            .collect()
     }
+
+    fn list_holder_names(&self, member: MemberId) -> Vec<&String> {
+        let holders = self
+            .get_member(member)
+            .and_then(|entry| entry.declaration.holders.as_ref());
+        holders.map_or_else(Vec::new, |named| {
+            named.table.iter().chain(&named.key).collect()
+        })
+    }
+
+    /// Lists the names in `member`'s list whose owner it cannot have meant, whether or not they are
+    /// eligible as holders yet: one that joined after `approved`, and under a newly listed name also
+    /// one that took it over from another organization in `earlier`.
+    fn list_new_holders(
+        &self,
+        earlier: &[&Manifest],
+        approved: &Manifest,
+        member: MemberId,
+    ) -> Vec<Weakening> {
+        let approved_names = approved.list_holder_names(member);
+        let is_new = |name: &&String| {
+            self.find_member(name).is_some_and(|holder| {
+                let mut owners = earlier
+                    .iter()
+                    .filter_map(|version| version.find_member(name));
+                approved.get_member(holder.id).is_none()
+                    || (!approved_names.contains(name)
+                        && owners.any(|owner| owner.keys != holder.keys))
+            })
+        };
+        (self.list_holder_names(member).into_iter())
+            .filter(is_new)
+            .map(|name| Weakening::NewNamedHolder(name.clone()))
+            .collect()
+    }
+}
+
+/// Lists each version of `chain` that `member` has not approved, and that is weaker for it than the
+/// last version that is not listed. A version that reverts the change thus needs no approval.
+/// `is_approved` takes an index into `chain`. A member has approved the version in which it joins.
+pub fn list_unapproved_versions(
+    chain: &[&Manifest],
+    member: MemberId,
+    is_approved: impl Fn(usize) -> bool,
+) -> Vec<(u32, Vec<Weakening>)> {
+    let mut unapproved = Vec::new();
+    let mut last_approved: Option<&Manifest> = None;
+    // By index into `chain`: whether the version's cohorts stem from a regrouping that is not approved.
+    let mut is_regrouped = vec![false; chain.len()];
+    for (index, &manifest) in chain.iter().enumerate() {
+        if manifest.get_member(member).is_none() {
+            continue;
+        }
+        let Some(approved) = last_approved.filter(|_| !is_approved(index)) else {
+            last_approved = Some(manifest);
+            continue;
+        };
+        let earlier = &chain[..index];
+        let source = manifest.find_cohort_source(earlier);
+        let continues_from = |source: &Manifest| {
+            manifest.cohorts == source.cohorts || manifest.cohorts == manifest.adapt_cohorts(source)
+        };
+        is_regrouped[index] =
+            !continues_from(approved) && (is_regrouped[source] || !continues_from(earlier[source]));
+
+        let mut weakenings = manifest.list_lower_settings(approved);
+        weakenings.extend(is_regrouped[index].then_some(Weakening::RegroupedCohorts));
+        weakenings.extend(manifest.list_new_holders(earlier, approved, member));
+        if weakenings.is_empty() {
+            last_approved = Some(manifest);
+        } else {
+            unapproved.push((manifest.version, weakenings));
+        }
+    }
+    unapproved
+}
+
+/// Like [`list_unapproved_versions`], for the last version of `chain` alone.
+pub fn list_weakenings(
+    chain: &[&Manifest],
+    member: MemberId,
+    is_approved: impl Fn(usize) -> bool,
+) -> Vec<Weakening> {
+    let latest_version = chain.last().map(|manifest| manifest.version);
+    (list_unapproved_versions(chain, member, is_approved).pop())
+        .filter(|(version, _)| Some(*version) == latest_version)
+        .map_or_else(Vec::new, |(_, weakenings)| weakenings)
 }

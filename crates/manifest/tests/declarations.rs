@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nilhaven_manifest::{
     Declaration, Holders, Manifest, ManifestError, MemberId, NamedHolders, Weakening,
-    testing::generate_consortium,
+    list_unapproved_versions, testing::generate_consortium,
 };
 
 fn create_manifest(member_count: u16) -> Manifest {
@@ -158,7 +158,10 @@ fn only_changes_that_weaken_privacy_need_approval() {
         let mut manifest = approved.draft_successor();
         edit(&mut manifest);
         manifest.reassign_cohorts();
-        let weakenings = manifest.list_weakenings(&approved, MemberId(member));
+        let weakenings =
+            nilhaven_manifest::list_weakenings(&[&approved, &manifest], MemberId(member), |_| {
+                false
+            });
         weakenings
             .iter()
             .map(Weakening::to_string)
@@ -189,4 +192,97 @@ fn only_changes_that_weaken_privacy_need_approval() {
     let reuse_name = |manifest: &mut Manifest| manifest.members[11].id = MemberId(12);
     assert_eq!(list_weakenings(0, reuse_name), "m11 becomes a holder");
     assert_eq!(list_weakenings(1, reuse_name), "");
+}
+
+type Edit = fn(&mut Manifest);
+
+/// Applies each of `edits` in a version of its own, as a draft does, and returns the versions that
+/// member 0 must approve if it approves only those in `approved_versions`.
+fn list_pending_versions(
+    genesis: &Manifest,
+    edits: &[Edit],
+    approved_versions: &[u32],
+) -> Vec<u32> {
+    let mut chain = vec![genesis.clone()];
+    for edit in edits {
+        let mut draft = chain.last().unwrap().draft_successor();
+        edit(&mut draft);
+        if draft.cohorts == chain.last().unwrap().cohorts {
+            draft.cohorts = draft.derive_cohorts(&Vec::from_iter(&chain));
+        }
+        chain.push(draft);
+    }
+    let is_approved = |index: usize| approved_versions.contains(&chain[index].version);
+    let unapproved = list_unapproved_versions(&Vec::from_iter(&chain), MemberId(0), is_approved);
+    unapproved.into_iter().map(|(version, _)| version).collect()
+}
+
+#[test]
+fn a_revert_needs_no_approval_whatever_lies_between() {
+    let remove_second: Edit = |draft| drop(draft.members.remove(1));
+    let remove_last: Edit = |draft| drop(draft.members.pop());
+    let lower_and_revert: [[Edit; 2]; 2] = [
+        [|draft| draft.cohort_size = 1, |draft| draft.cohort_size = 2],
+        [
+            |draft| draft.min_responders = 1,
+            |draft| draft.min_responders = 2,
+        ],
+    ];
+    for member_count in 5..=12 {
+        let genesis = create_manifest(member_count);
+        for [lower, revert] in lower_and_revert {
+            assert_eq!(list_pending_versions(&genesis, &[lower, revert], &[]), [2]);
+            let edits = [lower, remove_second, remove_last, revert];
+            assert_eq!(list_pending_versions(&genesis, &edits, &[]), [2, 3, 4]);
+            assert!(list_pending_versions(&genesis, &edits, &[2]).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_regrouping_needs_approval_in_every_version_that_continues_it() {
+    let edits: [Edit; 3] = [
+        |draft| draft.cohorts.swap(1, 2),
+        |draft| drop(draft.members.pop()),
+        |draft| draft.cohort_size = 3,
+    ];
+    let genesis = create_manifest(12);
+    assert_eq!(list_pending_versions(&genesis, &edits, &[]), [2, 3, 4]);
+    assert!(list_pending_versions(&genesis, &edits, &[2]).is_empty());
+}
+
+#[test]
+fn a_substituted_holder_needs_approval_however_it_becomes_one() {
+    fn substitute_holder(draft: &mut Manifest) {
+        draft.members[11].id = MemberId(12);
+        draft.members[11].keys = draft.members[10].keys;
+    }
+    let mut genesis = create_manifest(12);
+    name_holders(&mut genesis, &["m01"], &["m11"]);
+    let ineligible_at_first: [Edit; 2] = [
+        |draft| {
+            substitute_holder(draft);
+            draft.members[11].declaration.runs_aggregator = true;
+        },
+        |draft| draft.members[11].declaration.runs_aggregator = false,
+    ];
+    assert_eq!(
+        list_pending_versions(&genesis, &ineligible_at_first, &[]),
+        [2, 3]
+    );
+    let with_own_change: Edit = |draft| {
+        substitute_holder(draft);
+        name_holders(draft, &["m02"], &["m11"]);
+    };
+    assert_eq!(
+        list_pending_versions(&genesis, &[with_own_change], &[]),
+        [2]
+    );
+    let before_own_change: [Edit; 2] = [substitute_holder, |draft| {
+        name_holders(draft, &["m02"], &["m11"]);
+    }];
+    assert_eq!(
+        list_pending_versions(&create_manifest(12), &before_own_change, &[]),
+        [3]
+    );
 }

@@ -3,12 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use nilhaven_config::files::Document as _;
 use nilhaven_config::{Approvals, ConfigError};
 use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NamedHolders, SignedManifest};
 use nilhaven_protocol::consortium::Versions;
-
-const FILE_NAME: &str = "approvals.json";
 
 /// Returns the newest manifest. While that is not approved, `member` has no holders in the result,
 /// so it publishes nothing and withdraws its coverage.
@@ -28,7 +25,7 @@ pub(crate) fn get_publishing_manifest(
 
 pub(crate) struct ApprovalState {
     member: MemberId,
-    path: PathBuf,
+    directory: PathBuf,
     approvals: Approvals,
     chain: Vec<SignedManifest>,
     /// The weakenings of the newest version and the remedy, if that version is not approved.
@@ -36,37 +33,25 @@ pub(crate) struct ApprovalState {
 }
 
 impl ApprovalState {
-    /// Without a file, the newest version of `chain` is approved: either the operator accepted it
-    /// before generating the node, or the node scored under it in a release without approvals.
     pub fn load(
         directory: &Path,
         member: MemberId,
         chain: Vec<SignedManifest>,
     ) -> Result<Self, ConfigError> {
-        let path = directory.join(FILE_NAME);
-        let mut approvals = Approvals::default();
-        if path.exists() {
-            approvals = Approvals::read_from(&path)?;
-        } else {
-            approvals.insert_hash(chain.last().expect("a chain is never empty").hash());
-        }
         Ok(Self {
             member,
-            path,
-            approvals,
+            directory: directory.to_owned(),
             chain,
+            approvals: Approvals::load(directory)?,
             required_action: None,
         })
     }
 
-    /// Stores the approvals durably, with `new_hash` if given. It must precede each installation,
-    /// or a restart would approve the installed version.
-    pub fn save_approvals(&mut self, new_hash: Option<[u8; 32]>) -> Result<(), ConfigError> {
-        let mut approvals = self.approvals.clone();
-        if let Some(hash) = new_hash {
-            approvals.insert_hash(hash);
-        }
-        approvals.write_to(&self.path)?;
+    /// Approves the version with `hash` durably. It keeps what `config renew` has added to the file.
+    pub fn save_approval(&mut self, hash: [u8; 32]) -> Result<(), ConfigError> {
+        let mut approvals = Approvals::load(&self.directory)?;
+        approvals.insert_hash(hash);
+        approvals.save(&self.directory)?;
         self.approvals = approvals;
         Ok(())
     }
@@ -122,12 +107,12 @@ mod tests {
     }
 
     #[test]
-    fn upgraded_node_keeps_scoring_and_needs_approval_only_for_later_versions() {
+    fn node_without_the_file_has_approved_nothing() {
         let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
         let mut state =
             ApprovalState::load(directory.path(), MemberId(0), chain[..2].to_vec()).unwrap();
-        assert!(state.evaluate_chain().is_empty());
-        state.save_approvals(None).unwrap();
+        assert_eq!(state.evaluate_chain(), [2].into());
+        state.save_approval(chain[1].hash()).unwrap();
         let mut restarted = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
         assert_eq!(restarted.evaluate_chain(), [3].into());
     }
@@ -138,7 +123,7 @@ mod tests {
         let hash = hex::encode(chain[2].hash());
         let contents =
             format!(r#"{{"format": 1, "kind": "manifest_approvals", "content": ["{hash}"]}}"#);
-        std::fs::write(directory.path().join(FILE_NAME), contents).unwrap();
+        std::fs::write(directory.path().join("approvals.json"), contents).unwrap();
         let mut state = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
         assert_eq!(state.evaluate_chain(), [2].into());
         assert_eq!(state.required_action, None);

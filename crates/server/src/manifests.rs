@@ -107,7 +107,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
                 .approval
                 .as_ref()
                 .context("only members approve manifests")?;
-            approval.lock().save_approvals(Some(hash))?;
+            approval.lock().save_approval(hash)?;
             manifests.update_versions(None);
             Ok(approval.lock().find_version(hash))
         });
@@ -203,12 +203,6 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             Some(read_monotonic()),
         )
         .map_err(reject)?;
-        if let Some(approval) = &self.approval {
-            approval
-                .lock()
-                .save_approvals(None)
-                .map_err(convert_error)?;
-        }
         self.directory.install(&signed).map_err(convert_error)?;
         let installed = version > latest_version;
         if installed {

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Exchange, Organization, Prerequisite, SetupError,
     exchange::check_enrolment,
-    messages::{Body, Channel},
+    messages::{Body, Channel, restore_lost_message},
     proposal::get_signature_record_path,
 };
 
@@ -175,7 +175,13 @@ pub fn run_round1(
 ) -> Result<Vec<String>, SetupError> {
     let roster = Roster::read(exchange)?;
     let index = organization.find_own_index(&roster.aggregators)?;
+    let names = (roster.aggregators.iter())
+        .map(|entry| entry.name.clone())
+        .collect();
     if organization.get_key_share_path().exists() {
+        if restore_lost_message::<Round1Package>(&roster.directory, organization)? {
+            return Ok(names);
+        }
         return Err(SetupError::AlreadyExists(organization.get_key_share_path()));
     }
     let state_path = organization.directory.join(STATE_FILE);
@@ -194,16 +200,17 @@ pub fn run_round1(
     roster
         .open_channel(state.roster_hash)
         .write_message(organization, state.package)?;
-    Ok(roster
-        .aggregators
-        .into_iter()
-        .map(|entry| entry.name)
-        .collect())
+    Ok(names)
 }
 
 /// Verifies all commitments and publishes one encrypted share for each other aggregator.
 pub fn run_round2(organization: &Organization, exchange: &Exchange) -> Result<(), SetupError> {
     let roster = Roster::read(exchange)?;
+    if organization.get_key_share_path().exists()
+        && restore_lost_message::<Round2Package>(&roster.directory, organization)?
+    {
+        return Ok(());
+    }
     let mut state = read_state(organization, &roster)?;
     let (round1_packages, transcript_hash) = roster.read_round1()?;
     let (_, packages) = dkg::run_round2(state.secret.clone(), &round1_packages)?;

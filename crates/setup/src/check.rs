@@ -4,10 +4,11 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nilhaven_config::{
     AggregatorConfig, CertificateValidity, ConfigError, ManifestDirectory, MemberConfig,
-    NodeConfig, TlsIdentity, find_staged_share,
+    NodeConfig, TlsIdentity, find_staged_share, get_staged_share_path,
 };
 use nilhaven_identifier::SUPPORTED_VERSIONS;
 use nilhaven_manifest::{NodeId, SignedManifest};
+use nilhaven_scoring::ScorerConfig;
 use nilhaven_transport::{Trust, get_crypto_provider};
 
 use crate::SetupError;
@@ -60,6 +61,11 @@ fn check_member(config: &MemberConfig) -> Result<CheckReport, SetupError> {
     let identity = config.load_identity()?;
     check_private_mode(&config.keys.encryption_key)?;
     check_private_mode(&config.keys.fingerprint_key)?;
+    if let ScorerConfig::Grpc(service) = &config.scorer
+        && let Some(path) = &service.client_private_key
+    {
+        check_private_mode(path)?;
+    }
     let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
     latest
         .manifest()
@@ -84,6 +90,10 @@ fn check_aggregator(config: &AggregatorConfig) -> Result<CheckReport, SetupError
     let identity = config.load_identity()?;
     check_private_mode(&config.keys.encryption_key)?;
     check_private_mode(&config.keys.key_share)?;
+    let staged_path = get_staged_share_path(&config.keys.key_share);
+    if staged_path.exists() {
+        check_private_mode(&staged_path)?;
+    }
     let latest = ManifestDirectory::open(&config.manifest_dir)?.load_latest()?;
     let manifest = latest.manifest();
     manifest.open_aggregator_secrets(config.aggregator, &identity.encryption_key)?;

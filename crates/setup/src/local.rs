@@ -139,8 +139,13 @@ impl LocalConsortium {
     pub fn provision_node(&self, node: NodeId, node_directory: &Path) -> Result<(), SetupError> {
         let (organization, number) = self.open_operator(node)?;
         organization.write_node_keys(self.latest.manifest(), number, node_directory)?;
-        let manifests = ManifestDirectory::open(&node_directory.join(MANIFEST_DIRECTORY_NAME))?;
-        link_manifests(&self.get_exchange(), &manifests, &self.latest)
+        let directory = node_directory.join(MANIFEST_DIRECTORY_NAME);
+        let manifests = ManifestDirectory::open(&directory)?;
+        link_manifests(&self.get_exchange(), &manifests, &self.latest)?;
+        if self.latest.manifest().version > 1 {
+            organization.approve_accepted_version(&directory)?;
+        }
+        Ok(())
     }
 
     /// Signs the next manifest version and returns it; no node is told. Members in

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilhaven_config::files::{Access, Document};
+use nilhaven_config::files::{Access, Document, read_file, replace_file};
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::{AggregatorEntry, Blob, Signed, Statement, decrypt_secret, encrypt_secret};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -49,6 +49,27 @@ pub(crate) fn get_message_path(directory: &Path, kind: &str, sender: &str) -> Pa
     directory.join(format!("{kind}-{sender}.json"))
 }
 
+/// Returns the path of `sender`'s own copy of the file of `kind` that it writes into `directory`.
+fn get_copy_path(directory: &Path, kind: &str, sender: &Organization) -> PathBuf {
+    let section = directory.file_name().unwrap_or_default().to_string_lossy();
+    (sender.directory).join(format!("sent-{section}-{kind}.json"))
+}
+
+/// Publishes `sender`'s latest message of type `B` again if `directory` has lost it, and returns
+/// whether it did. This repeats a step whose secret state is already deleted.
+pub(crate) fn restore_lost_message<B: Body>(
+    directory: &Path,
+    sender: &Organization,
+) -> Result<bool, SetupError> {
+    let copy_path = get_copy_path(directory, B::KIND, sender);
+    let path = get_message_path(directory, B::KIND, sender.get_name());
+    let is_lost = copy_path.exists() && !path.exists();
+    if is_lost {
+        replace_file(&path, &read_file(&copy_path)?, Access::Public)?;
+    }
+    Ok(is_lost)
+}
+
 /// The messages of one step: a directory, its participants and the hash of their common inputs.
 pub(crate) struct Channel<'a> {
     pub directory: &'a Path,
@@ -64,6 +85,7 @@ impl Channel<'_> {
             body,
         };
         let file = MessageFile(message.sign_with(&sender.keys.signing));
+        file.write_to(&get_copy_path(self.directory, B::KIND, sender))?;
         Ok(file.write_to(&get_message_path(
             self.directory,
             B::KIND,

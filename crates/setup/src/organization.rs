@@ -13,7 +13,7 @@ use nilhaven_config::{
 use nilhaven_crypto::{FingerprintKey, oprf::KeyShare};
 use nilhaven_manifest::{
     AggregatorEntry, Blob, Declaration, Enrolment, MAX_CA_CERTIFICATES, Manifest, MemberId, Role,
-    SecretKeys, Signed, SignedManifest, Statement, hash_value,
+    SecretKeys, Signed, SignedManifest, Statement, hash_value, list_weakenings,
 };
 use nilhaven_transport::certificates::{CertifiedKey, generate_ca, parse_certificate_chain};
 use serde::{Deserialize, Serialize};
@@ -229,14 +229,12 @@ impl Organization {
         let latest = chain.last().expect("a chain is never empty");
         self.check_own_secrets(latest.manifest())?;
         let accepted_version = accepted.find_latest_version()?;
-        let confirmed = chain.iter().rfind(|signed| {
+        let confirmed_index = chain.iter().rposition(|signed| {
             Some(signed.hash()) == confirmed_hash || signed.manifest().version <= accepted_version
         });
         self.check_not_weakened(
-            latest,
-            confirmed
-                .expect("a version is confirmed or accepted")
-                .manifest(),
+            &chain,
+            confirmed_index.expect("a version is confirmed or accepted"),
         )?;
         for manifest in &chain {
             accepted.install(manifest)?;
@@ -251,14 +249,16 @@ impl Organization {
 
     fn check_not_weakened(
         &self,
-        latest: &SignedManifest,
-        confirmed: &Manifest,
+        chain: &[SignedManifest],
+        confirmed_index: usize,
     ) -> Result<(), SetupError> {
+        let latest = chain.last().expect("a chain is never empty");
         let manifest = latest.manifest();
         let Some(entry) = manifest.find_member(self.get_name()) else {
             return Ok(());
         };
-        let weakenings = manifest.list_weakenings(confirmed, entry.id);
+        let manifests: Vec<_> = chain.iter().map(SignedManifest::manifest).collect();
+        let weakenings = list_weakenings(&manifests, entry.id, |index| index <= confirmed_index);
         if weakenings.is_empty() {
             return Ok(());
         }

@@ -102,6 +102,11 @@ impl Proposal {
             Some(previous) => {
                 let mut draft = previous.manifest().draft_successor();
                 changes.apply_to(&mut draft, exchange)?;
+                if draft.cohort_size > previous.manifest().cohort_size {
+                    let chain = exchange.open_manifests()?.load_chain()?;
+                    let earlier: Vec<_> = chain.iter().map(SignedManifest::manifest).collect();
+                    draft.cohorts = draft.derive_cohorts(&earlier);
+                }
                 draft.check_succession(previous.manifest())?;
                 draft
             }
@@ -147,6 +152,14 @@ impl Proposal {
     /// Returns the version that the proposal follows, or `None` for a genesis.
     pub fn get_previous(&self) -> Option<&Manifest> {
         self.previous.as_ref().map(SignedManifest::manifest)
+    }
+
+    /// Reads the chain that the proposal follows, which is empty for a genesis.
+    pub fn load_earlier_versions(&self) -> Result<Vec<SignedManifest>, SetupError> {
+        match self.previous {
+            Some(_) => Ok(self.exchange.open_manifests()?.load_chain()?),
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Generates `member`'s seeds if the draft lacks them, and the sealing key if the draft lacks

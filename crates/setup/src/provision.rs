@@ -6,7 +6,7 @@ use std::{
 };
 
 use nilhaven_config::{
-    AggregatorConfig, AggregatorKeyFiles, CONFIG_FILE_NAME, ConfigError, HttpSection,
+    AggregatorConfig, AggregatorKeyFiles, Approvals, CONFIG_FILE_NAME, ConfigError, HttpSection,
     MANIFEST_DIRECTORY_NAME, ManifestDirectory, MemberConfig, MemberKeyFiles, NodeConfig,
     StoreSection, TlsFiles, activate_staged_share,
     files::{Access, Document, create_private_directory, replace_file},
@@ -141,13 +141,29 @@ impl Organization {
     /// Manifests come first: they fail on a directory of another consortium before a key is replaced.
     fn write_node_files(&self, number: u8, node_directory: &Path) -> Result<NodeId, SetupError> {
         let chain = self.open_manifests()?.load_chain()?;
-        let destination = ManifestDirectory::open(&node_directory.join(MANIFEST_DIRECTORY_NAME))?;
+        let directory = node_directory.join(MANIFEST_DIRECTORY_NAME);
+        let destination = ManifestDirectory::open(&directory)?;
         for manifest in &chain {
             destination.install(manifest)?;
         }
+        self.approve_accepted_version(&directory)?;
         // A running node may have received versions that the organization has not accepted yet.
         let latest = destination.load_latest()?;
         self.write_node_keys(latest.manifest(), number, node_directory)
+    }
+
+    /// Approves the latest accepted version in a member node's `manifest_directory`. Accepting a
+    /// weaker version took its hash, as approving it does.
+    pub(crate) fn approve_accepted_version(
+        &self,
+        manifest_directory: &Path,
+    ) -> Result<(), SetupError> {
+        if self.get_enrolment().role == Role::Member {
+            let mut approvals = Approvals::load(manifest_directory)?;
+            approvals.insert_hash(self.read_accepted_manifest()?.hash());
+            approvals.save(manifest_directory)?;
+        }
+        Ok(())
     }
 
     /// Returns the ID of this organization's node `number`: a member's node number, or an

@@ -11,7 +11,7 @@ use nilhaven_config::{
     files::{Access, Document},
 };
 use nilhaven_crypto::{
-    dkg::{Refresh, Round1Package},
+    dkg::{Refresh, Round1Package, Round2Package},
     envelope::{EncryptionPublicKey, EncryptionSecretKey},
     oprf::{KeyShare, PublicKeys},
 };
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Exchange, Organization, Prerequisite, SetupError,
     changes::{find_aggregator, find_aggregators},
-    messages::{Body, Channel, get_message_path},
+    messages::{Body, Channel, get_message_path, restore_lost_message},
 };
 
 const STATE_FILE: &str = "refresh-state.json";
@@ -116,6 +116,29 @@ impl Session {
         }
         Ok((packages, round2))
     }
+
+    /// Returns the outcome of `sender`, if its participants are a majority and have all signed it.
+    fn read_agreed_outcome(&self, previous: &Manifest, sender: u8) -> Result<Outcome, SetupError> {
+        let mut outcomes = self.open_channel().read_messages::<Outcome>(&[sender])?;
+        let outcome = outcomes.remove(&sender).expect("each sender has a message");
+        let mut participants: Vec<u8> = (0..previous.aggregator_count()).collect();
+        participants.retain(|index| outcome.participants.contains(index));
+        for (index, other) in self
+            .open_channel()
+            .read_messages::<Outcome>(&participants)?
+        {
+            if other != outcome {
+                return Err(SetupError::SessionMismatch {
+                    kind: Outcome::KIND,
+                    sender: self.aggregators[usize::from(index)].name.clone(),
+                });
+            }
+        }
+        if participants.len() < previous.threshold().into() {
+            return Err(SetupError::OutOfOrder(Prerequisite::RefreshFinished));
+        }
+        Ok(outcome)
+    }
 }
 
 /// Starts a refresh, discarding an unfinished one, and publishes this aggregator's commitment.
@@ -128,17 +151,20 @@ pub fn run_round1(
     let accepted = organization.accept_manifests(exchange, None)?;
     let (manifest, rng) = (accepted.manifest(), &mut rand::rng());
     organization.find_own_index(&manifest.aggregators)?;
+    let excluded = find_aggregators(manifest, excluded_names)?;
+    let (participants, names): (Vec<u8>, Vec<String>) = ((0..).zip(&manifest.aggregators))
+        .filter(|(index, _)| !excluded.contains(index))
+        .map(|(index, entry)| (index, entry.name.clone()))
+        .unzip();
+    if restore_after_finish::<Commitment>(organization, exchange)? {
+        return Ok(names);
+    }
     // A manifest that lists the staged share may already have a majority's signatures.
     if organization.get_staged_share_path().exists() {
         return Err(SetupError::AlreadyExists(
             organization.get_staged_share_path(),
         ));
     }
-    let excluded = find_aggregators(manifest, excluded_names)?;
-    let (participants, names): (Vec<u8>, Vec<String>) = ((0..).zip(&manifest.aggregators))
-        .filter(|(index, _)| !excluded.contains(index))
-        .map(|(index, entry)| (index, entry.name.clone()))
-        .unzip();
     let share = organization.read_key_share()?;
     let (refresh, package) =
         Refresh::start(&share, &manifest.oprf.public_keys, &participants, rng)?;
@@ -162,6 +188,9 @@ pub fn run_round1(
 
 /// Publishes one encrypted share of zero for each other participant.
 pub fn run_round2(organization: &Organization, exchange: &Exchange) -> Result<(), SetupError> {
+    if restore_after_finish::<Round2Package>(organization, exchange)? {
+        return Ok(());
+    }
     let state = read_state(organization)?;
     let session = Session::open(organization.read_accepted_manifest()?.manifest(), exchange)?;
     let (packages, round2) = session.read_commitments(&state)?;
@@ -173,6 +202,11 @@ pub fn run_round2(organization: &Organization, exchange: &Exchange) -> Result<()
 /// Verifies the received shares, stages the refreshed key share, publishes the signed outcome and
 /// deletes the secret state.
 pub fn finish_refresh(organization: &Organization, exchange: &Exchange) -> Result<(), SetupError> {
+    if !organization.directory.join(STATE_FILE).exists()
+        && restore_after_finish::<Outcome>(organization, exchange)?
+    {
+        return Ok(());
+    }
     let state = read_state(organization)?;
     let accepted = organization.read_accepted_manifest()?;
     let session = Session::open(accepted.manifest(), exchange)?;
@@ -212,35 +246,26 @@ pub(crate) fn read_refreshed_keys(
     replaced_name: Option<&str>,
 ) -> Result<PublicKeys, SetupError> {
     let session = Session::open(previous, exchange)?;
-    let has_outcome = |entry: &AggregatorEntry| {
-        get_message_path(&session.directory, Outcome::KIND, &entry.name).exists()
-    };
-    let first = session.aggregators.iter().position(has_outcome);
-    let first = first.ok_or(SetupError::OutOfOrder(Prerequisite::RefreshFinished))? as u8;
-    let outcome = &session.open_channel().read_messages::<Outcome>(&[first])?[&first];
-    let mut participants: Vec<u8> = (0..previous.aggregator_count()).collect();
-    participants.retain(|index| outcome.participants.contains(index));
-    for (index, other) in session
-        .open_channel()
-        .read_messages::<Outcome>(&participants)?
-    {
-        if other != *outcome {
-            let sender = session.aggregators[usize::from(index)].name.clone();
-            return Err(SetupError::SessionMismatch {
-                kind: Outcome::KIND,
-                sender,
-            });
+    // An aggregator that is now excluded may have left the outcome of an abandoned refresh. Majorities
+    // intersect, so at most one outcome has the signatures of all its participants.
+    let mut result = Err(SetupError::OutOfOrder(Prerequisite::RefreshFinished));
+    for (index, entry) in (0..).zip(&session.aggregators) {
+        if result.is_err()
+            && get_message_path(&session.directory, Outcome::KIND, &entry.name).exists()
+        {
+            result = session.read_agreed_outcome(previous, index);
         }
     }
-    if participants.len() < previous.threshold().into() {
-        return Err(SetupError::OutOfOrder(Prerequisite::RefreshFinished));
-    }
+    let Outcome {
+        participants,
+        public_keys,
+    } = result?;
     if let Some(name) = replaced_name
         && participants.contains(&find_aggregator(previous, name)?)
     {
         return Err(SetupError::ReplacedAggregatorHasShare(name.to_owned()));
     }
-    Ok(outcome.public_keys.clone())
+    Ok(public_keys)
 }
 
 /// Checks that a refresh in `manifest` is the one that `signer` took part in, and that `manifest`
@@ -291,6 +316,16 @@ fn has_active_refreshed_share(
     let share = signer.read_key_share()?;
     Ok(!share.matches(&previous.oprf.public_keys)
         && read_refreshed_keys(previous, exchange, None).is_ok_and(|keys| share.matches(&keys)))
+}
+
+/// Publishes a lost message of a refresh that `organization` has finished, and returns whether it did.
+fn restore_after_finish<B: Body>(
+    organization: &Organization,
+    exchange: &Exchange,
+) -> Result<bool, SetupError> {
+    let session = Session::open(organization.read_accepted_manifest()?.manifest(), exchange)?;
+    Ok(organization.get_staged_share_path().exists()
+        && restore_lost_message::<B>(&session.directory, organization)?)
 }
 
 fn read_state(organization: &Organization) -> Result<State, SetupError> {

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use nilhaven_manifest::{
     Declaration, Enrolment, Manifest, MemberId, Quotas, Role, RoutingEntry,
-    cohorts::count_tolerated_absences,
+    cohorts::count_tolerated_absences, list_weakenings,
 };
 
 use crate::SetupError;
@@ -49,12 +49,13 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
     applicable.map(|(_, text)| text.to_owned()).collect()
 }
 
-/// Lists the members that do not score under `manifest` until they approve it.
-pub fn list_approvers<'a>(manifest: &'a Manifest, previous: &Manifest) -> Vec<&'a str> {
-    (manifest.members.iter())
+/// Lists the members that do not score under the last version of `chain` until they approve it, if
+/// they have approved the first `approved_count` versions and no later one.
+pub fn list_approvers<'a>(chain: &[&'a Manifest], approved_count: usize) -> Vec<&'a str> {
+    (chain.last().into_iter())
+        .flat_map(|manifest| &manifest.members)
         .filter(|entry| {
-            previous.get_member(entry.id).is_some()
-                && !manifest.list_weakenings(previous, entry.id).is_empty()
+            !list_weakenings(chain, entry.id, |index| index < approved_count).is_empty()
         })
         .map(|entry| entry.name.as_str())
         .collect()

@@ -183,3 +183,60 @@ fn both_cas_are_trusted_during_a_rotation_and_only_the_new_one_afterwards() {
     assert_eq!(count_warnings(&renewed).unwrap(), 0);
     assert!(matches!(count_warnings(&stale), Err(SetupError::Trust(_))));
 }
+
+#[test]
+fn the_check_finds_an_open_mode_of_a_staged_share_and_of_a_scorer_key() {
+    let (root, consortium) = create_consortium(3);
+    let [member, aggregator] =
+        ["m00", "a0"].map(|name| generate_node(root.path(), &consortium, name, 0).unwrap());
+    let staged_share = aggregator.join("keys/key-share.staged.json");
+    fs::copy(aggregator.join("keys/key-share.json"), &staged_share).unwrap();
+    let scorer_key = member.join("scorer.key");
+    fs::copy(member.join("keys/node.pem"), &scorer_key).unwrap();
+    let config_path = member.join("node.toml");
+    let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    let scorer = toml::toml! {
+        kind = "grpc"
+        url = "https://localhost:7600"
+        ca_certificate = "keys/node.pem"
+        client_certificate = "keys/node.pem"
+        client_private_key = "scorer.key"
+    };
+    config.insert("scorer".to_owned(), scorer.into());
+    fs::write(&config_path, config.to_string()).unwrap();
+    for (node, secret) in [(aggregator, staged_share), (member, scorer_key)] {
+        check_node(&node.join("node.toml")).unwrap();
+        fs::set_permissions(secret, Permissions::from_mode(0o666)).unwrap();
+        let message = check_node(&node.join("node.toml")).unwrap_err().to_string();
+        assert!(message.contains("mode 0666"), "{message}");
+    }
+}
+
+#[test]
+fn a_generated_node_has_approved_the_accepted_version_and_no_later_one() {
+    let (root, mut consortium) = create_consortium(3);
+    let lower_setting = |min_responders, cohort_size| ManifestChanges {
+        min_responders,
+        cohort_size,
+        ..ManifestChanges::default()
+    };
+    consortium
+        .sign_successor(&lower_setting(Some(4), None))
+        .unwrap();
+    consortium
+        .sign_successor(&lower_setting(Some(3), None))
+        .unwrap();
+    let node = generate_node(root.path(), &consortium, "m00", 0).unwrap();
+    consortium
+        .sign_successor(&lower_setting(None, Some(1)))
+        .unwrap();
+    let chain = consortium
+        .get_exchange()
+        .open_manifests()
+        .unwrap()
+        .load_chain()
+        .unwrap();
+    let approvals = nilhaven_config::Approvals::load(&node.join("manifests")).unwrap();
+    let unapproved = approvals.list_unapproved(&chain, nilhaven_manifest::MemberId(0));
+    assert_eq!(Vec::from_iter(unapproved.iter().map(|entry| entry.0)), [4]);
+}

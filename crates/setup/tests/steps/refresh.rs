@@ -4,8 +4,8 @@ use std::path::Path;
 
 use nilhaven_manifest::{AggregatorEntry, Declaration, ManifestError, Role, SuccessionError};
 use nilhaven_setup::{
-    ManifestChanges, Organization, Prerequisite, Profile, SetupError, local::LocalConsortium,
-    proposal::Proposal, refresh, repair,
+    ManifestChanges, Organization, Prerequisite, Profile, SetupError, ceremony,
+    local::LocalConsortium, proposal::Proposal, refresh, repair,
 };
 
 use crate::{create_consortium, list_files, list_names};
@@ -259,5 +259,45 @@ fn accepted_refresh_that_is_withdrawn_must_be_in_the_replacement() {
     for each in &aggregators {
         each.accept_manifests(&exchange, None).unwrap();
         assert!((each.read_key_share().unwrap()).matches(&manifest.oprf.public_keys));
+    }
+}
+
+#[test]
+fn outcome_of_an_abandoned_refresh_does_not_block_one_that_excludes_its_sender() {
+    let (_root, consortium) = create_consortium(3);
+    enrol_aggregator(&consortium, "newcomer");
+    for each in &refresh_shares(&consortium, &[])[1..] {
+        std::fs::remove_file(each.get_staged_share_path()).unwrap();
+    }
+    let participants = refresh_shares(&consortium, &["a0"]);
+    let proposal = propose_replacement(&consortium, "a0").unwrap();
+    let hash = proposal.assemble_manifest().unwrap().hash();
+    for each in &participants {
+        proposal.sign_manifest(each, hash, None).unwrap();
+    }
+}
+
+#[test]
+fn lost_files_of_a_finished_ceremony_or_refresh_are_published_again() {
+    let (root, consortium) = create_consortium(3);
+    let exchange = consortium.get_exchange();
+    let sender = &refresh_shares(&consortium, &[])[0];
+    let mut lost_files = Vec::new();
+    for section in ["exchange/ceremony", "exchange/refreshes"] {
+        let paths = list_files(&root.path().join(section)).into_iter();
+        for path in paths.filter(|path| path.to_string_lossy().ends_with("-a0.json")) {
+            lost_files.push((std::fs::read(&path).unwrap(), path.clone()));
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    assert_eq!(lost_files.len(), 6);
+    ceremony::run_round1(sender, &exchange).unwrap();
+    ceremony::run_round2(sender, &exchange).unwrap();
+    ceremony::finish_ceremony(sender, &exchange).unwrap();
+    refresh::run_round1(sender, &exchange, &[]).unwrap();
+    refresh::run_round2(sender, &exchange).unwrap();
+    refresh::finish_refresh(sender, &exchange).unwrap();
+    for (contents, path) in lost_files {
+        assert!(std::fs::read(&path).unwrap() == contents, "{path:?}");
     }
 }

@@ -106,7 +106,7 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
     };
     let proposal = Proposal::create(&options.exchange.open()?, &changes, options.replace)?;
     let draft = proposal.get_draft();
-    super::print_review(draft, proposal.get_previous());
+    super::print_review(draft, &proposal.load_earlier_versions()?);
     let unseeded = draft.members.iter().filter(|entry| entry.seeds.is_none());
     let contributors: Vec<&str> = unseeded.map(|entry| entry.name.as_str()).collect();
     if !contributors.is_empty() {

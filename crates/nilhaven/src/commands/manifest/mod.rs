@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use nilhaven_config::read_manifest;
 use nilhaven_manifest::{
-    MAX_MEMBERS, Manifest, MemberId, Terms,
+    MAX_MEMBERS, Manifest, MemberId, SignedManifest, Terms,
     cohorts::{assign_cohorts, count_tolerated_absences},
 };
 use nilhaven_setup::{proposal::Proposal, review};
@@ -106,8 +106,8 @@ fn get_unix_ms() -> u64 {
 }
 
 /// Prints a genesis manifest in full, or the changes of a later version.
-fn print_review(manifest: &Manifest, previous: Option<&Manifest>) {
-    match previous {
+fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
+    match earlier.last().map(SignedManifest::manifest) {
         None => print!("{}", review::Summary(manifest)),
         Some(previous) => {
             println!("changes in version {}:", manifest.version);
@@ -116,17 +116,32 @@ fn print_review(manifest: &Manifest, previous: Option<&Manifest>) {
             }
             let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders);
             println!("tolerated absences: any {} members", absences.unwrap_or(0));
-            let approvers = review::list_approvers(manifest, previous);
-            if !approvers.is_empty() {
-                println!(
-                    "needs `nilhaven manifest approve` before publication, at: {}",
-                    approvers.join(", ")
-                );
-            }
+            print_approvers(manifest, earlier);
         }
     }
     for warning in review::list_warnings(manifest) {
         eprintln!("warning: {warning}");
+    }
+}
+
+/// The exchange does not say who has approved what, so a second line covers a member that has not
+/// approved the previous version.
+fn print_approvers(manifest: &Manifest, earlier: &[SignedManifest]) {
+    let chain: Vec<_> = (earlier.iter().map(SignedManifest::manifest))
+        .chain([manifest])
+        .collect();
+    let approvers = review::list_approvers(&chain, earlier.len());
+    if !approvers.is_empty() {
+        let names = approvers.join(", ");
+        println!("needs `nilhaven manifest approve` before publication, at: {names}");
+    }
+    let mut dissenters = review::list_approvers(&chain, earlier.len() - 1);
+    dissenters.retain(|name| !approvers.contains(name));
+    if !dissenters.is_empty() {
+        let (version, names) = (earlier.len(), dissenters.join(", "));
+        println!(
+            "needs approval at those of these that have not approved version {version}: {names}"
+        );
     }
 }
 
@@ -146,7 +161,7 @@ fn contribute_secrets(step: &StepOptions) -> anyhow::Result<()> {
 fn assemble_manifest(exchange: &ExchangeOption) -> anyhow::Result<()> {
     let proposal = Proposal::open(&exchange.open()?)?;
     let assembled = proposal.assemble_manifest()?;
-    print_review(assembled.manifest(), proposal.get_previous());
+    print_review(assembled.manifest(), &proposal.load_earlier_versions()?);
     println!("hash: {}", hex::encode(assembled.hash()));
     let threshold = assembled.manifest().threshold();
     println!("next, at {threshold} or more aggregators: nilhaven manifest sign --hash HASH");
@@ -200,11 +215,10 @@ fn accept_manifests(step: &StepOptions, hash: Option<Hash>) -> anyhow::Result<()
 }
 
 fn verify_chain(exchange: &ExchangeOption) -> anyhow::Result<()> {
-    let mut previous = None;
-    for signed in &exchange.open()?.open_manifests()?.load_chain()? {
-        print_review(signed.manifest(), previous);
+    let chain = exchange.open()?.open_manifests()?.load_chain()?;
+    for (index, signed) in chain.iter().enumerate() {
+        print_review(signed.manifest(), &chain[..index]);
         println!("hash: {}\n", hex::encode(signed.hash()));
-        previous = Some(signed.manifest());
     }
     println!("the chain is valid");
     Ok(())
@@ -213,7 +227,7 @@ fn verify_chain(exchange: &ExchangeOption) -> anyhow::Result<()> {
 fn show_manifest(path: &Path) -> anyhow::Result<()> {
     let signed = read_manifest(path)?;
     signed.manifest().validate_draft()?;
-    print_review(signed.manifest(), None);
+    print_review(signed.manifest(), &[]);
     println!("signatures (not verified): {}", signed.signatures().len());
     println!("hash: {}", hex::encode(signed.hash()));
     Ok(())

@@ -6,6 +6,7 @@ mod committees;
 mod joining;
 pub mod load;
 mod mistakes;
+mod publishing;
 mod roster;
 mod rotation;
 mod setup;
