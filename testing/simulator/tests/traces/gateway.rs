@@ -7,6 +7,7 @@ use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection, SiblingMessage};
 use nilhaven_protocol::timing::{GATEWAY_TIMEOUT, MAX_SLACK, QUERY_DEADLINE};
+use nilhaven_simulator::Answer;
 
 use crate::covering::start_system;
 use crate::*;
@@ -22,6 +23,10 @@ const fn get_node(node: u8) -> NodeId {
 
 fn is_forwarded_query(frame: &Frame) -> bool {
     matches!(frame.message, Message::Sibling(SiblingMessage::Query(..)))
+}
+
+fn is_evaluate(frame: &Frame) -> bool {
+    frame.sender == UPLINK && matches!(frame.message, Message::Member(MemberMessage::Evaluate(_)))
 }
 
 /// Sends a new query to [`FORWARDER`]. Returns whether it was forwarded, and its outcome.
@@ -127,10 +132,6 @@ fn the_deadline_of_a_request_that_waited_for_a_paused_node_allows_for_that_wait(
 
 #[test]
 fn a_server_that_sends_batches_but_receives_nothing_is_avoided_after_one_request() {
-    let is_evaluate = |frame: &Frame| {
-        frame.sender == UPLINK
-            && matches!(frame.message, Message::Member(MemberMessage::Evaluate(_)))
-    };
     let mut cluster = start_system(1);
     cluster.submit_request(create_request(&cluster, 1), 0);
     let (_, server) = cluster
@@ -160,4 +161,42 @@ fn a_server_that_sends_batches_but_receives_nothing_is_avoided_after_one_request
         }
     }
     assert_eq!(request_count.get(), 1);
+}
+
+/// Each query has an identifier of its own, and a reported one that all share and that is not yet cached.
+#[test]
+fn queries_that_share_an_identifier_get_its_sum_after_a_stall_of_any_length() {
+    let is_evaluated = |frame: &Frame| {
+        matches!(
+            frame.message,
+            Message::Aggregator(AggregatorMessage::Evaluated { .. })
+        )
+    };
+    let mut resumed_count = 0;
+    for stall_ms in (500..1_300).step_by(40) {
+        let mut cluster = start_system(1);
+        cluster.kill_node(FORWARDER);
+        cluster.hold_frames(|frame| frame.receiver == UPLINK);
+        cluster.run_for(stall_ms * MILLISECOND);
+        let [_, second_request] = [(); 2].map(|()| {
+            let request = create_request(&cluster, 1);
+            cluster.submit_request(request, 0);
+            cluster.run_for(QUERY_DEADLINE / 2);
+            request
+        });
+        // The first OPRF request has expired. The second query starts over while its own is still pending,
+        // and that one is answered before its new one.
+        cluster.hold_frames(move |frame| is_evaluated(frame) || is_evaluate(frame));
+        cluster.run_for(BALLOT_TIME);
+        cluster.hold_frames(is_evaluate);
+        cluster.run_for(BALLOT_TIME);
+        cluster.hold_frames(|_| false);
+        cluster.run_for(QUERY_DEADLINE);
+        let is_resumed = |answer: &&Answer| {
+            answer.request == second_request && matches!(answer.outcome, Outcome::Verdict { .. })
+        };
+        resumed_count += cluster.answers.iter().filter(is_resumed).count();
+        assert_eq!(cluster.check_history(), Ok(()), "stall of {stall_ms} ms");
+    }
+    assert!(resumed_count > 0);
 }

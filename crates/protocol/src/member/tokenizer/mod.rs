@@ -105,10 +105,21 @@ struct TokenSource {
     open_request: Option<u64>,
 }
 
+/// Names one call of [`Tokenizer::request_tokens`]. A ticket does not: a query whose lookup has failed starts
+/// another, while the waiters of the first may remain in other requests.
+type LookupId = u64;
+
 /// One caller's tokens.
 struct Lookup {
-    tokens: Tokens,
-    missing_count: usize,
+    ticket: Ticket,
+    tokens: PerIdentifier<Option<Token>>,
+}
+
+impl Lookup {
+    /// Returns the tokens, unless one is missing.
+    fn collect_tokens(&self) -> Option<Tokens> {
+        self.tokens.iter().copied().collect()
+    }
 }
 
 /// The result of a member node's job.
@@ -135,7 +146,8 @@ pub(super) struct Tokenizer {
     /// When each waiting request is due, unless a reply arrives or a link fails. They are kept apart
     /// from `requests`, so that a step loads only the requests that it advances.
     request_timeouts: Vec<(u64, Micros)>,
-    lookups: HashMap<Ticket, Lookup>,
+    lookups: HashMap<LookupId, Lookup>,
+    last_lookup_id: LookupId,
     /// The results of [`Self::request_tokens`], for the node to drain.
     pub finished: VecDeque<(Ticket, Purpose, Result<Tokens, Rejection>)>,
 }
@@ -165,6 +177,7 @@ impl Tokenizer {
             due_requests: Vec::new(),
             request_timeouts: Vec::new(),
             lookups: HashMap::default(),
+            last_lookup_id: 0,
             finished: VecDeque::new(),
         }
     }
@@ -183,14 +196,15 @@ impl Tokenizer {
             return (self.finished).push_back((ticket, purpose, Err(Rejection::Overloaded)));
         }
         let source = &mut self.sources[purpose as usize];
+        self.last_lookup_id += 1;
         let mut lookup = Lookup {
-            tokens: smallvec::smallvec![Token([0; 16]); identifiers.len()],
-            missing_count: 0,
+            ticket,
+            tokens: smallvec::smallvec![None; identifiers.len()],
         };
         for (position, identifier) in identifiers.iter().enumerate() {
             let key: CacheKey = blake3::hash(&identifier.0).as_bytes().as_chunks().0[0];
             if let Some(token) = source.cache.get(&key) {
-                lookup.tokens[position] = *token;
+                lookup.tokens[position] = Some(*token);
                 continue;
             }
             let (request_id, index) = *source.pending.entry(key).or_insert_with(|| {
@@ -218,17 +232,15 @@ impl Tokenizer {
                 .expect("a pending identifier has a request")
                 .waiters
                 .push(Waiter {
-                    ticket,
+                    lookup_id: self.last_lookup_id,
                     position,
                     index,
                 });
-            lookup.missing_count += 1;
         }
-        if lookup.missing_count == 0 {
-            self.finished
-                .push_back((ticket, purpose, Ok(lookup.tokens)));
+        if let Some(tokens) = lookup.collect_tokens() {
+            self.finished.push_back((ticket, purpose, Ok(tokens)));
         } else {
-            self.lookups.insert(ticket, lookup);
+            self.lookups.insert(self.last_lookup_id, lookup);
         }
     }
 
@@ -432,23 +444,21 @@ impl Tokenizer {
                 source.cache.insert(*key, tokens[index]);
             }
         }
-        for waiter in &request.waiters {
-            let Entry::Occupied(mut entry) = self.lookups.entry(waiter.ticket) else {
+        for waiters in (request.waiters).chunk_by(|left, right| left.lookup_id == right.lookup_id) {
+            let Entry::Occupied(mut entry) = self.lookups.entry(waiters[0].lookup_id) else {
                 continue;
             };
-            let lookup = entry.get_mut();
-            if let Ok(tokens) = result {
-                lookup.tokens[waiter.position] = tokens[waiter.index];
-                lookup.missing_count -= 1;
-            }
-            if result.is_err() || lookup.missing_count == 0 {
-                let tokens = entry.remove().tokens;
-                let result = result
-                    .as_ref()
-                    .map(|_| tokens)
-                    .map_err(|rejection| *rejection);
-                self.finished
-                    .push_back((waiter.ticket, request.purpose, result));
+            let lookup_result = match result {
+                Ok(tokens) => {
+                    for waiter in waiters {
+                        entry.get_mut().tokens[waiter.position] = Some(tokens[waiter.index]);
+                    }
+                    entry.get().collect_tokens().map(Ok)
+                }
+                Err(rejection) => Some(Err(*rejection)),
+            };
+            if let Some(lookup_result) = lookup_result {
+                (self.finished).push_back((entry.remove().ticket, request.purpose, lookup_result));
             }
         }
     }

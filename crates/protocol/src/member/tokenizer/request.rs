@@ -11,8 +11,7 @@ use rand::rngs::StdRng;
 
 use super::evaluation::{Evaluation, Partials};
 use super::verifier::PendingChallenge;
-use super::{CacheKey, Identifier, JobOutput, Purpose, TokenizerOutput};
-use crate::member::gateway::Ticket;
+use super::{CacheKey, Identifier, JobOutput, LookupId, Purpose, TokenizerOutput};
 use crate::member::links::{AggregatorAddress, Links};
 use crate::member::node::{Context, MemberEvent};
 use crate::message::{Allowance, Evaluate, MAX_MERGED_ELEMENTS, Rejection};
@@ -48,7 +47,7 @@ pub(super) struct VerifierInput {
 
 /// A caller that waits for one token of a request.
 pub(super) struct Waiter {
-    pub ticket: Ticket,
+    pub lookup_id: LookupId,
     /// The token's index among the caller's.
     pub position: usize,
     /// Its index in the request.

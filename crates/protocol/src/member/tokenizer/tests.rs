@@ -372,3 +372,30 @@ fn callers_are_refused_while_too_many_wait_for_stalled_jobs() {
         [(_, _, Err(Rejection::Overloaded))]
     ));
 }
+
+#[test]
+fn a_repeated_lookup_waits_for_the_token_whose_first_request_has_expired() {
+    let mut fixture = Fixture::new(5);
+    fixture.run_for(SECOND);
+    fixture.paused_servers = Vec::from_iter((0..5).map(get_address));
+    fixture.request_tokens(0..1, Purpose::Query);
+    fixture.run_for(GATEWAY_TIMEOUT / 2);
+    // Identifier 0 joins the first request, and identifier 1 starts a second.
+    let ticket = fixture.now;
+    let expected = fixture.request_tokens(0..2, Purpose::Query);
+    while fixture.tokenizer.finished.is_empty() {
+        fixture.run_step();
+    }
+    assert!(matches!(
+        fixture.tokenizer.finished.make_contiguous(),
+        [(_, _, Err(_)), (_, _, Err(_))]
+    ));
+    fixture.tokenizer.finished.clear();
+
+    fixture.paused_servers.clear();
+    fixture.run_step();
+    let identifiers = [0_usize, 1].map(|number| Identifier::from(&number.to_le_bytes()[..]));
+    let (now, context) = (fixture.now, &mut fixture.context);
+    (fixture.tokenizer).request_tokens(ticket, &identifiers, Purpose::Query, now, context);
+    assert_eq!(fixture.wait_for_tokens(), expected);
+}
