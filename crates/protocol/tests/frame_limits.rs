@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use nilhaven_crypto::sharing::FieldElement;
-use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_manifest::{MAX_MEMBERS, MemberId, NodeId};
 use nilhaven_protocol::message::{
     Accept, AcceptorMessage, AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS,
-    ManifestMessage, Message, MessageError, QueryShares, RecoveryRequest,
+    MAX_PREPARE_KEYS, ManifestMessage, Message, MessageError, Promise, PromiseException,
+    QueryShares, RecoveryRequest,
 };
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId, QueryKey};
-use nilhaven_protocol::value::{Ballot, Basis, Entry, Proposal};
+use nilhaven_protocol::value::{Accepted, Ballot, Basis, Cover, Entry, Proposal, Scoring};
+use nilhaven_transport::MAX_FRAME_BYTES;
 
 const MEMBER: NodeId = NodeId::Member {
     member: MemberId(0),
@@ -128,4 +130,39 @@ fn an_empty_handoff_and_a_repeated_bucket_are_refused() {
         };
         assert_eq!(is_over_limit(AGGREGATOR, AGGREGATOR, request), expected);
     }
+}
+
+#[test]
+fn the_largest_promise_fits_a_frame() {
+    let cover = Cover {
+        owner_index: MAX_MEMBERS as u16,
+        key_holder_index: MAX_MEMBERS as u16,
+        nonce: Nonce::default(),
+    };
+    // A covered member takes more bytes than a live one.
+    let scoring = Scoring {
+        digest: [0; 32],
+        answered: [MAX_MEMBERS - 1].into_iter().collect(),
+        nonces: vec![Nonce::default()],
+        covers: vec![cover; MAX_MEMBERS],
+        is_version_1: false,
+    };
+    let accepted = Accepted {
+        ballot: Ballot::default(),
+        basis: Arc::new(Basis {
+            manifest_version: u32::MAX,
+            scoring: Some(scoring),
+        }),
+        entry: Entry {
+            key: QueryKey::create_first_in_bucket(0),
+            fingerprint: Fingerprint([2; 16]),
+            masked_sums: vec![FieldElement::ONE; MAX_IDENTIFIERS].into(),
+        },
+    };
+    let promise = CoordinatorMessage::Promise(Promise {
+        ballot: Ballot::default(),
+        exceptions: vec![(u32::MAX, PromiseException::Accepted(accepted)); MAX_PREPARE_KEYS],
+    });
+    // The rest of the frame is left for the messages that precede the promise.
+    assert!(Message::from(promise).encode().len() < MAX_FRAME_BYTES - (1 << 20));
 }

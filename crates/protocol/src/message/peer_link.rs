@@ -11,6 +11,14 @@ use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
 use crate::value::{Accepted, Ballot, Basis, Entry, Proposal};
 
+/// The most keys that a coordinator puts into one [`Prepare`]. Its promise may hold a value of up to
+/// 13 KiB for each, and must fit a frame of 16 MiB.
+pub const MAX_PREPARE_KEYS: usize = 1_024;
+/// The most queries that a coordinator puts into one [`Handoff`].
+pub const MAX_HANDOFF_QUERIES: usize = 1_024;
+
+const _: () = assert!(MAX_PREPARE_KEYS <= MAX_BATCH_TOKENS);
+
 /// To a coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CoordinatorMessage {

@@ -187,6 +187,9 @@ impl Node {
             }
             AggregatorEvent::WorkDropped(work) => record_dropped_work(work),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
+            AggregatorEvent::LocalFrameRejected(error) => {
+                tracing::error!(%error, "dropped an invalid frame of the local node")
+            }
             AggregatorEvent::HoldersDisagree { owner, suspects } => {
                 self.report_mismatch(owner, &suspects)
             }

@@ -234,6 +234,7 @@ impl Cluster {
                     return Err(Violation::from_error(error));
                 }
             }
+            AggregatorEvent::LocalFrameRejected(error) => return Err(Violation::from_error(error)),
             AggregatorEvent::HoldersDisagree { suspects, .. } if self.alter_frame.is_none() => {
                 return Err(Violation::FalseAccusation(format!("{suspects:?}")));
             }

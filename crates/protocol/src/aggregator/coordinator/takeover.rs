@@ -4,7 +4,8 @@
 
 use super::Coordinator;
 use crate::message::{
-    Accept, AcceptorMessage, CoordinatorMessage, Handoff, MemberQuery, Outbox, list_nodes,
+    Accept, AcceptorMessage, CoordinatorMessage, Handoff, MAX_HANDOFF_QUERIES, MemberQuery, Outbox,
+    list_nodes,
 };
 use crate::time::{Micros, Now};
 use crate::timing::{HEARTBEAT_INTERVAL, MIN_MARGIN};
@@ -27,8 +28,9 @@ impl Coordinator {
     /// Sends the queries that were admitted since the last call to their successors.
     pub(super) fn send_handoffs(&mut self, now: Micros, outbox: &mut Outbox) {
         for (peer, queries) in (0..).zip(&mut self.handoffs) {
-            if !queries.is_empty() {
-                let queries = std::mem::replace(queries, Vec::with_capacity(queries.len()));
+            while !queries.is_empty() {
+                let count = queries.len().min(MAX_HANDOFF_QUERIES);
+                let queries = queries.drain(..count).collect();
                 let handoff = Handoff {
                     sent_at: now,
                     queries,

@@ -1,6 +1,7 @@
 use rand::SeedableRng as _;
 
 use super::*;
+use crate::message::{MAX_BATCH_TOKENS, Message};
 use crate::query::{Fingerprint, QueryId};
 
 const POSITION: Position = Position {
@@ -32,24 +33,27 @@ fn list_destinations(outbox: Outbox) -> Vec<NodeId> {
     Vec::from_iter(outbox.into_frames().iter().map(|frame| frame.destination))
 }
 
-/// Returns a proposer that has taken a query over at time 0, and has prepared it only at aggregator 1.
-fn start_takeover() -> Proposer {
-    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
-    (proposer.failed_peers, proposer.takeover_peers) = (FIRST_COORDINATOR, 0b010);
-    let submit = Submit {
+fn create_submit(failed_coordinators: NodeBits) -> Submit {
+    Submit {
         query_id: KEY.query_id,
         fingerprint: Fingerprint([2; 16]),
         manifest_version: 1,
         sealed_tokens: Default::default(),
         cut_off: CUT_OFF,
         expires_at: 2 * CUT_OFF,
-        failed_coordinators: FIRST_COORDINATOR,
+        failed_coordinators,
         successors: Default::default(),
         share_slacks: Default::default(),
         is_retry_only: false,
-    };
+    }
+}
+
+/// Returns a proposer that has taken a query over at time 0, and has prepared it only at aggregator 1.
+fn start_takeover() -> Proposer {
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    (proposer.failed_peers, proposer.takeover_peers) = (FIRST_COORDINATOR, 0b010);
     let mut outbox = Outbox::default();
-    proposer.start_query(KEY, 0, &submit, 0);
+    proposer.start_query(KEY, 0, &create_submit(FIRST_COORDINATOR), 0);
     proposer.send_prepares(0, &mut outbox);
     assert_eq!(list_destinations(outbox), [POSITION.get_node(1)]);
     proposer
@@ -108,4 +112,54 @@ fn the_accept_of_a_coordinator_that_is_heard_again_is_not_voided() {
     };
     proposer.adopt_values(&accept, 0, &mut Outbox::default());
     assert!(!is_prepared_locally(&mut proposer, CUT_OFF));
+}
+
+/// Decodes the messages of `outbox` to the local acceptor, as their receiver does.
+fn decode_local_messages(outbox: Outbox) -> Vec<Message> {
+    let (local, frames) = (POSITION.get_node(0), outbox.into_frames());
+    let frames = frames.iter().filter(|frame| frame.destination == local);
+    let messages = frames.flat_map(|frame| Message::decode_frame(local, local, &frame.bytes));
+    messages.map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_burst_of_refusals_is_split_into_valid_prepares_and_accepts() {
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    let (basis, entries) = create_value();
+    let entries = Vec::from_iter((0..=2 * MAX_BATCH_TOKENS as u128).map(|number| Entry {
+        key: QueryKey {
+            query_id: QueryId(number.to_be_bytes()),
+            ..KEY
+        },
+        ..entries[0].clone()
+    }));
+    for entry in &entries {
+        proposer.start_query(entry.key, 0, &create_submit(0), 0);
+    }
+    let (mut prepares, mut accepts) = (Outbox::default(), Outbox::default());
+    proposer.send_prepares(0, &mut prepares);
+    proposer.handle_values((basis, entries.clone()), 0, &mut accepts);
+    let mut largest_key_count = 0;
+    for message in decode_local_messages(prepares) {
+        let Message::Acceptor(AcceptorMessage::Prepare(prepare)) = message else {
+            panic!("expected a prepare, got {message:?}");
+        };
+        largest_key_count = largest_key_count.max(prepare.keys.len());
+        for sender in 0..2 {
+            let promise = Promise {
+                ballot: prepare.ballot,
+                exceptions: Vec::new(),
+            };
+            proposer.handle_promise(sender, promise, 0, &mut accepts);
+        }
+    }
+    let mut proposed = Vec::new();
+    for message in decode_local_messages(accepts) {
+        let Message::Acceptor(AcceptorMessage::Accept(accept)) = message else {
+            panic!("expected an accept, got {message:?}");
+        };
+        proposed.extend(accept.proposal.entries.clone());
+    }
+    assert_eq!(proposed, entries);
+    assert_eq!(largest_key_count, MAX_PREPARE_KEYS);
 }
