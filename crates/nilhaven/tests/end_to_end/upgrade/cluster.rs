@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
 
 use nilhaven_cluster::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,13 +14,16 @@ use crate::harness::{
 pub const MEMBER_COUNT: u16 = 6;
 const OPTIONS: &str = "--nodes-per-member 3 --aggregators 3 --min-responders 4 --identifiers 5000";
 
-/// The path of the previous release's executable. `scripts/test` has built it already.
-static PREVIOUS_EXECUTABLE: LazyLock<String> = LazyLock::new(|| {
+/// The release whose nodes serve together with the current ones.
+pub const PREVIOUS_RELEASE: &str = "0.4.0";
+
+/// Returns the path of the executable of `release`. `scripts/test` has built it already.
+fn find_executable(release: &str) -> String {
     let script = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../scripts/build-previous-release"
     );
-    let output = Command::new(script).output().unwrap();
+    let output = Command::new(script).arg(release).output().unwrap();
     assert!(
         output.status.success(),
         "{}",
@@ -31,7 +33,7 @@ static PREVIOUS_EXECUTABLE: LazyLock<String> = LazyLock::new(|| {
         .unwrap()
         .trim_end()
         .to_owned()
-});
+}
 
 #[derive(Clone, Copy, Debug)]
 pub enum Release {
@@ -41,6 +43,7 @@ pub enum Release {
 
 pub struct MixedCluster {
     pub file: ClusterFile,
+    previous_executable: String,
     /// The nodes that the test has started. The others are children of the launcher.
     processes: BTreeMap<String, BackgroundProcess>,
     _launcher: BackgroundProcess,
@@ -49,9 +52,10 @@ pub struct MixedCluster {
 }
 
 impl MixedCluster {
-    /// Has the previous release create the keys, the configurations and a history, and run every node.
-    pub fn start() -> Self {
-        let mut command = Command::new(&*PREVIOUS_EXECUTABLE);
+    /// Has `release` create the keys, the configurations and a history, and run every node.
+    pub fn start(release: &str) -> Self {
+        let previous_executable = find_executable(release);
+        let mut command = Command::new(&previous_executable);
         let (slot, directory) = (ClusterSlot::acquire(), TestDirectory::create());
         command.args(["cluster", "up", "--members", &MEMBER_COUNT.to_string()]);
         command
@@ -66,6 +70,7 @@ impl MixedCluster {
         });
         Self {
             file,
+            previous_executable,
             processes: BTreeMap::new(),
             _launcher: launcher,
             _directory: directory,
@@ -100,7 +105,7 @@ impl MixedCluster {
     pub fn start_node(&mut self, name: &str, release: Release) {
         let node = self.file.find_node(name).unwrap();
         let mut command = Command::new(match release {
-            Release::Previous => &PREVIOUS_EXECUTABLE,
+            Release::Previous => &self.previous_executable,
             Release::Current => EXECUTABLE,
         });
         let log = File::options().append(true).open(&node.log).unwrap();

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::clients::{Attempt, COMMON_DEVICE, Clients, ExpectedSums};
-use self::cluster::{MEMBER_COUNT, MixedCluster, Release};
+use self::cluster::{MEMBER_COUNT, MixedCluster, PREVIOUS_RELEASE, Release};
 use crate::harness::{Api, StopOnDrop, VISIBILITY_DELAY, build_query, wait_until};
 
 /// The pause between one member's writes, and between its queries.
@@ -193,7 +193,7 @@ fn check_history(api: &Api, all_clients: &[Clients]) {
 
 /// Upgrades the nodes in the order of `get_rank`, and stops each with `signal`.
 fn check_rolling_upgrade<K: Ord>(get_rank: impl Fn(&String) -> K, signal: Signal) {
-    let mut cluster = MixedCluster::start();
+    let mut cluster = MixedCluster::start(PREVIOUS_RELEASE);
     let api = &Api::new(cluster.file.clone());
     let all_clients = Clients::start_all(api);
     let mut names = cluster.list_nodes();
@@ -226,10 +226,19 @@ fn rolling_upgrade_of_members_first_keeps_every_verdict_and_report() {
     check_rolling_upgrade(|name| std::cmp::Reverse(name.clone()), Signal::KILL);
 }
 
-/// No running node can make up for what another's disk has lost.
 #[test]
 fn data_of_the_previous_release_opens_whole_on_all_nodes_at_once() {
-    let mut cluster = MixedCluster::start();
+    check_simultaneous_upgrade(PREVIOUS_RELEASE);
+}
+
+#[test]
+fn data_of_release_0_3_0_opens_whole_on_all_nodes_at_once() {
+    check_simultaneous_upgrade("0.3.0");
+}
+
+/// No running node can make up for what another's disk has lost.
+fn check_simultaneous_upgrade(release: &str) {
+    let mut cluster = MixedCluster::start(release);
     let api = &Api::new(cluster.file.clone());
     let all_clients = Clients::start_all(api);
     for clients in &all_clients {
