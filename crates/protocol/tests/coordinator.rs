@@ -10,7 +10,7 @@ use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::decision_store::MemoryStore;
 use nilhaven_protocol::message::{
     AcceptorMessage, AggregatorMessage, CoordinatorMessage, Handoff, MAX_BATCH_TOKENS,
-    MemberMessage, MemberQuery, Message, MessageError, Ping, Prepare, Status, Submit,
+    MemberMessage, MemberQuery, Message, MessageError, Ping, Prepare, PrepareKind, Status, Submit,
 };
 use nilhaven_protocol::node::Node as _;
 use nilhaven_protocol::query::{Fingerprint, MAX_IDENTIFIERS, QueryId};
@@ -184,7 +184,7 @@ fn is_prepare_answered(wait: Micros) -> bool {
     let prepare = Message::from(AcceptorMessage::Prepare(Prepare {
         roster: u32::MAX,
         ballot: Ballot::default(),
-        preempts: false,
+        kind: PrepareKind::Ordinary,
         keys: Vec::new(),
     }));
     (node.handle_frame(peer, &prepare.encode(), create_now(READY_AT))).unwrap();

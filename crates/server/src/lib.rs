@@ -11,6 +11,7 @@ mod faults;
 mod http_certificate;
 mod huge_pages;
 mod manifest_approval;
+mod manifest_conflicts;
 mod manifest_relay;
 mod manifests;
 pub mod member;

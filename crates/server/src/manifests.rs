@@ -267,7 +267,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
                     }
                 });
             }
-            ManifestMessage::Signed(_) => {}
+            ManifestMessage::Signed(_) | ManifestMessage::Hash(_) => {}
         }
     }
 }

@@ -9,9 +9,14 @@ use nilhaven_api::Injection;
 use nilhaven_config::{InjectionSection, TlsIdentity};
 use nilhaven_http::InjectionDisabled;
 use nilhaven_manifest::{MAX_MEMBER_NODES, Manifest, MemberId, NodeId};
-use nilhaven_protocol::message::{Message, MessageError, WIRE_PROTOCOL};
+use nilhaven_protocol::consortium::Versions;
+use nilhaven_protocol::message::{
+    ManifestHash, ManifestMessage, Message, MessageError, WIRE_PROTOCOL, WIRE_PROTOCOL_4,
+};
 use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Poller, Trust};
 use parking_lot::Mutex;
+
+use crate::manifest_conflicts::ManifestConflicts;
 
 /// What decides which nodes the local node dials.
 #[derive(Default)]
@@ -78,6 +83,7 @@ pub struct Network {
     /// Set by [`Self::start`].
     endpoint: OnceLock<Endpoint>,
     dialling: Mutex<Dialling>,
+    conflicts: Mutex<ManifestConflicts>,
 }
 
 impl Network {
@@ -102,10 +108,11 @@ impl Network {
             faults,
             endpoint: OnceLock::new(),
             dialling: Mutex::default(),
+            conflicts: Mutex::default(),
         })
     }
 
-    /// Starts the endpoint, and returns its poller. It trusts nobody until [`Self::apply_manifest`].
+    /// Starts the endpoint, and returns its poller. It trusts nobody until [`Self::apply_versions`].
     pub fn start(
         &self,
         identity: TlsIdentity,
@@ -121,7 +128,7 @@ impl Network {
             trust: Trust::default(),
             faults: self.faults.clone(),
         };
-        let (endpoint, poller) = Endpoint::start_with_poller(config, &[])?;
+        let (endpoint, poller) = Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_4])?;
         self.endpoint.get_or_init(|| endpoint);
         Ok(poller)
     }
@@ -136,9 +143,16 @@ impl Network {
             .expect("no event arrives before a manifest is applied")
     }
 
-    /// Trusts the organizations of `manifest` and dials its aggregators.
-    pub fn apply_manifest(&self, manifest: &Manifest) {
-        let local = self.local;
+    /// Trusts the organizations of the newest of `versions`, dials its aggregators, and sends its hash to
+    /// the peers. It must precede the state machine's use of that version.
+    pub fn apply_versions<S>(&self, versions: &Versions<S>) {
+        let (local, manifest) = (self.local, &versions.get_newest().manifest);
+        {
+            let mut conflicts = self.conflicts.lock();
+            for peer in conflicts.set_versions(versions) {
+                self.send_hash(peer, conflicts.get_newest_hash());
+            }
+        }
         let trust =
             Trust::from_manifest(manifest).with_role_filter(move |peer| may_connect(local, peer));
         self.get_endpoint().set_trust(trust);
@@ -146,6 +160,53 @@ impl Network {
         dialling.addresses = list_aggregator_addresses(manifest);
         self.get_endpoint()
             .set_dial_targets(dialling.list_targets(local));
+    }
+
+    /// Returns whether the link to `peer` uses [`WIRE_PROTOCOL_4`].
+    pub fn has_version_4(&self, peer: NodeId) -> bool {
+        self.get_endpoint().get_peer_protocol(peer) == Some(WIRE_PROTOCOL_4)
+    }
+
+    fn send_hash(&self, peer: NodeId, hash: Option<ManifestHash>) {
+        if let Some(hash) = hash
+            && self.has_version_4(peer)
+        {
+            self.send_message(peer, ManifestMessage::Hash(hash));
+        }
+    }
+
+    /// Takes a new connection, before the state machine sends anything on it.
+    pub fn handle_connect(&self, peer: NodeId) {
+        let mut conflicts = self.conflicts.lock();
+        conflicts.observe_peer(peer, None);
+        self.send_hash(peer, conflicts.get_newest_hash());
+    }
+
+    /// Takes the end of a connection.
+    pub fn handle_disconnect(&self, peer: NodeId) {
+        self.conflicts.lock().remove_peer(peer);
+    }
+
+    /// Returns whether `frame` is for the state machine. Nothing is, from a peer with another chain of
+    /// manifests: its masks would not cancel, and its committees may differ.
+    pub fn admit_frame(&self, sender: NodeId, frame: &[u8]) -> bool {
+        let mut conflicts = self.conflicts.lock();
+        if let Some(hash) = ManifestHash::decode_frame(frame) {
+            conflicts.observe_peer(sender, Some(hash));
+            return false;
+        }
+        // The reply shows the conflict to a peer whose chain is shorter, and keeps the link from going idle.
+        let conflict = conflicts.get_conflict(sender);
+        self.send_hash(sender, conflict);
+        conflict.is_none()
+    }
+
+    /// Adds any conflict of manifests to the `reasons` of a node that is not ready. It makes no node unready.
+    pub fn explain_not_ready_reasons(&self, mut reasons: Vec<String>) -> Vec<String> {
+        if !reasons.is_empty() {
+            reasons.extend(self.conflicts.lock().describe_conflicts());
+        }
+        reasons
     }
 
     /// Opens or closes an aggregator node's links to older committees.
@@ -156,7 +217,7 @@ impl Network {
             .set_dial_targets(dialling.list_targets(self.local));
     }
 
-    /// Sets the addresses of a member's nodes, before [`Self::apply_manifest`].
+    /// Sets the addresses of a member's nodes, before [`Self::apply_versions`].
     pub fn set_siblings(&self, siblings: Vec<(NodeId, String)>) {
         self.dialling.lock().siblings = siblings;
     }

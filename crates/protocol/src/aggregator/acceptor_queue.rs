@@ -206,6 +206,8 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 state.is_voting,
                 state.is_in_handover,
                 state.future_watermark_ms,
+                state.is_superseded,
+                state.is_disk_stalled,
                 state.was_disk_attested,
                 state.usable_epoch > 0,
             )

@@ -2,21 +2,31 @@
 
 use std::io;
 
+use nilhaven_crypto::MAX_AGGREGATORS;
+
 use crate::decision_store::{DecisionStore, DiskEvidence, DiskState};
 use crate::message::{Attestation, RecoveryEpochs};
 
 /// The part of attestation that ends with one run of the acceptor.
 pub(super) struct Attestor {
     pub is_attested_by_operator: bool,
-    pub recovery_epochs: RecoveryEpochs,
+    /// The epoch of each node's last recovery that this run has served or heard of.
+    recovery_epochs: RecoveryEpochs,
+    /// The same for every node, until a quorum of voting peers has supplied what earlier runs knew.
+    pub assumed_epochs: RecoveryEpochs,
+    /// For each node, the highest epoch that one of its processes may act in on this acceptor's word, with
+    /// the ID of the request if a recovery has introduced it.
+    claims: [(u32, Option<u64>); MAX_AGGREGATORS as usize],
 }
 
 impl Attestor {
     pub fn new(store: &impl DecisionStore) -> Self {
         Self {
             is_attested_by_operator: false,
+            recovery_epochs: RecoveryEpochs::default(),
             // The disk does not say whose recovery introduced its epoch.
-            recovery_epochs: [store.get_marks().epoch; _],
+            assumed_epochs: [store.get_marks().epoch; _],
+            claims: Default::default(),
         }
     }
 
@@ -33,9 +43,34 @@ impl Attestor {
             .then_some(Attestation::Marker)
     }
 
-    pub fn observe_recovery(&mut self, aggregator: u8, epoch: u32) {
-        let known_epoch = &mut self.recovery_epochs[usize::from(aggregator)];
-        *known_epoch = epoch.max(*known_epoch);
+    pub fn get_recovery_epochs(&self) -> RecoveryEpochs {
+        std::array::from_fn(|index| self.recovery_epochs[index].max(self.assumed_epochs[index]))
+    }
+
+    pub fn merge_recoveries(&mut self, epochs: RecoveryEpochs) {
+        for (known_epoch, epoch) in self.recovery_epochs.iter_mut().zip(epochs) {
+            *known_epoch = epoch.max(*known_epoch);
+        }
+    }
+
+    /// Records that a process of `aggregator` has read `epoch` here, and so may enter it.
+    pub fn observe_epoch_read(&mut self, aggregator: u8, epoch: u32) {
+        let claim = &mut self.claims[usize::from(aggregator)];
+        if epoch > claim.0 {
+            *claim = (epoch, None);
+        }
+    }
+
+    /// Records that a recovery of `aggregator` introduces `epoch` with `request_id`. Returns false if
+    /// another process of that node may act in this epoch or a higher one.
+    pub fn claim_epoch(&mut self, aggregator: u8, epoch: u32, request_id: u64) -> bool {
+        let (index, claim) = (usize::from(aggregator), (epoch, Some(request_id)));
+        let is_granted = epoch > self.claims[index].0 || self.claims[index] == claim;
+        if is_granted {
+            self.claims[index] = claim;
+            self.recovery_epochs[index] = epoch.max(self.recovery_epochs[index]);
+        }
+        is_granted
     }
 }
 

@@ -9,6 +9,7 @@ mod attestation;
 mod budgets;
 mod collection;
 mod coordinator;
+mod epoch_check;
 mod expiry;
 mod handoffs;
 mod node;
@@ -23,6 +24,7 @@ mod registers;
 mod replay;
 mod responders;
 mod shares;
+mod sync_monitor;
 
 pub use acceptor::{Acceptor, AcceptorState};
 pub use budgets::{BudgetUse, Budgets};

@@ -9,22 +9,24 @@
 //! Before its first recovery an acceptor therefore runs a *handover*: the same rounds, read-only,
 //! with a quorum of each older committee. See `journal/committee-handover.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use nilhaven_attestation::{AttestationError, RecoveryWait};
-use nilhaven_manifest::Manifest;
+use nilhaven_manifest::{AggregatorSecrets, Manifest};
 use rand::Rng as _;
 use rand::rngs::StdRng;
 
 use super::position::Position;
 use super::registers::Registers;
+use crate::consortium::Versions;
 use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
 use crate::message::{
     AcceptorMessage, Attestation, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState,
     list_nodes,
 };
+use crate::query::MAX_FUTURE_MS;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::timing::QUERY_DEADLINE;
 
@@ -32,10 +34,20 @@ use crate::timing::QUERY_DEADLINE;
 const DISCOVERY_INTERVAL: Micros = 100 * MILLISECOND;
 /// How long the first round waits for sources that need no attestation.
 const ATTESTATION_DELAY: Micros = SECOND;
-/// How often a later round is sent again to the sources that have not replied.
-const RETRANSMIT_INTERVAL: Micros = SECOND;
-/// How long a later round may take before recovery starts over with new sources.
+/// How long the first round waits for sources other than those that have let a round expire.
+const AVOIDANCE_TIME: Micros = 2 * ATTESTATION_DELAY;
+/// How many times a later round is sent to the sources that have not replied.
+const TRANSMISSION_COUNT: Micros = 4;
+/// How long a round may take before recovery starts over with new sources.
 const ROUND_TIMEOUT: Micros = 4 * SECOND;
+/// The timeout of later rounds doubles up to this while a slow source has no substitute. The digests of the
+/// longest retention period take 9 MB.
+const MAX_ROUND_TIMEOUT: Micros = 8 * ROUND_TIMEOUT;
+/// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
+/// empty stores would conceal the loss from the next attempt.
+const MIN_EPOCH_AFTER_LOSS: u32 = 1 << 16;
+/// The most buckets in one request. Each page repeats those that remain of them.
+const MAX_REQUESTED_BUCKETS: usize = 4_096;
 /// The wait before the fence: coordinators learn the epoch, and their earlier queries finish.
 const EPOCH_SWITCH_TIME: Micros = QUERY_DEADLINE + 150 * MILLISECOND;
 
@@ -67,10 +79,21 @@ pub(super) struct Recovery {
     /// The committee that the current attempt asks: the local one, or an older one in a handover.
     committee: u8,
     sources: BTreeMap<u8, Source>,
+    /// For each committee, the nodes that have let a later round expire.
+    slow_nodes: BTreeMap<u8, NodeBits>,
     round: Round,
+    /// The timeout of each round after the first.
+    round_timeout: Micros,
+    /// The source that is being merged, with its differing buckets that are yet to be requested.
+    unrequested: (u8, VecDeque<u64>),
+    /// The median of a quorum's wall clocks, if known.
+    pub committee_unix_ms: Option<u64>,
     /// The epoch that the current attempt introduces.
     epoch: u32,
     usable_epoch: u32,
+    /// Whether to tell the nodes that are no source of `epoch`. Without queries they would keep a lower one,
+    /// and seem superseded.
+    is_announcement_due: bool,
     /// The highest watermark of any source. It is written last, and at least 1, to mark a recovered store.
     watermark_ms: u64,
     is_in_handover: bool,
@@ -92,8 +115,13 @@ impl Recovery {
             was_disk_attested: None,
             committee: position.committee,
             sources: BTreeMap::new(),
+            slow_nodes: BTreeMap::new(),
+            round_timeout: ROUND_TIMEOUT,
+            unrequested: Default::default(),
+            committee_unix_ms: None,
             epoch: 0,
             usable_epoch: 0,
+            is_announcement_due: false,
             watermark_ms: 0,
             is_in_handover: false,
             handed_over_count: 0,
@@ -104,6 +132,11 @@ impl Recovery {
     pub fn is_complete(&self, synced_sequence: Sequence) -> bool {
         self.final_sequence
             .is_some_and(|sequence| sequence <= synced_sequence)
+    }
+
+    /// Returns the epoch that the last attempt has introduced.
+    pub fn get_epoch(&self) -> u32 {
+        self.epoch
     }
 
     pub fn get_usable_epoch(&self) -> u32 {
@@ -136,10 +169,28 @@ impl Recovery {
 
     /// Sends the current round's request when it is due, and starts over if the round has expired.
     pub fn poll(&mut self, roster: u32, now: Micros, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.is_announcement_due) {
+            let nodes = list_nodes(self.get_missing_nodes());
+            outbox.send_to_all(
+                nodes.map(|aggregator| self.position.get_node(aggregator)),
+                AcceptorMessage::RecoveryRequest {
+                    request_id: self.rng.next_u64(),
+                    roster,
+                    request: RecoveryRequest::AnnounceEpoch(self.epoch),
+                },
+            );
+        }
         if self.round.awaited == 0 {
             return;
         }
-        if now >= self.round.expires_at && self.final_sequence.is_none() {
+        if now >= self.round.expires_at {
+            if self.round.request != RecoveryRequest::ReadEpoch {
+                let slow_nodes = self.slow_nodes.entry(self.committee).or_default();
+                if *slow_nodes & self.round.awaited != 0 {
+                    self.round_timeout = MAX_ROUND_TIMEOUT.min(2 * self.round_timeout);
+                }
+                *slow_nodes |= self.round.awaited;
+            }
             self.start_over(now);
         }
         let round = &mut self.round;
@@ -147,7 +198,7 @@ impl Recovery {
             round.send_at = now
                 + match round.request {
                     RecoveryRequest::ReadEpoch => DISCOVERY_INTERVAL,
-                    _ => RETRANSMIT_INTERVAL,
+                    _ => self.round_timeout / TRANSMISSION_COUNT,
                 };
             let committee = self.committee;
             outbox.send_to_all(
@@ -164,9 +215,6 @@ impl Recovery {
                     request: round.request.clone(),
                 },
             );
-            if self.final_sequence.is_some() {
-                round.awaited = 0;
-            }
         }
     }
 
@@ -177,6 +225,7 @@ impl Recovery {
     fn start_attempt(&mut self, committee: u8, now: Micros) {
         self.committee = committee;
         self.sources.clear();
+        self.unrequested.1.clear();
         self.round = create_first_round(self.position, &mut self.rng, now);
     }
 
@@ -186,7 +235,7 @@ impl Recovery {
             request,
             awaited,
             send_at,
-            expires_at: send_at + ROUND_TIMEOUT,
+            expires_at: send_at + self.round_timeout,
         };
     }
 
@@ -194,18 +243,19 @@ impl Recovery {
         self.sources.keys().map(|source| 1 << source).sum()
     }
 
-    /// Handles a reply for which [`Self::is_expected`] holds. `manifest` is the local newest version.
+    /// Handles a reply for which [`Self::is_expected`] holds.
     pub fn handle_reply<S: DecisionStore>(
         &mut self,
         sender: u8,
         incarnation: u64,
         reply: RecoveryReply,
         registers: &mut Registers<S>,
-        manifest: &Manifest,
+        versions: &Versions<AggregatorSecrets>,
         now: Micros,
     ) -> io::Result<()> {
         use {RecoveryReply as Reply, RecoveryRequest as Request};
 
+        let manifest = &versions.get_newest().manifest;
         if let (Request::ReadEpoch, &Reply::Epoch(state)) = (&self.round.request, &reply) {
             let source = Source {
                 incarnation,
@@ -216,7 +266,7 @@ impl Recovery {
             if self.is_asking_older_committee() {
                 return self.select_handover_sources(registers, manifest, now);
             }
-            self.select_sources(registers, manifest, now);
+            self.select_sources(registers, versions, now);
             return Ok(());
         }
         // A source that has restarted may have lost what its earlier replies vouched for.
@@ -228,6 +278,10 @@ impl Recovery {
         match (&mut self.round.request, reply) {
             (Request::SyncEpoch(_), Reply::Synced)
             | (Request::Confirm | Request::RevokeMarker, Reply::Confirmed) => {}
+            (Request::SyncEpoch(_), Reply::Epoch(_)) => {
+                self.start_over(now);
+                return Ok(());
+            }
             (Request::Fence(_), Reply::Buckets(digests)) => source.digests = digests,
             (Request::ListBuckets, Reply::Buckets(mut digests)) => {
                 let entry_index = self.position.find_routing_entry(manifest);
@@ -284,13 +338,20 @@ impl Recovery {
             .sum()
     }
 
-    /// Returns the sources whose marker may predate a recovery of their node on another machine.
-    fn find_superseded_markers(&self) -> NodeBits {
+    fn is_quorum(&self, nodes: NodeBits) -> bool {
+        nodes.count_ones() as usize >= self.position.get_threshold()
+    }
+
+    /// Returns the sources whose marker or running process may predate a recovery of their node on another
+    /// machine. A quorum of voting sources knows of every recovery, and needs no other's assumptions.
+    fn find_superseded_sources(&self) -> NodeBits {
+        let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
         self.find_sources(|aggregator, state| {
-            let knows_later_recovery =
-                |other: &SourceState| other.recovery_epochs[usize::from(aggregator)] > state.epoch;
-            !state.is_voting
-                && state.attestation == Some(Attestation::Marker)
+            let knows_later_recovery = |other: &SourceState| {
+                other.recovery_epochs[usize::from(aggregator)] > state.epoch
+                    && (other.is_voting || !(state.is_voting && has_voting_quorum))
+            };
+            (state.is_voting || state.attestation == Some(Attestation::Marker))
                 && self.count_sources(knows_later_recovery) > 0
         })
     }
@@ -298,22 +359,41 @@ impl Recovery {
     /// Returns the sources that hold every vote that their node has cast.
     fn find_intact_sources(&self) -> NodeBits {
         self.find_sources(|_, state| state.is_voting || state.attestation.is_some())
-            & !self.find_superseded_markers()
+            & !self.find_superseded_sources()
+    }
+
+    /// Returns the nodes that the first round does not yet take as sources at `now`.
+    fn get_avoided_nodes(&self, now: Micros) -> NodeBits {
+        let is_early = now + ROUND_TIMEOUT < self.round.expires_at + AVOIDANCE_TIME;
+        let slow_nodes = self.slow_nodes.get(&self.committee).filter(|_| is_early);
+        slow_nodes.copied().unwrap_or_default()
     }
 
     /// Returns sources of which at least one holds each chosen value, if enough have replied.
     fn find_sufficient_sources(&self, now: Micros) -> Option<NodeBits> {
-        let is_quorum =
-            |nodes: NodeBits| nodes.count_ones() as usize >= self.position.get_threshold();
-        let voting = self.find_sources(|_, state| state.is_voting);
-        if is_quorum(voting) {
+        let avoided = self.get_avoided_nodes(now) & !(1 << self.position.aggregator);
+        let voting = self.find_sources(|_, state| state.is_voting) & !avoided;
+        if self.is_quorum(voting) {
             Some(voting)
-        } else if self.get_missing_nodes() == 0 {
+        } else if self.get_missing_nodes() == 0 && avoided == 0 {
             Some(self.get_source_bits())
         } else {
-            Some(self.find_intact_sources())
-                .filter(|&intact| is_quorum(intact) && now >= self.uses_attestations_at)
+            // A superseded process is selected too, so that it is told to stop voting.
+            Some(voting | self.find_intact_sources() & !avoided)
+                .filter(|&intact| self.is_quorum(intact) && now >= self.uses_attestations_at)
         }
+    }
+
+    /// Returns whether chosen values may be lost: the committee is not new, and more of its stores are
+    /// empty than the fault model allows. A store with only an epoch may be from an interrupted first start.
+    fn may_have_lost_values(&self, versions: &Versions<AggregatorSecrets>) -> bool {
+        let threshold = self.position.get_threshold();
+        let recovered_count = self.count_sources(|state| state.has_recovered);
+        let has_lost_stores = self.count_sources(|state| state.epoch > 0) < threshold
+            || self.get_highest_epoch() >= MIN_EPOCH_AFTER_LOSS;
+        recovered_count < threshold
+            && (self.position.has_replaced_aggregator(versions)
+                || (recovered_count > 0 && has_lost_stores))
     }
 
     fn get_missing_nodes(&self) -> NodeBits {
@@ -338,9 +418,10 @@ impl Recovery {
     fn select_sources<S: DecisionStore>(
         &mut self,
         registers: &mut Registers<S>,
-        manifest: &Manifest,
+        versions: &Versions<AggregatorSecrets>,
         now: Micros,
     ) {
+        let manifest = &versions.get_newest().manifest;
         let (local, threshold) = (self.position.aggregator, self.position.get_threshold());
         let Some(entry_index) = self.position.find_routing_entry(manifest) else {
             return;
@@ -357,15 +438,24 @@ impl Recovery {
             }
             return;
         };
+        let has_loss = self.may_have_lost_values(versions);
+        if has_loss {
+            let Some(unix_ms) = self.committee_unix_ms else {
+                return;
+            };
+            // Every ID that may have been decided expires, so that none opens again.
+            self.watermark_ms = self.watermark_ms.max(unix_ms.saturating_add(MAX_FUTURE_MS));
+        }
         self.wait = None;
         self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);
-        for source in self.sources.values() {
-            for (aggregator, epoch) in (0..).zip(source.state.recovery_epochs) {
-                registers.attestor.observe_recovery(aggregator, epoch);
+        let selected = selected | 1 << local;
+        let superseded = self.find_superseded_sources() & selected;
+        let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
+        for Source { state, .. } in self.sources.values() {
+            if state.is_voting || !has_voting_quorum {
+                registers.attestor.merge_recoveries(state.recovery_epochs);
             }
         }
-        let selected = selected | 1 << local;
-        let superseded = self.find_superseded_markers() & selected;
         self.sources
             .retain(|aggregator, _| selected & (1 << aggregator) != 0);
         // Among a quorum of recovered stores, one is intact and holds the result of a handover.
@@ -377,6 +467,9 @@ impl Recovery {
             return;
         }
         self.epoch = self.get_highest_epoch().saturating_add(1);
+        if has_loss {
+            self.epoch = self.epoch.max(MIN_EPOCH_AFTER_LOSS);
+        }
         if superseded == 0 {
             let request = RecoveryRequest::SyncEpoch(self.epoch);
             self.start_round(request, self.get_source_bits(), now);
@@ -396,7 +489,9 @@ impl Recovery {
         self.sources.retain(|_, source| {
             source.state.is_voting && source.state.manifest_version >= manifest.version
         });
-        if self.sources.len() >= self.position.get_threshold() {
+        let excluded = self.find_superseded_sources() | self.get_avoided_nodes(now);
+        if self.is_quorum(self.get_source_bits() & !excluded) {
+            (self.sources).retain(|aggregator, _| excluded & (1 << aggregator) == 0);
             registers.raise_epoch(self.get_highest_epoch())?;
             self.start_round(RecoveryRequest::ListBuckets, self.get_source_bits(), now);
         }
@@ -419,13 +514,14 @@ impl Recovery {
             }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
+                self.is_announcement_due = true;
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);
             }
             RecoveryRequest::Fence(_)
             | RecoveryRequest::ListBuckets
             | RecoveryRequest::ReadValues { .. } => {
-                match self.take_differing_buckets(&registers.store) {
+                match self.take_next_buckets(&registers.store) {
                     Some((source, buckets)) => {
                         let from = None;
                         let request = RecoveryRequest::ReadValues { buckets, from };
@@ -442,15 +538,23 @@ impl Recovery {
             RecoveryRequest::ReadWatermark => {
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
-                // Without queries the others would keep a lower epoch, and their markers would seem superseded.
-                self.start_round(
-                    RecoveryRequest::AnnounceEpoch(self.epoch),
-                    self.get_missing_nodes(),
-                    now,
-                );
+                // Without a voting quorum, the first round has merged the local assumptions too.
+                registers.attestor.assumed_epochs = Default::default();
+                self.is_announcement_due = true;
             }
         }
         Ok(())
+    }
+
+    /// Returns the source and the buckets of the next request for values.
+    fn take_next_buckets(&mut self, store: &impl DecisionStore) -> Option<(u8, Vec<u64>)> {
+        if self.unrequested.1.is_empty() {
+            let (source, buckets) = self.take_differing_buckets(store)?;
+            self.unrequested = (source, buckets.into());
+        }
+        let (source, buckets) = &mut self.unrequested;
+        let count = buckets.len().min(MAX_REQUESTED_BUCKETS);
+        Some((*source, buckets.drain(..count).collect()))
     }
 
     /// Returns the next source with buckets that differ from the local ones. Sources are merged one

@@ -44,17 +44,23 @@ pub struct PendingPage {
     pub(super) incarnation: u64,
 }
 
-/// Applies `request`. The caller holds back [`RecoveryReply::Synced`] until the epoch is on disk.
+/// Applies `request`. `requester` is `None` in a handover. The caller holds back [`RecoveryReply::Synced`] until the epoch is on disk.
 pub(super) fn answer_request<S: DecisionStore>(
     registers: &mut Registers<S>,
-    requester: u8,
+    requester: Option<u8>,
+    request_id: u64,
     request: &RecoveryRequest,
     is_voting: bool,
     manifest_version: u32,
 ) -> io::Result<Answer> {
     let marks = registers.store.get_marks();
-    Ok(Answer::Reply(match request {
-        RecoveryRequest::ReadEpoch => RecoveryReply::Epoch(SourceState {
+    let read_epoch = |registers: &mut Registers<S>| {
+        if let Some(requester) = requester {
+            registers
+                .attestor
+                .observe_epoch_read(requester, marks.epoch);
+        }
+        RecoveryReply::Epoch(SourceState {
             epoch: marks.epoch,
             is_voting,
             // The first watermark is written as a recovery's last step.
@@ -63,17 +69,22 @@ pub(super) fn answer_request<S: DecisionStore>(
             attestation: registers
                 .attestor
                 .get_attestation(&registers.store, manifest_version),
-            recovery_epochs: registers.attestor.recovery_epochs,
-        }),
+            recovery_epochs: registers.attestor.get_recovery_epochs(),
+        })
+    };
+    Ok(Answer::Reply(match request {
+        RecoveryRequest::ReadEpoch => read_epoch(registers),
         RecoveryRequest::SyncEpoch(epoch) => {
-            registers.raise_epoch(*epoch)?;
-            registers.attestor.observe_recovery(requester, *epoch);
-            RecoveryReply::Synced
+            let attestor = &mut registers.attestor;
+            if requester.is_some_and(|node| attestor.claim_epoch(node, *epoch, request_id)) {
+                registers.raise_epoch(*epoch)?;
+                RecoveryReply::Synced
+            } else {
+                read_epoch(registers)
+            }
         }
         RecoveryRequest::RevokeMarker => {
-            if !is_voting {
-                revoke_marker(&mut registers.store)?;
-            }
+            revoke_marker(&mut registers.store)?;
             RecoveryReply::Confirmed
         }
         RecoveryRequest::AnnounceEpoch(epoch) => {

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use super::attestation::Attestor;
 use crate::decision_store::{DecisionStore, Marks, Sequence};
-use crate::message::{Prepare, Promise, PromiseException};
+use crate::message::{Prepare, PrepareKind, Promise, PromiseException};
 use crate::query::QueryKey;
 use crate::time::{Micros, SECOND};
 use crate::timing::QUERY_DEADLINE;
@@ -138,7 +138,7 @@ impl<S: DecisionStore> Registers<S> {
             promise.ballot.incarnation != ballot.incarnation
                 && now < promise.promised_at + IN_FLIGHT_TIME
         });
-        if ballot < highest || (is_in_flight_elsewhere && !prepare.preempts) {
+        if ballot < highest || (is_in_flight_elsewhere && prepare.kind != PrepareKind::Preempting) {
             return Ok(Some(PromiseException::Blocked(highest)));
         }
         let promise = PromisedBallot {

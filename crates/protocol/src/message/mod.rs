@@ -16,8 +16,10 @@ pub use outbox::*;
 pub use peer_link::*;
 pub use sibling_link::*;
 
-/// The ALPN name of this wire format. Nodes with different names do not connect.
+/// The ALPN name of the oldest wire format that a node accepts.
 pub const WIRE_PROTOCOL: &str = "nilhaven-query/3";
+/// The same with the messages that [`convert_to_version_3`] removes. Two nodes use it if both offer it.
+pub const WIRE_PROTOCOL_4: &str = "nilhaven-query/4";
 
 /// The longest message to or from a member node, other than a manifest. Decoding can take 50 times a
 /// message's size.
@@ -26,6 +28,8 @@ const MAX_MEMBER_MESSAGE_BYTES: usize = 1 << 20;
 const INITIAL_FRAME_CAPACITY: usize = 512;
 /// The first byte of an encoded [`Message::Manifest`].
 const MANIFEST_TAG: u8 = 4;
+/// The second byte of an encoded [`ManifestMessage::Hash`].
+const MANIFEST_HASH_TAG: u8 = 2;
 
 const _: () = assert!(
     (nilhaven_standby::HolderKind::Key.get_word_bytes() + 5) * MAX_BATCH_TOKENS
@@ -60,6 +64,24 @@ pub enum ManifestMessage {
     },
     /// A signed manifest file.
     Signed(bytes::Bytes),
+    /// Identifies one version of the sender's chain, and so all earlier ones. It is a frame of its own.
+    Hash(ManifestHash),
+}
+
+/// A version's number and hash. Two manifests can have one number, if the first was withdrawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestHash {
+    /// The version number.
+    pub version: u32,
+    /// See [`nilhaven_manifest::Manifest::hash`].
+    pub hash: [u8; 32],
+}
+
+impl ManifestHash {
+    /// Decodes `frame` if it consists of a [`ManifestMessage::Hash`].
+    pub fn decode_frame(frame: &[u8]) -> Option<Self> {
+        postcard::from_bytes_exact(frame.strip_prefix(&[MANIFEST_TAG, MANIFEST_HASH_TAG])?).ok()
+    }
 }
 
 /// Why a peer's frame was refused.
@@ -102,6 +124,17 @@ impl Message {
                 AcceptorMessage::Prepare(_) | AcceptorMessage::Accept(_)
             ),
             Self::Manifest(_) => false,
+        }
+    }
+
+    fn needs_version_4(&self) -> bool {
+        match self {
+            Self::Acceptor(AcceptorMessage::Prepare(prepare)) => {
+                prepare.kind == PrepareKind::RetryOnly
+            }
+            Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
+            | Self::Manifest(ManifestMessage::Hash(_)) => true,
+            _ => false,
         }
     }
 
@@ -184,6 +217,23 @@ impl Message {
             _ => false,
         }
     }
+}
+
+/// Returns a `frame` of the local node as a peer of [`WIRE_PROTOCOL`] can read it. It may be empty.
+pub fn convert_to_version_3(mut frame: &[u8]) -> Vec<u8> {
+    let mut converted = Vec::new();
+    while let Ok((mut message, rest)) = postcard::take_from_bytes::<Message>(frame) {
+        frame = rest;
+        if let Message::Acceptor(AcceptorMessage::Prepare(prepare)) = &mut message
+            && prepare.kind == PrepareKind::RetryOnly
+        {
+            prepare.kind = PrepareKind::Ordinary;
+        }
+        if !message.needs_version_4() {
+            message.append_to(&mut converted);
+        }
+    }
+    converted
 }
 
 /// Returns `prefix_length` zero bytes followed by the encoding of `value`, in one allocation of the

@@ -126,10 +126,21 @@ pub struct Prepare {
     pub roster: u32,
     /// Used by this one message.
     pub ballot: Ballot,
-    /// Whether to override another coordinator's recent promise.
-    pub preempts: bool,
+    /// How the prepare treats other coordinators.
+    pub kind: PrepareKind,
     /// The registers.
     pub keys: Vec<QueryKey>,
+}
+
+/// How a [`Prepare`] treats other coordinators. The first two have the bytes of version 3's `false` and `true`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrepareKind {
+    /// Yields to another coordinator's recent promise.
+    Ordinary,
+    /// Overrides such a promise.
+    Preempting,
+    /// Only looks for an existing value. Version 3 gets it as [`Self::Ordinary`].
+    RetryOnly,
 }
 
 /// Promises every key of a [`Prepare`] with no value accepted, apart from the exceptions.
@@ -174,9 +185,9 @@ pub struct Accept {
 /// A step of recovery, in the order of sending.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
-    /// Round 1.
+    /// Round 1, and a voting acceptor's check before it enters a new epoch.
     ReadEpoch,
-    /// Round 2: sync this epoch.
+    /// Round 2: sync this epoch. [`RecoveryReply::Epoch`] refuses one in which another process of the sender's node may act.
     SyncEpoch(u32),
     /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
     Confirm,
@@ -193,9 +204,9 @@ pub enum RecoveryRequest {
     ReadWatermark,
     /// Lists the bucket digests without a fence. It replaces rounds 2 and 3 in a handover.
     ListBuckets,
-    /// Before round 2: discard the marker, which is superseded. The new epoch would conceal that.
+    /// Before round 2: discard the marker, which is superseded, and stop voting. The new epoch would conceal that.
     RevokeMarker,
-    /// After the last round, to the nodes that were no source: write this epoch if voting.
+    /// After round 3 and after the last round, to the nodes that were no source: write this epoch if voting.
     AnnounceEpoch(u32),
 }
 
@@ -224,7 +235,7 @@ pub struct SourceState {
     pub manifest_version: u32,
     /// With it, an acceptor that does not vote can still be one of a quorum of sources.
     pub attestation: Option<Attestation>,
-    /// A marker is superseded if its acceptor's epoch is below that acceptor's entry here.
+    /// A marker or a voting acceptor is superseded if its epoch is below that acceptor's entry here.
     pub recovery_epochs: RecoveryEpochs,
 }
 

@@ -341,7 +341,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
     let prepare = Prepare {
         ballot: BALLOT,
         roster: 1,
-        preempts: true,
+        kind: PrepareKind::Preempting,
         keys: vec![KEY],
     };
     let mut messages = vec![
@@ -357,7 +357,30 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
     messages
 }
 
+/// Lists what version 4 adds to [`list_version_3_messages`].
+pub fn list_version_4_additions() -> Vec<Message> {
+    let prepare = Prepare {
+        ballot: BALLOT,
+        roster: 1,
+        kind: PrepareKind::RetryOnly,
+        keys: vec![KEY],
+    };
+    let hash = ManifestHash {
+        version: 3,
+        hash: [0xcc; 32],
+    };
+    vec![
+        AcceptorMessage::Prepare(prepare).into(),
+        SiblingMessage::QuorumRoundTrip(25_000).into(),
+        ManifestMessage::Hash(hash).into(),
+    ]
+}
+
 pub fn list_messages() -> Vec<Message> {
+    [list_version_3_messages(), list_version_4_additions()].concat()
+}
+
+pub fn list_version_3_messages() -> Vec<Message> {
     let manifest_messages = [
         ManifestMessage::Fetch { version: 4 },
         ManifestMessage::Signed("{}".into()),

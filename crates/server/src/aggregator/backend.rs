@@ -25,12 +25,18 @@ use crate::attestation::describe_wait;
 /// The most records between the reading thread and the HTTP response.
 const EXPORT_QUEUE_CAPACITY: usize = 256;
 
+pub(super) const STALLED_DISK_REASON: &str =
+    "the disk is stalled: a sync of the decision log takes over 2 s, so the acceptor does not vote";
+pub(super) const SUPERSEDED_REASON: &str = "another process may have voted as this node, so the acceptor \
+    recovers again; if this node runs on two machines, stop it on the replaced one";
+
 pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
     let time =
         jiff::Timestamp::from_millisecond(watermark_ms as i64).unwrap_or(jiff::Timestamp::MAX);
     format!(
         "the watermark is ahead of the committee's clock: query IDs before {time} are expired, \
-         so the acceptor does not vote until then; check the aggregators' clocks"
+         so the acceptor does not vote until then; check the aggregators' clocks, \
+         unless most aggregators have just started with empty disks"
     )
 }
 
@@ -92,6 +98,8 @@ impl Node {
             reasons.push(format!("the decision store failed: {error}"));
         } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
             reasons.push(describe_future_watermark(watermark_ms));
+        } else if acceptor.is_disk_stalled {
+            reasons.push(STALLED_DISK_REASON.to_owned());
         } else if acceptor.is_in_handover {
             reasons.push("the acceptor waits for the handover from older committees".to_owned());
         } else if is_routed && !acceptor.is_voting {
@@ -99,6 +107,7 @@ impl Node {
             reasons.push(
                 wait.unwrap_or_else(|| "the acceptor is recovering from its peers".to_owned()),
             );
+            reasons.extend(acceptor.is_superseded.then(|| SUPERSEDED_REASON.to_owned()));
         }
         if is_routed
             && !self
@@ -119,7 +128,7 @@ impl Node {
         {
             reasons.push("the OPRF key share does not match the manifest".to_owned());
         }
-        reasons
+        self.driver.network.explain_not_ready_reasons(reasons)
     }
 
     fn list_peer_links(&self, consortium: &Consortium) -> Vec<AggregatorLink> {

@@ -13,7 +13,7 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
 
-use super::backend::describe_future_watermark;
+use super::backend::{STALLED_DISK_REASON, SUPERSEDED_REASON, describe_future_watermark};
 use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
@@ -133,7 +133,7 @@ impl Node {
             if std::mem::replace(&mut roster, manifest.roster) != manifest.roster {
                 follower.switch_key_share(&key_share_path, manifest);
             }
-            follower.driver.network.apply_manifest(manifest);
+            follower.driver.network.apply_versions(&versions);
             follower.standby.apply_manifest(manifest);
             follower
                 .driver
@@ -175,6 +175,10 @@ impl Node {
                     tracing::info!(epoch = state.usable_epoch, "the acceptor votes");
                 } else if let Some(watermark_ms) = state.future_watermark_ms {
                     tracing::error!("{}", describe_future_watermark(watermark_ms));
+                } else if state.is_disk_stalled {
+                    tracing::error!("{STALLED_DISK_REASON}");
+                } else if state.is_superseded {
+                    tracing::warn!("{SUPERSEDED_REASON}");
                 } else if state.is_in_handover {
                     tracing::info!("handover from older committees");
                 }

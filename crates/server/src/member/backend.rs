@@ -68,7 +68,7 @@ impl Node {
             reasons
                 .push("the node is fetching the standby tables that its siblings hold".to_owned());
         }
-        reasons
+        self.driver.network.explain_not_ready_reasons(reasons)
     }
 
     fn get_store_state(&self) -> StoreState {

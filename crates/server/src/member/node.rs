@@ -186,7 +186,7 @@ impl Node {
                 get_exclusion_counter(&aggregator.name).increment(0);
             }
             follower.store.set_trust(Trust::from_manifest(manifest));
-            follower.driver.network.apply_manifest(manifest);
+            follower.driver.network.apply_versions(&versions);
             follower
                 .standby
                 .apply_manifest(&get_publishing_manifest(&versions, member));

@@ -269,7 +269,7 @@ impl Cluster {
                 );
             }
             (Message::Acceptor(AcceptorMessage::Prepare(prepare)), sender, _) => {
-                let kind = if prepare.preempts {
+                let kind = if prepare.kind == message::PrepareKind::Preempting {
                     "preempt"
                 } else {
                     "prepare"

@@ -1,7 +1,9 @@
 //! An operator's mistakes get a message that names the cause, and leave no files behind.
 
-use super::Operators;
-use crate::harness::{TestCluster, build_command, run_failing};
+use nilhaven_config::MemberConfig;
+
+use super::{Operators, find_field};
+use crate::harness::{TestCluster, build_command, run_failing, wait_until};
 
 #[test]
 fn setup_mistakes_name_their_cause() {
@@ -61,4 +63,47 @@ fn setup_mistakes_name_their_cause() {
     );
     let stdout = operators.run_command("m00", &format!("{arguments},{running_url}"));
     assert!(stdout.contains("has manifest version 1"), "{stdout}");
+}
+
+#[test]
+fn node_with_a_withdrawn_version_is_ignored_and_names_the_conflict() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let operators = Operators::for_cluster(&cluster);
+    cluster.wait_for_coverage("m00-0");
+    let withdrawn_hash = operators.sign_version("--retention-s 7200", &[]);
+    cluster.processes.kill_node("m00-0").unwrap();
+    let config = MemberConfig::load(&cluster.file.find_node("m00-0").unwrap().config).unwrap();
+    let withdrawn_path = config.manifest_dir.join("000002.json");
+    let exchange_path = operators.root.join("exchange/manifests/000002.json");
+    std::fs::rename(exchange_path, &withdrawn_path).unwrap();
+
+    operators.run_command("nobody", "manifest draft --replace --retention-s 9000");
+    let hash = find_field(
+        &operators.run_command("nobody", "manifest assemble"),
+        "hash",
+    );
+    let arguments = format!("manifest sign --hash {hash} --abandon {withdrawn_hash}");
+    operators.run_at_each(&["a0", "a2"], &arguments);
+    operators.run_command("nobody", "manifest finalize");
+    operators.publish_manifests(&cluster, &hash, &["a0", "a1", "a2", "m02-0"]);
+    // A gateway that starts with a version uses it at once.
+    cluster.processes.kill_node("m02-0").unwrap();
+    cluster.restart_nodes(&["m02-0"]);
+
+    cluster.processes.start_node("m00-0").unwrap();
+    let expected = format!("manifest version 2 has the hash {withdrawn_hash} here");
+    wait_until("the conflict in /readyz", || {
+        match cluster.try_send("m00-0", "GET", "/readyz", "") {
+            Ok(response) if response.status == 503 && response.text.contains(&expected) => Ok(()),
+            result => Err(result),
+        }
+    });
+    cluster.wait_for_log("a0", "holds another manifest of the same version");
+    let verdict = cluster.wait_for_responders("m02-0", &["mule"], 5);
+    assert_eq!(verdict["status"], "verdict");
+
+    cluster.processes.kill_node("m00-0").unwrap();
+    std::fs::remove_file(withdrawn_path).unwrap();
+    cluster.restart_nodes(&["m00-0"]);
+    cluster.wait_for_responders("m02-0", &["mule"], 6);
 }
