@@ -49,8 +49,8 @@ number again, and an old disk outranks acknowledged entries. Generations on thre
 count up between them. Without it, 28 of 200,000 schedules fail, and none of the 2,000 that the tests run.
 
 I found that rule while guessing at the cause of another failure, and the guess was wrong. In that trace two of three nodes had
-both returned to earlier machines while the third was unreachable. No participant can know that, so the model excludes it, and the
-manual says to delete a node's data when it leaves a machine. The table's other seeds are from before that exclusion.
+both returned to earlier machines while the third was unreachable. No participant can know that, so the rules alone do not cover it; the witness
+does (`bug-majority-on-earlier-machines.md`). The table's other seeds are from schedules that include that case.
 
 ## Results
 
@@ -68,7 +68,7 @@ Time from the start of the killed processes, in a debug build with 6 members of 
 ## Known limits
 
 - Nothing detects a machine that is resumed from a snapshot of its memory, a majority that returns to earlier machines, or the
-  original of a moved disk whose copy an operator attested.
+  original of a moved disk whose copy an operator attested, except a store's witness in the last two cases.
 - A store that fails between preparing a generation and admitting its voters needs every node.
 
 `relay-recovery.md` applies attestation to the relays.

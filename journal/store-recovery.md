@@ -17,7 +17,7 @@ also restart, so there may be no running majority to ask.
 
 With a single founding voter, everyone else comes in by the ordinary join, so there is one catch-up path. Messages need
 no generation tag, since they name a Raft ID and every ID is new after a freeze. Every node is needed anyway, so the
-lowest-numbered one always coordinates, and coordinators never compete.
+lowest-numbered one coordinates, unless it lacks a link (`bug-recovery-without-coordinator.md`).
 
 ## Why it is safe
 

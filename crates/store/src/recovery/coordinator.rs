@@ -1,6 +1,8 @@
 //! Starts a new generation when the group has lost its quorum of running voters.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -8,6 +10,7 @@ use nilhaven_attestation::{AttestationError, RecoveryWait};
 
 use super::rules::{self, FrozenReport, LogReport, NodeReport};
 use crate::error::Unavailability;
+use crate::lease::LEASE_DURATION;
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{Membership, RaftId};
@@ -22,6 +25,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
 /// A group without a leader waits this long for missing nodes, and for an election.
 const MISSING_NODE_TIMEOUT_MS: u64 = 3_000;
+/// Any participant starts a generation after this much more time for each lower-numbered node.
+const TAKEOVER_STEP_MS: u64 = 4_000;
 
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -64,7 +69,7 @@ pub(crate) async fn create_node_report(
     })
 }
 
-/// Runs on every node, and acts on the lowest-numbered participant. If two act at once, the later
+/// Runs on every node, and acts first on the lowest-numbered participant. If two act at once, the later
 /// freeze of a node that they share makes the other attempt fail.
 pub(crate) async fn run_coordinator(node: &Node) {
     loop {
@@ -143,18 +148,27 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         }
         return Ok(RETRY_INTERVAL);
     }
+    // A leader of an earlier generation may be deposed, but then a later one soon grants a lease.
+    let is_lease_overdue = node.history.get_run_age() > LEASE_DURATION && !node.has_lease();
     let leads_without_local_run = |report: &NodeReport| {
         report.is_leader
-            && report.log.get_log_generation() > local.log.get_log_generation()
+            && (is_lease_overdue
+                || report.log.get_log_generation() > local.log.get_log_generation())
             && !report
                 .log
                 .voter_sets
                 .iter()
                 .any(|voters| voters.contains(&local.raft_id))
     };
-    if reports.iter().any(leads_without_local_run) && node.get_replica()?.is_voter() {
-        tracing::info!("the store group has started a generation without this node; joining it");
+    // Any other run still asks for admission.
+    let was_voter =
+        |replica: Arc<Replica>| replica.is_voter() || replica.is_admitted.load(Ordering::Relaxed);
+    if reports.iter().any(leads_without_local_run) && was_voter(node.get_replica()?) {
+        tracing::info!(
+            "the store group has a leader that does not count this run as a voter; joining it again"
+        );
         restart_run(node).await?;
+        return Ok(RETRY_INTERVAL);
     }
     let awaits_missing_nodes = reports.len() < node.group.len()
         && reports
@@ -170,7 +184,11 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         return Ok(RETRY_INTERVAL);
     };
     node.directory.attestor.clear_wait();
-    if participants.first() != Some(&node.number) {
+    // A lower participant may not reach the nodes that this one does.
+    let lower_node_count = node.group.range(..node.number).count() as u64;
+    let is_takeover_due = participants.contains(&node.number)
+        && local.leaderless_ms > MISSING_NODE_TIMEOUT_MS + lower_node_count * TAKEOVER_STEP_MS;
+    if participants.first() != Some(&node.number) && !is_takeover_due {
         return Ok(RETRY_INTERVAL);
     }
     if let Some(report) = reports.iter().find(|report| report.group != node.group) {

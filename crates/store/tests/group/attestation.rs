@@ -51,3 +51,48 @@ async fn marker_is_superseded_once_the_node_has_voted_on_another_machine() {
     group.start_all().await;
     group.wait_for_report_count(1, 1).await;
 }
+
+#[tokio::test]
+async fn attested_majority_recovers_although_the_lowest_node_reaches_only_one_of_them() {
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.kill_all();
+    group.erase_disk(0);
+    // Nodes 0 and 2 have an address for each other at which nothing answers.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stores = [0, 1, 2].map(|node| {
+        let mut config = group.create_config(node);
+        if node != 1 {
+            config.peers[2 - node].1 = silent.local_addr().unwrap().to_string();
+        }
+        group.start_store(config)
+    });
+    wait_until("nodes 1 and 2 have the report", || {
+        (stores[1..].iter()).all(|store| store.is_ready() && look_up(store, 0).flatten().is_some())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replacement_votes_again_after_the_replaced_machine_has_run() {
+    let mut group = Group::start(3).await;
+    // This node dials the others, so they need not know its address.
+    let node = 2;
+    group.kill_node(node);
+    let machine = tempfile::tempdir().unwrap();
+    let config = group.create_config(node);
+    let (faults, host) = (config.faults.clone().unwrap(), config.listen.ip());
+    // The replacement has another address, so both machines can run at once.
+    let replacement = group.start_store(StoreConfig {
+        data_directory: machine.path().to_owned(),
+        listen: (host, 0).into(),
+        ..config
+    });
+    wait_until("the replacement votes", || replacement.is_ready()).await;
+    faults.set_partition(true, true);
+    group.start_all().await;
+    group.kill_node(node);
+    faults.set_partition(false, false);
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    wait_until("the replacement votes again", || replacement.is_ready()).await;
+}

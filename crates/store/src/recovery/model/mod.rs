@@ -16,6 +16,16 @@ use std::rc::Rc;
 
 use crate::raft_types::{LogId, RaftId};
 
+/// What protects the acknowledged entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Protection {
+    /// The recovery rules alone. They cannot detect a majority that has returned to earlier
+    /// machines with their markers, so only a minority does.
+    Rules,
+    /// The rules and the witness, which is the last acknowledged entry. Any node may return.
+    RulesAndWitness,
+}
+
 /// One safety rule removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Mutation {
@@ -43,6 +53,8 @@ enum Mutation {
     IgnoreVoterSets,
     /// A generation of two nodes is numbered like any other.
     NumberConsecutively,
+    /// A run does not compare its history with the witness.
+    SkipWitness,
 }
 
 #[derive(Clone, Debug)]
@@ -88,6 +100,8 @@ struct Machine {
     disk: Disk,
     old_disks: Vec<Disk>,
     has_bad_disk: bool,
+    /// Whether this run has found the witness in a state that a leader has confirmed.
+    has_found_witness: bool,
     /// The runs in the marker, if it is intact.
     marker: Option<Vec<RaftId>>,
     is_attested_by_operator: bool,
@@ -104,9 +118,18 @@ fn count_schedules() -> u64 {
 
 #[test]
 fn no_schedule_loses_an_acknowledged_entry() {
+    check_schedules(Protection::Rules);
+}
+
+#[test]
+fn no_schedule_with_a_majority_on_earlier_machines_loses_an_acknowledged_entry() {
+    check_schedules(Protection::RulesAndWitness);
+}
+
+fn check_schedules(protection: Protection) {
     let mut totals = schedule::Coverage::default();
     for seed in 0..count_schedules() {
-        let coverage = schedule::run_schedule(seed, None)
+        let coverage = schedule::run_schedule(seed, protection, None)
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         totals.acknowledgements += coverage.acknowledgements;
         totals.generations += coverage.generations;
@@ -142,9 +165,19 @@ fn removing_any_rule_breaks_the_property() {
         IgnorePreparedGeneration,
         IgnoreVoterSets,
         NumberConsecutively,
+        SkipWitness,
     ] {
-        let violation = (0..200_000)
-            .find_map(|seed| Some((seed, schedule::run_schedule(seed, Some(mutation)).err()?)));
+        // The witness would hide the other mutations.
+        let protection = match mutation {
+            SkipWitness => Protection::RulesAndWitness,
+            _ => Protection::Rules,
+        };
+        let violation = (0..200_000).find_map(|seed| {
+            Some((
+                seed,
+                schedule::run_schedule(seed, protection, Some(mutation)).err()?,
+            ))
+        });
         println!("{mutation:?}: {violation:?}");
         assert!(
             violation.is_some(),

@@ -7,7 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::{Config, Disk, Machine, Mutation, Role};
+use super::{Config, Disk, Machine, Mutation, Protection, Role};
 use crate::raft_types::{LogId, RaftId};
 use crate::recovery::rules::{
     self, Attestation, FrozenReport, GenerationPlan, LogReport, NodeReport,
@@ -39,21 +39,29 @@ struct Attempt {
 
 struct World {
     rng: Xoshiro256PlusPlus,
+    protection: Protection,
     mutation: Option<Mutation>,
     machines: Vec<Machine>,
     attempts: Vec<Attempt>,
     acknowledged: BTreeSet<LogId>,
+    witness: Option<LogId>,
     coverage: Coverage,
 }
 
-pub(super) fn run_schedule(seed: u64, mutation: Option<Mutation>) -> Result<Coverage, String> {
+pub(super) fn run_schedule(
+    seed: u64,
+    protection: Protection,
+    mutation: Option<Mutation>,
+) -> Result<Coverage, String> {
     let size = [3, 3, 4, 5][seed as usize % 4];
     let mut world = World {
         rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+        protection,
         mutation,
         machines: vec![Machine::default(); size],
         attempts: Vec::new(),
         acknowledged: BTreeSet::new(),
+        witness: None,
         coverage: Coverage::default(),
     };
     (0..size).for_each(|node| world.start_run(node, Role::Follower));
@@ -72,6 +80,13 @@ impl World {
         self.mutation == Some(mutation)
     }
 
+    /// Returns whether the run on `node` may serve, acknowledge, and overwrite other logs.
+    fn is_verified(&self, node: usize) -> bool {
+        self.protection == Protection::Rules
+            || self.has_mutation(Mutation::SkipWitness)
+            || self.machines[node].has_found_witness
+    }
+
     fn draw_node(&mut self) -> usize {
         self.rng.random_range(0..self.machines.len())
     }
@@ -84,6 +99,7 @@ impl World {
         };
         let machine = &mut self.machines[node];
         (machine.raft_id, machine.role) = (RaftId::new(incarnation, node as u8), role);
+        machine.has_found_witness = false;
         if let Some(runs) = &mut machine.marker {
             runs.push(machine.raft_id);
         }
@@ -128,10 +144,9 @@ impl World {
             .iter()
             .filter(|machine| machine.has_bad_disk)
             .count();
-        // No rule can detect a majority that has returned to earlier machines, with their markers.
         let is_superseded = |machine: &&Machine| machine.has_bad_disk && machine.marker.is_some();
-        let may_keep_marker =
-            (self.machines.iter().filter(is_superseded).count() + 1) * 2 <= self.machines.len();
+        let may_keep_marker = self.protection == Protection::RulesAndWitness
+            || (self.machines.iter().filter(is_superseded).count() + 1) * 2 <= self.machines.len();
         let machine = &mut self.machines[node];
         machine.role = Role::Down;
         machine.old_disks.push(machine.disk.clone());
@@ -143,7 +158,11 @@ impl World {
                 .old_disks
                 .choose(&mut self.rng)
                 .filter(|_| self.rng.random_bool(0.7));
-            if self.rng.random_bool(0.3) {
+            let move_probability = match self.protection {
+                Protection::Rules => 0.3,
+                Protection::RulesAndWitness => 0.8,
+            };
+            if self.rng.random_bool(move_probability) {
                 std::mem::swap(&mut machine.disk, &mut machine.other_machine.0);
                 std::mem::swap(&mut machine.marker, &mut machine.other_machine.1);
                 machine.marker.take_if(|_| !may_keep_marker);
@@ -218,7 +237,7 @@ impl World {
             return;
         };
         let log_id = machine.disk.log[committed_count - 1].log_id;
-        if self.acknowledged.contains(&log_id) {
+        if self.acknowledged.contains(&log_id) || !self.is_verified(node) {
             return;
         }
         let copy_count = rules::count_copies(
@@ -229,6 +248,7 @@ impl World {
             || self.has_mutation(Mutation::AcknowledgeAtCommit)
         {
             self.acknowledged.insert(log_id);
+            self.witness = self.witness.max(Some(log_id));
             self.coverage.acknowledgements += 1;
         }
     }
@@ -262,6 +282,17 @@ impl World {
         if !self.can_confirm_leadership(leader) || applied.last() < history.last() {
             return Ok(());
         }
+        let has_witness = self
+            .witness
+            .is_none_or(|witness| applied.contains(&witness));
+        self.machines[node].has_found_witness |= has_witness;
+        if !self.is_verified(node) {
+            return Ok(());
+        }
+        let (history, applied) = (
+            &self.machines[leader].disk.applied,
+            &self.machines[node].disk.applied,
+        );
         self.coverage.leases += 1;
         if let Some(lost) = self
             .acknowledged
@@ -292,6 +323,12 @@ impl World {
             next.voter_sets.remove(0);
         } else if !config.contains_node(raft_id) {
             if !self.can_confirm_leadership(leader) {
+                return;
+            }
+            let last_log_id = self.machines[node].disk.get_last_log_id();
+            let history = &self.machines[leader].disk.applied;
+            if !self.is_verified(leader) && last_log_id.is_some_and(|last| !history.contains(&last))
+            {
                 return;
             }
             if !self.is_compatible(leader, node) {
