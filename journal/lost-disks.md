@@ -35,8 +35,8 @@ then gave an old witness. Relays are now [attested](relay-recovery.md) like acce
 
 An export used to pass without the witness if the store had any report. An old disk has some, and so has an empty one after a write that was never
 acknowledged. Always refusing would keep a member from its data after a mere restart, so the attestation marker records that the disk had the witness.
-That is proof only in a group of three, where every node holds every write. Otherwise the operator must ask for an unverified export. Searches stay
-unchecked, because release 0.3.0 promises that they need no aggregator.
+That is proof only in a group of three, where every node holds every write. Otherwise the operator must ask for an unverified export. Searches and
+single reads follow the same rule (`bug-reads-from-old-disks.md`).
 
 Every run of Raft checks for itself. A verified flag in the replicated state would be on the old disks too.
 

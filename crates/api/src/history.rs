@@ -20,13 +20,18 @@ impl HistoryState {
 }
 
 /// Body of `POST /v1/loss-acceptances`.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct LossAcceptanceRequest {}
+pub struct LossAcceptanceRequest {
+    /// A store with another [`crate::StoreState::generation_id`] is left unchanged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation_id: Option<String>,
+}
 
 /// The answer to `POST /v1/loss-acceptances`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossAcceptanceReceipt {
     /// Whether this request started a new history. Otherwise the store was not behind.
+    /// With a `generation_id`, it is whether the store has that ID and is current now.
     pub new_history: bool,
 }

@@ -158,6 +158,13 @@ pub struct StoreState {
     /// Whether the store has the member's acknowledged writes. Release 0.3.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<crate::HistoryState>,
+    /// Present while the store is current. It changes only if acknowledged writes may have been lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_id: Option<String>,
+    /// Present while the store is current or behind. It changes if a restored report may have been
+    /// lost, and also when most of the member's nodes restart together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation_id: Option<String>,
     /// Quarantined stores that may hold the only copy of a report, and that only an operator deletes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_quarantines: Vec<String>,

@@ -55,9 +55,16 @@ impl Client {
 
     /// Has a member whose store is behind start a new history from the store's present contents.
     pub async fn accept_loss(&self) -> Result<LossAcceptanceReceipt, ClientError> {
+        self.accept_loss_of(&LossAcceptanceRequest::default()).await
+    }
+
+    /// Like [`Self::accept_loss`], for the store that `acceptance` identifies.
+    pub async fn accept_loss_of(
+        &self,
+        acceptance: &LossAcceptanceRequest,
+    ) -> Result<LossAcceptanceReceipt, ClientError> {
         let request = Request::new(Method::POST, "v1/loss-acceptances");
-        self.execute(request.with_json(&LossAcceptanceRequest {}))
-            .await
+        self.execute(request.with_json(acceptance)).await
     }
 
     /// Creates an API token. All attempts carry one new secret, which cannot be read again.

@@ -127,10 +127,11 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
-    /// Reads one report.
+    /// Reads one report. [`Self::export_reports`] describes `allows_unverified`.
     fn get_report(
         &self,
         _report_id: &str,
+        _allows_unverified: bool,
     ) -> impl Future<Output = Result<Option<SavedReport>, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
@@ -160,6 +161,7 @@ pub trait MemberBackend: NodeBackend {
         _identifier: NormalizedIdentifier,
         _after: Option<String>,
         _limit: usize,
+        _allows_unverified: bool,
     ) -> impl Future<Output = Result<Vec<SavedReport>, Unavailable>> + Send {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
@@ -182,7 +184,11 @@ pub trait MemberBackend: NodeBackend {
     }
 
     /// Durably starts a new history if the store is behind. Returns whether it was.
-    fn accept_loss(&self) -> impl Future<Output = Result<bool, ReportError>> + Send {
+    /// With `generation_id`, returns whether the store has that ID, and changes no other.
+    fn accept_loss(
+        &self,
+        _generation_id: Option<&str>,
+    ) -> impl Future<Output = Result<bool, ReportError>> + Send {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 

@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    HistoryState, ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules,
+    LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules,
     TokenRestoreReceipt, ValidReport, validate_report_id,
 };
 use nilhaven_client::Client;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AtomicFile, ImportError, OutcomeCounts,
+    backup_replacement::PreviousBackup,
     backup_tokens::{MAX_TOKEN_LINE_BYTES, TokenLine},
     export::stream_pages,
     output::write_json_line,
@@ -36,6 +37,7 @@ const MAX_LINE_BYTES: u64 = 256 * 1024;
 /// Retractions in flight per batch. The API has no batch route for them.
 const RETRACTION_CONCURRENCY: usize = 16;
 const SUMMARY_CONFLICT_COUNT: usize = 10;
+const MAX_RESTORE_ATTEMPTS: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -47,7 +49,7 @@ struct Header {
 /// A line after the header.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Entry {
+pub(crate) enum Entry {
     Report(ReportRequest),
     /// The ID of a retracted report, whose content is not kept.
     Retracted(String),
@@ -85,24 +87,16 @@ pub struct RestoreSummary {
     pub tokens: Option<TokenRestoreReceipt>,
 }
 
-/// Checks that `path` is missing, empty or an earlier backup, and not the source of an import.
-fn check_replaceable(path: &Path) -> Result<(), ImportError> {
-    let has_content = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
-    if has_content && matches!(BackupReader::open(path), Err(ImportError::NotBackup)) {
-        return Err(ImportError::DestinationNotBackup(path.to_owned()));
-    }
-    Ok(())
-}
-
-/// Writes a backup to `path`, which is replaced only when the backup is complete. It contains
-/// every change that was acknowledged before the call.
+/// Writes a backup to `path`, which is replaced only when the backup is complete and has
+/// every report ID of the previous one. It contains every change that was acknowledged before the call.
 pub async fn create_backup(
     client: &Client,
     path: &Path,
     mut on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
-    check_replaceable(path)?;
+    let mut previous = PreviousBackup::open(path)?;
+    let history_id = fetch_history_id(client).await?;
     let mut pages = pin!(stream_pages(client).await?);
     let token_line = TokenLine::fetch(client).await?;
     let mut summary = BackupSummary {
@@ -124,6 +118,9 @@ pub async fn create_backup(
         write_json_line(&mut lines, &token_line)?;
     }
     while let Some(page) = pages.try_next().await? {
+        if let Some(previous) = &mut previous {
+            previous.check_page(&page)?;
+        }
         let entries = page.reports.into_iter().map(|record| match record.state {
             ReportState::Live | ReportState::Expired => Entry::Report(record.report),
             ReportState::Retracted => Entry::Retracted(record.report.report_id),
@@ -141,6 +138,11 @@ pub async fn create_backup(
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
+    if let Some(history_id) = history_id
+        && (fetch_history_id(client).await?).is_some_and(|final_id| final_id != history_id)
+    {
+        return Err(ImportError::StoreReplaced);
+    }
     write_json_line(
         &mut file,
         &Entry::Blake3(hasher.finalize().to_hex().to_string()),
@@ -149,9 +151,15 @@ pub async fn create_backup(
     Ok(summary)
 }
 
+async fn fetch_history_id(client: &Client) -> Result<Option<String>, ImportError> {
+    let store = client.get_status().await?.node.store;
+    Ok(store.and_then(|store| store.history_id))
+}
+
 /// Verifies the checksum of the backup at `path`, then adds its reports, retractions and API tokens
 /// to the member. Reports that the member already has or has retracted are unchanged, so an interrupted
-/// restore can be repeated. `on_progress` gets the completed and the total number of entries.
+/// restore can be repeated. It starts over if the store may have been replaced meanwhile, and accepts
+/// only a loss that preceded the call. `on_progress` gets the completed and the total number of entries.
 pub async fn restore_backup(
     client: &Client,
     path: &Path,
@@ -160,13 +168,50 @@ pub async fn restore_backup(
 ) -> Result<RestoreSummary, ImportError> {
     let entry_count = verify_backup(path)?;
     let uploader = Uploader::connect(client, true).await?;
-    let mut reader = BackupReader::open(path)?;
-    let token_line = reader.token_line.take();
-    if let Some(token_line) = &token_line {
-        token_line.restore_named_tokens(client).await?;
+    let mut store = uploader.identify_store().await?;
+    for _ in 0..MAX_RESTORE_ATTEMPTS {
+        let mut reader = BackupReader::open(path)?;
+        let token_line = reader.token_line.take();
+        if let Some(token_line) = &token_line {
+            token_line.restore_named_tokens(&uploader.client).await?;
+        }
+        let on_entries = |completed_count| on_progress(completed_count, entry_count);
+        let mut summary = restore_entries(&uploader, reader, concurrency, on_entries).await?;
+        if store.is_behind {
+            let generation_id = store.id.clone();
+            let acceptance = LossAcceptanceRequest { generation_id };
+            let receipt = uploader.client.accept_loss_of(&acceptance).await;
+            summary.new_history = receipt.map_err(ImportError::LossNotAccepted)?.new_history;
+        }
+        if !summary.new_history {
+            let later = uploader.identify_store().await?;
+            if later.is_behind && !store.is_behind {
+                break;
+            }
+            if store.is_behind || store.is_replaced_by(&later) {
+                store = later;
+                continue;
+            }
+        }
+        // This is the last request, because it can revoke the token of `client`.
+        if let Some(token_line) = token_line {
+            let receipt = token_line.restore_all_tokens(client).await?;
+            summary.tokens = Some(receipt.ok_or(ImportError::TokensNotRestored)?);
+        }
+        return Ok(summary);
     }
+    Err(ImportError::StoreReplaced)
+}
+
+/// Uploads the reports and retractions of `reader`. `on_progress` gets the number of completed entries.
+async fn restore_entries(
+    uploader: &Uploader,
+    mut reader: BackupReader,
+    concurrency: usize,
+    mut on_progress: impl FnMut(u64),
+) -> Result<RestoreSummary, ImportError> {
     let results = stream_batches(move || reader.read_batch())
-        .map(|lines| async { restore_batch(&uploader, lines?).await })
+        .map(|lines| async { restore_batch(uploader, lines?).await })
         .buffer_unordered(concurrency.max(1));
     let mut results = pin!(results);
     let (mut summary, mut completed_count) = (RestoreSummary::default(), 0);
@@ -181,26 +226,7 @@ pub async fn restore_backup(
                 summary.first_conflicts.push(report_id);
             }
         }
-        on_progress(completed_count, entry_count);
-    }
-    let store = uploader
-        .client
-        .get_status()
-        .await?
-        .node
-        .store
-        .unwrap_or_default();
-    if store
-        .history
-        .is_some_and(|state| state != HistoryState::Current)
-    {
-        let receipt = uploader.client.accept_loss().await;
-        summary.new_history = receipt.map_err(ImportError::LossNotAccepted)?.new_history;
-    }
-    // This is the last request, because it can revoke the token of `client`.
-    if let Some(token_line) = token_line {
-        let receipt = token_line.restore_all_tokens(client).await?;
-        summary.tokens = Some(receipt.ok_or(ImportError::TokensNotRestored)?);
+        on_progress(completed_count);
     }
     Ok(summary)
 }
@@ -285,7 +311,7 @@ fn create_damage_error(line: u64, cause: &str) -> ImportError {
 }
 
 /// Reads the lines between the header and the checksum, and verifies both.
-struct BackupReader {
+pub(crate) struct BackupReader {
     input: BufReader<File>,
     hasher: blake3::Hasher,
     line: u64,
@@ -294,7 +320,7 @@ struct BackupReader {
 }
 
 impl BackupReader {
-    fn open(path: &Path) -> Result<Self, ImportError> {
+    pub fn open(path: &Path) -> Result<Self, ImportError> {
         if !path
             .metadata()
             .map_err(ImportError::for_file(path))?
@@ -334,6 +360,18 @@ impl BackupReader {
             .map_err(ImportError::Read)?;
         self.line += 1;
         Ok(bytes)
+    }
+
+    /// Returns the next line that is a valid entry, without verifying the checksum.
+    pub fn read_unverified_entry(&mut self) -> Result<Option<Entry>, ImportError> {
+        loop {
+            let bytes = self.read_line(MAX_LINE_BYTES)?;
+            match serde_json::from_slice(&bytes) {
+                Ok(entry) => return Ok(Some(entry)),
+                Err(_) if bytes.is_empty() => return Ok(None),
+                Err(_) => {}
+            }
+        }
     }
 
     fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {

@@ -16,7 +16,7 @@ const CHECKPOINT_VERSION: u32 = 2;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     version: u32,
-    /// Hash of the input, the options and the destination.
+    /// Hash of the input, the options, the destination and the ID of its store.
     fingerprint: String,
     /// Every row up to this line is acknowledged or in the file of rejected rows.
     pub last_line: u64,
@@ -28,9 +28,14 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns the saved checkpoint if it belongs to this job, or else one at the start.
-    pub fn load(job: &ImportJob, options: &ReadOptions) -> Result<Self, ImportError> {
-        let fingerprint = compute_fingerprint(job, options)?;
+    /// Returns the saved checkpoint if it belongs to this job and to the store with `store_id`, or
+    /// else one at the start.
+    pub fn load(
+        job: &ImportJob,
+        options: &ReadOptions,
+        store_id: Option<&str>,
+    ) -> Result<Self, ImportError> {
+        let fingerprint = compute_fingerprint(job, options, store_id)?;
         let get_length = |path| fs::metadata(path).map_or(0, |metadata| metadata.len());
         let saved = (fs::read(&job.checkpoint_path).ok())
             .and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok())
@@ -57,10 +62,20 @@ impl Checkpoint {
     }
 }
 
-fn compute_fingerprint(job: &ImportJob, options: &ReadOptions) -> Result<String, ImportError> {
+fn compute_fingerprint(
+    job: &ImportJob,
+    options: &ReadOptions,
+    store_id: Option<&str>,
+) -> Result<String, ImportError> {
     let mut hasher = blake3::Hasher::new_derive_key("nilhaven import checkpoint v1");
     // If a release changes the Debug output, the import starts over, which is safe.
-    hasher.update(format!("{:?}", (&job.destination, &job.rejected_path, options)).as_bytes());
+    hasher.update(
+        format!(
+            "{:?}",
+            (&job.destination, &job.rejected_path, options, store_id)
+        )
+        .as_bytes(),
+    );
     if job.is_rebuild {
         // The rows before an ordinary import's checkpoint were in the lost store.
         hasher.update(b"rebuild");

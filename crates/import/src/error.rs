@@ -57,6 +57,17 @@ pub enum ImportError {
         "the reports are restored, but count only after `nilhaven accept-loss` with an admin token: {0}"
     )]
     LossNotAccepted(ClientError),
+    #[error("the member's store is not current: {0}")]
+    StoreNotCurrent(String),
+    #[error(
+        "the member's store was restarted or replaced meanwhile, and may lack some of the reports; check `nilhaven status`, and run the command again"
+    )]
+    StoreReplaced,
+    #[error(
+        "{} is not replaced, because the member lacks its report or retraction {report_id:?}; restore that file first, or move it away if the loss is intended",
+        path.display()
+    )]
+    BackupHasMissingReport { path: PathBuf, report_id: String },
     #[error("the backup is damaged at line {line}: {cause}")]
     DamagedBackup { line: u64, cause: String },
     #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]

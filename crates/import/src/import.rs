@@ -132,7 +132,8 @@ pub async fn import_file(
     let input_length = job.check_paths()?;
     let uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
-    let mut checkpoint = Checkpoint::load(job, &options)?;
+    let store = uploader.identify_store().await?;
+    let mut checkpoint = Checkpoint::load(job, &options, store.id.as_deref())?;
     let resume_line = checkpoint.last_line;
     checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);
     // Fails before any upload if the directory is not writable.
@@ -167,7 +168,11 @@ pub async fn import_file(
     }
     rejections.sync()?;
     drops.sync()?;
+    let is_replaced = store.is_replaced_by(&uploader.identify_store().await?);
     fs::remove_file(&job.checkpoint_path).map_err(ImportError::for_file(&job.checkpoint_path))?;
+    if is_replaced {
+        return Err(ImportError::StoreReplaced);
+    }
     Ok(checkpoint.summary)
 }
 

@@ -4,6 +4,7 @@
 //! `docs/import.md` describes the file formats.
 
 mod backup;
+mod backup_replacement;
 mod backup_tokens;
 mod checkpoint;
 mod error;
@@ -15,6 +16,7 @@ mod quota_pacer;
 mod read;
 mod rejections;
 mod spreadsheet;
+mod store_identity;
 mod upload;
 
 pub use backup::{BACKUP_VERSION, BackupSummary, RestoreSummary, create_backup, restore_backup};

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{ImportError, quota_pacer::QuotaPacer};
+use crate::{ImportError, quota_pacer::QuotaPacer, store_identity::StoreIdentity};
 
 /// Batches in flight: at 200,000 identifiers/s, enough for a latency of 160 ms per batch.
 pub const DEFAULT_CONCURRENCY: usize = 32;
@@ -23,7 +23,7 @@ pub const DEFAULT_CONCURRENCY: usize = 32;
 pub(crate) const BATCH_IDENTIFIERS: usize = MAX_BATCH_REPORTS;
 
 /// Outlasts a restart of the member's nodes. A hedge repeats the OPRF work, so it comes late.
-const BULK_POLICY: RetryPolicy = RetryPolicy {
+pub(crate) const BULK_POLICY: RetryPolicy = RetryPolicy {
     timeout: Duration::from_secs(120),
     hedge_delay: Duration::from_secs(15),
 };
@@ -78,6 +78,10 @@ impl Uploader {
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
         }
+    }
+
+    pub async fn identify_store(&self) -> Result<StoreIdentity, ImportError> {
+        StoreIdentity::fetch(&self.client, self.is_restore).await
     }
 
     /// Returns the outcomes of `reports` in order.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, s
 use axum::{
     Json, Router,
     extract::{Path as UrlPath, State},
-    http::StatusCode,
+    http::{StatusCode, Uri},
     routing::{delete, get, post},
 };
 use nilhaven_api::*;
@@ -25,6 +25,12 @@ struct Member {
     token_restores: Vec<(Vec<String>, usize)>,
     /// A batch with this ID gets a permanent error.
     failing_id: Option<String>,
+    /// The next batch with this ID finds the store empty, with another `store_number`.
+    replacing_id: Option<String>,
+    /// Whether the replacement is behind.
+    is_replacement_behind: bool,
+    store_number: u32,
+    is_behind: bool,
 }
 
 type SharedMember = Arc<Mutex<Member>>;
@@ -42,6 +48,12 @@ async fn save_batch(
         .any(|report| Some(&report.report_id) == member.failing_id.as_ref())
     {
         return Err(StatusCode::FORBIDDEN);
+    }
+    let has_id = |id: &mut String| batch.reports.iter().any(|report| report.report_id == *id);
+    if member.replacing_id.take_if(has_id).is_some() {
+        member.reports.clear();
+        member.store_number += 1;
+        member.is_behind = member.is_replacement_behind;
     }
     member.received_count += batch.reports.len();
     let save_report = |report: ReportRequest| {
@@ -102,18 +114,76 @@ async fn restore_tokens(
     Json(TokenRestoreReceipt::default())
 }
 
+async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
+    let (member, mut status) = (member.lock(), Status::default());
+    let id = Some(member.store_number.to_string());
+    status.node.import_per_s = Some(1_000_000);
+    status.node.store = Some(StoreState {
+        history: Some(match member.is_behind {
+            true => HistoryState::Behind,
+            false => HistoryState::Current,
+        }),
+        history_id: id.clone().filter(|_| !member.is_behind),
+        generation_id: id,
+        ..StoreState::default()
+    });
+    Json(status)
+}
+
+async fn accept_loss(
+    State(member): State<SharedMember>,
+    Json(request): Json<LossAcceptanceRequest>,
+) -> Json<LossAcceptanceReceipt> {
+    let mut member = member.lock();
+    let new_history =
+        (request.generation_id).is_none_or(|id| id == member.store_number.to_string());
+    member.is_behind &= !new_history;
+    Json(LossAcceptanceReceipt { new_history })
+}
+
+/// Returns pages of 700 IDs.
+async fn list_reports(State(member): State<SharedMember>, uri: Uri) -> Json<ReportPage> {
+    let after = uri
+        .query()
+        .unwrap()
+        .split_once("after=")
+        .map_or("", |(_, after)| after);
+    let mut page = ReportPage {
+        reports: Vec::new(),
+        retracted_ids: Vec::new(),
+        next_after: None,
+    };
+    let reports = member.lock().reports.clone().into_iter();
+    for (report_id, report) in reports.filter(|(id, _)| id.as_str() > after).take(700) {
+        page.next_after = Some(report_id.clone());
+        match report {
+            Some(report) => page.reports.push(ReportRecord {
+                report,
+                state: ReportState::Live,
+                tokens: Vec::new(),
+            }),
+            None => page.retracted_ids.push(report_id),
+        }
+    }
+    Json(page)
+}
+
 async fn start_member() -> (Client, SharedMember) {
     let member = SharedMember::default();
-    let mut status = Status::default();
-    status.node.import_per_s = Some(1_000_000);
+    let tokens = TokenBackup {
+        owner: String::new(),
+        tokens: Vec::new(),
+    };
     let router = Router::new()
-        .route("/v1/status", get(Json(status)))
+        .route("/v1/status", get(get_status))
+        .route("/v1/loss-acceptances", post(accept_loss))
+        .route("/v1/reports", get(list_reports))
         .route("/v1/reports/batch", post(save_batch))
         .route(
             "/v1/reports/{report_id}",
             delete(retract_report).get(get_report),
         )
-        .route("/v1/token-backup", post(restore_tokens))
+        .route("/v1/token-backup", post(restore_tokens).get(Json(tokens)))
         .with_state(member.clone());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -444,4 +514,91 @@ async fn a_failed_backup_keeps_the_previous_file() {
     create_backup(&client, &path, |_| {}).await.unwrap_err();
     assert_eq!(fs::read_to_string(&path).unwrap(), BACKUP);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn an_import_starts_over_after_the_store_was_replaced() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let job = create_job(&directory);
+    interrupt_job(&client, &member, &job).await;
+    member.lock().replacing_id = Some("r2499".to_owned());
+    let result = run_job(&client, &job).await;
+    assert!(
+        matches!(result, Err(ImportError::StoreReplaced)),
+        "{result:?}"
+    );
+
+    interrupt_job(&client, &member, &job).await;
+    member.lock().reports.clear();
+    member.lock().store_number += 1;
+    let summary = run_job(&client, &job).await.unwrap();
+    assert_eq!(summary.resumed_after_line, None);
+    assert_eq!(member.lock().reports.len(), 2498);
+}
+
+/// Imports 2,498 reports, retracts `r5`, and returns the path of their backup.
+async fn create_backup_file(directory: &TempDir, client: &Client) -> std::path::PathBuf {
+    run_job(client, &create_job(directory)).await.unwrap();
+    client.retract_report("r5").await.unwrap();
+    let path = directory.path().join("reports.backup");
+    create_backup(client, &path, |_| {}).await.unwrap();
+    path
+}
+
+#[tokio::test]
+async fn a_restore_starts_over_in_a_replaced_store_and_accepts_no_later_loss() {
+    for (was_behind, is_replacement_behind) in
+        [(true, true), (true, false), (false, false), (false, true)]
+    {
+        let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+        let path = create_backup_file(&directory, &client).await;
+        *member.lock() = Member {
+            is_behind: was_behind,
+            is_replacement_behind,
+            replacing_id: Some("r999".to_owned()),
+            ..Member::default()
+        };
+        let result = restore_backup(&client, &path, 1, |_, _| {}).await;
+        let member = member.lock();
+        if is_replacement_behind && !was_behind {
+            assert!(matches!(result, Err(ImportError::StoreReplaced)) && member.is_behind);
+        } else {
+            assert_eq!(result.unwrap().new_history, is_replacement_behind);
+            assert_eq!((member.reports.len(), member.is_behind), (2498, false));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_is_not_replaced_by_one_that_lacks_a_report_or_a_retraction() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let path = create_backup_file(&directory, &client).await;
+    client.retract_report("r6").await.unwrap();
+    create_backup(&client, &path, |_| {}).await.unwrap();
+    let (contents, reports) = (fs::read(&path).unwrap(), member.lock().reports.clone());
+    let live_report = reports["r7"].clone();
+    for (changed_id, record) in [
+        ("r1", None),
+        ("r999", None),
+        ("r5", None),
+        ("r6", Some(live_report)),
+    ] {
+        let mut changed = reports.clone();
+        changed.remove(changed_id);
+        changed.extend(record.map(|record| {
+            let rename = |report| ReportRequest {
+                report_id: changed_id.to_owned(),
+                ..report
+            };
+            (changed_id.to_owned(), record.map(rename))
+        }));
+        member.lock().reports = changed;
+        match create_backup(&client, &path, |_| {}).await {
+            Err(ImportError::BackupHasMissingReport { report_id, .. }) => {
+                assert_eq!(report_id, changed_id)
+            }
+            result => panic!("{changed_id}: {result:?}"),
+        }
+        assert!(fs::read(&path).unwrap() == contents);
+    }
 }

@@ -11,7 +11,8 @@ use crate::error::{StoreError, Unavailability};
 use crate::node::Node;
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::{
-    HistoryError, HistoryRequirement, HistorySettings, Witness, WitnessSource, get_history_number,
+    HistoryError, HistoryIdentity, HistoryRequirement, HistorySettings, Witness, WitnessSource,
+    get_history_number,
 };
 use crate::recovery::rules;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
@@ -36,15 +37,20 @@ impl Store {
         self.inner.node.history.get_result()
     }
 
+    /// Like [`Self::check_history`], with the identity of the log once it has been compared.
+    pub fn identify_history(&self) -> (Result<(), HistoryError>, Option<HistoryIdentity>) {
+        self.inner.node.history.get_identified_result()
+    }
+
     /// Like [`Self::check_history`], after a check that is in progress. The caller's runtime needs a timer.
     pub async fn wait_for_history_check(&self) -> Result<(), HistoryError> {
         self.inner.node.wait_for_history_check().await
     }
 
-    /// Fails if an export may lack acknowledged reports. The caller's runtime needs a timer.
+    /// Fails if a read may lack acknowledged reports. The caller's runtime needs a timer.
     ///
     /// Without the witness, it passes if this node has held every write since it last had the witness.
-    pub async fn check_history_for_export(&self) -> Result<(), StoreError> {
+    pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
         let holds_every_write =
             rules::get_required_copy_count(node.group.len()) == node.group.len();
@@ -52,16 +58,16 @@ impl Store {
             Err(HistoryError::NoWitness) => (holds_every_write
                 && node.directory.attestor.has_verified_history())
             .then_some(())
-            .ok_or(HistoryError::UnverifiedExport.into()),
+            .ok_or(HistoryError::UnverifiedRead.into()),
             result => Ok(result?),
         }
     }
 
-    /// Like [`Self::check_history_for_export`], for a read that must work without the aggregators:
-    /// a store that has any report passes once the witness is overdue.
-    pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
-        match self.check_history_for_export().await {
-            Err(StoreError::History(HistoryError::UnverifiedExport)) => {
+    /// Like [`Self::check_history_for_read`], for a caller that accepts an old store: one that has
+    /// any report passes once the witness is overdue.
+    pub async fn check_history_for_unverified_read(&self) -> Result<(), StoreError> {
+        match self.check_history_for_read().await {
+            Err(StoreError::History(HistoryError::UnverifiedRead)) => {
                 let has_report = !self.export_reports(None, 1).await?.is_empty();
                 has_report
                     .then_some(())
@@ -94,16 +100,26 @@ impl Store {
     }
 
     /// Starts a new history from the present contents of a store that is behind, and returns `true`
-    /// once the write gate has passed it. Returns `false` if the store is not behind. The caller's
-    /// runtime needs a timer.
-    pub async fn accept_loss(&self) -> Result<bool, StoreError> {
+    /// once the write gate has passed it. Returns `false` if the store is not behind.
+    ///
+    /// With `expected_founder`, it changes no store with another [`HistoryIdentity::generation_founder`],
+    /// and returns whether that generation is current. The caller's runtime needs a timer.
+    pub async fn accept_loss(&self, expected_founder: Option<u64>) -> Result<bool, StoreError> {
         let node = &self.inner.node;
-        let is_behind = match node.wait_for_history_check().await {
+        let _ = node.wait_for_history_check().await;
+        let (result, identity) = self.identify_history();
+        let is_behind = match result {
             Err(HistoryError::Behind) => true,
             result => result.map(|()| false)?,
         };
+        let founder = identity
+            .ok_or(Unavailability::Recovering)?
+            .generation_founder;
+        if expected_founder.is_some_and(|expected| expected != founder) {
+            return Ok(false);
+        }
         if is_behind {
-            self.run_on_store_thread(|node| async move { start_history(&node).await })
+            self.run_on_store_thread(|node| async move { start_history(&node, founder).await })
                 .await?;
         }
         // Until the aggregators have a witness of the new history, the old one can continue.
@@ -111,7 +127,7 @@ impl Store {
             let result = self.wait_for_witness().await;
             result.inspect_err(|_| node.history.request_recheck())?;
         }
-        Ok(is_behind)
+        Ok(is_behind || expected_founder.is_some())
     }
 
     /// Waits until the aggregators have a witness of every committed entry, by writing one without effect.
@@ -194,11 +210,12 @@ fn get_epoch(node: &Node) -> Result<u64, Unavailability> {
     Ok(machine.inspect_progress(|progress| progress.epoch))
 }
 
-async fn start_history(node: &Node) -> Result<(), Unavailability> {
+async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unavailability> {
     // A later history inherits no API tokens.
     commit_known_tokens(node).await?;
     let epoch = node.history.select_replacement_epoch(get_epoch(node)?);
     let operation = Operation::RaiseEpoch(epoch.ok_or(Unavailability::Recovering)?);
-    commit_ungated_operation(node, operation, HistoryRequirement::Behind).await?;
+    let requirement = HistoryRequirement::BehindInGeneration(generation_founder);
+    commit_ungated_operation(node, operation, requirement).await?;
     Ok(())
 }

@@ -47,7 +47,9 @@ pub use lease::LEASE_DURATION;
 pub use node::UnixClock;
 pub use publishing::{Changes, ShardScan, WriteGate};
 pub use raft_types::LogPosition;
-pub use recovery::history::{HistoryError, HistorySettings, Witness, WitnessSource};
+pub use recovery::history::{
+    HistoryError, HistoryIdentity, HistorySettings, Witness, WitnessSource,
+};
 pub use report::{
     MAX_IDENTIFIERS_PER_REPORT, MAX_REPORT_ID_BYTES, ReportRecord, ReportState, RetractOutcome,
     SaveOutcome, StoredReport,

@@ -20,6 +20,10 @@ pub(super) fn build_paths() -> Value {
         "List the member's reports on one identifier",
     )
     .with_scope(Scope::Read)
+    .with_field(
+        "parameters",
+        json!([super::paths::describe_unverified_parameter()]),
+    )
     .with_body("ReportSearchRequest")
     .with_json(200, "One page, in ID order.", "ReportPage")
     .with_problems(&[InvalidIdentifier, NotReady]);
@@ -68,7 +72,11 @@ pub(super) fn build_paths() -> Value {
     )
     .with_scope(Scope::Admin)
     .with_body("LossAcceptanceRequest")
-    .with_json(200, "The store is not behind now.", "LossAcceptanceReceipt")
+    .with_json(
+        200,
+        "The store is not behind now, or has another `generation_id`.",
+        "LossAcceptanceReceipt",
+    )
     .with_problems(&[NotSaved]);
     let confirm_time = Operation::new("confirmTime", "Confirm that the wall clocks are right")
         .with_scope(Scope::Admin)
@@ -194,6 +202,9 @@ pub(super) fn build_schemas() -> Value {
         "active": describe_array("TokenName"),
         "rejected": describe_array("TokenName"),
     });
+    let loss_acceptance = json!({
+        "generation_id": describe_type("string", "A store with another `store.generation_id` is left unchanged."),
+    });
     json!({
         "UncheckedIdentifier": describe_request(unchecked_identifier, &["country"]),
         "NormalizationRequest": describe_request(normalization, &[]),
@@ -203,9 +214,9 @@ pub(super) fn build_schemas() -> Value {
         "PurgeResponse": describe_object(purged, &[]),
         "CompactionRequest": describe_request(json!({}), &[]),
         "CompactionReceipt": describe_object(compaction, &[]),
-        "LossAcceptanceRequest": describe_request(json!({}), &[]),
+        "LossAcceptanceRequest": describe_request(loss_acceptance, &["generation_id"]),
         "LossAcceptanceReceipt":
-            describe_object(json!({"new_history": describe_type("boolean", "Whether the store was behind.")}), &[]),
+            describe_object(json!({"new_history": describe_type("boolean", "Whether the store was behind, or else has the given `generation_id`.")}), &[]),
         "TimeConfirmationRequest": describe_request(json!({}), &[]),
         "TimeConfirmationReceipt":
             describe_object(json!({"time": describe_timestamp("The time that was confirmed.")}), &[]),

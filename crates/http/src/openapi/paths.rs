@@ -41,7 +41,7 @@ impl Operation {
             .with_problems(&[Forbidden])
     }
 
-    fn with_field(mut self, name: &str, value: Value) -> Self {
+    pub(super) fn with_field(mut self, name: &str, value: Value) -> Self {
         self.value[name] = value;
         self
     }
@@ -148,6 +148,14 @@ fn build_query_paths() -> Value {
     json!({"/v1/verdicts": {"post": query.build()}, "/v1/traffic": {"get": traffic.build()}})
 }
 
+pub(super) fn describe_unverified_parameter() -> Value {
+    describe_parameter(
+        "unverified",
+        "Read even if the node cannot rule out that its data directory is old.",
+        json!({"type": "boolean"}),
+    )
+}
+
 fn build_report_paths() -> Value {
     let mut save = Operation::new("saveReport", "Report confirmed fraud")
         .with_scope(Scope::Submit)
@@ -185,11 +193,7 @@ fn build_report_paths() -> Value {
     let parameters = json!([
         describe_parameter("after", "The `next_after` of the previous page.", after),
         describe_parameter("limit", "Most report IDs in the page.", limit),
-        describe_parameter(
-            "unverified",
-            "Export even if the node cannot rule out that its data directory is old.",
-            json!({"type": "boolean"}),
-        ),
+        describe_unverified_parameter(),
     ]);
     let export = Operation::new("exportReports", "List the member's reports in ID order")
         .with_scope(Scope::Admin)
@@ -197,6 +201,7 @@ fn build_report_paths() -> Value {
         .with_json(200, "One page.", "ReportPage")
         .with_problems(&[InvalidRequest, NotReady]);
     let get = Operation::new("getReport", "Read a report")
+        .with_field("parameters", json!([describe_unverified_parameter()]))
         .with_scope(Scope::Read)
         .with_json(200, "A live or expired report.", "ReportRecord")
         .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);

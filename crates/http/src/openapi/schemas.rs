@@ -315,6 +315,8 @@ fn build_status_schemas() -> Value {
         "clock_error": describe_type("string", "Why the time is unknown, or the error of the node's clock."),
         "scoring_error": describe_type("string", "Why the scoring service's levels are not updated."),
         "history": describe_enum(&nilhaven_api::HistoryState::ALL),
+        "history_id": describe_type("string", "Changes only if acknowledged writes may have been lost."),
+        "generation_id": describe_type("string", "Changes if restored reports may have been lost."),
         "kept_quarantines": {
             "type": "array", "items": {"type": "string"},
             "description": "Directories that may hold the only copy of a report.",

@@ -14,8 +14,9 @@ pub(super) async fn accept_loss(
     caller: Caller,
     body: GuardedBody<'_, impl MemberBackend>,
 ) -> Result<Response, Rejection> {
-    let LossAcceptanceRequest {} = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+    let LossAcceptanceRequest { generation_id } =
+        parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
     tracing::info!(target: AUDIT_TARGET, caller = %caller.name, "loss acceptance requested");
-    let new_history = backend.accept_loss().await?;
+    let new_history = backend.accept_loss(generation_id.as_deref()).await?;
     Ok(create_json_response(&LossAcceptanceReceipt { new_history }))
 }

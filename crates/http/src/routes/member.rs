@@ -77,7 +77,9 @@ impl<B: MemberBackend> MemberRouter<B> {
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 authorize(Access::Read(Scope::Read)).await?;
-                self.reports.get_report(&decode_report_id(segment)?).await
+                self.reports
+                    .get_report(&decode_report_id(segment)?, request.uri())
+                    .await
             }
             (&Method::DELETE, _, Some(segment)) => {
                 let caller = authorize(Access::Write(Scope::Report)).await?;
@@ -91,10 +93,11 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (_, "/v1/normalizations", _) => Ok(reject_method("POST")),
             (&Method::POST, "/v1/report-searches", _) => {
+                let uri = request.uri().clone();
                 let (caller, body) = authorizer
                     .guard_body(request, Access::Read(Scope::Read))
                     .await?;
-                self.reports.search_reports(caller, body).await
+                self.reports.search_reports(caller, &uri, body).await
             }
             (&Method::POST, "/v1/report-purges", _) => {
                 let (caller, body) = authorizer

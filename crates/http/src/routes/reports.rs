@@ -109,7 +109,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         report: &ValidReport,
         error: FieldError,
     ) -> Result<(), Rejection> {
-        match self.backend.get_report(&report.report_id).await {
+        match self.backend.get_report(&report.report_id, false).await {
             Ok(Some(_)) => Ok(()),
             Ok(None) => Err(error.into()),
             Err(cause) => Err(ReportError::NotSaved(cause.0).into()),
@@ -147,8 +147,17 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .collect())
     }
 
-    pub(super) async fn get_report(&self, report_id: &str) -> Result<Response, Rejection> {
-        match self.backend.get_report(report_id).await? {
+    pub(super) async fn get_report(
+        &self,
+        report_id: &str,
+        uri: &Uri,
+    ) -> Result<Response, Rejection> {
+        let allows_unverified = parse_flag(uri, "unverified")?;
+        match self
+            .backend
+            .get_report(report_id, allows_unverified)
+            .await?
+        {
             None => Err(reject_report_id(
                 ProblemCode::ReportNotFound,
                 "no report has this ID",
@@ -216,6 +225,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
     pub(super) async fn search_reports(
         &self,
         caller: Caller,
+        uri: &Uri,
         body: GuardedBody<'_, B>,
     ) -> Result<Response, Rejection> {
         let request: ReportSearchRequest = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
@@ -235,7 +245,7 @@ impl<B: MemberBackend> ReportRoutes<B> {
         // One more report shows whether another page follows.
         let mut saved = self
             .backend
-            .search_reports(identifier, after, limit + 1)
+            .search_reports(identifier, after, limit + 1, parse_flag(uri, "unverified")?)
             .await?;
         let is_last_page = saved.len() <= limit;
         saved.truncate(limit);

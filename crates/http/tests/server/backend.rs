@@ -162,7 +162,11 @@ impl MemberBackend for MockBackend {
         Ok(reports.into_iter().map(save_report).collect())
     }
 
-    async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
+    async fn get_report(
+        &self,
+        report_id: &str,
+        _allows_unverified: bool,
+    ) -> Result<Option<SavedReport>, Unavailable> {
         Ok(self.reports.lock().get(report_id).cloned())
     }
 

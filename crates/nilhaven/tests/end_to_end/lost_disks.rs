@@ -203,11 +203,20 @@ fn without_aggregators_only_a_store_that_is_known_to_be_current_is_exported() {
         (store["role"] == "leader").then_some(()).ok_or(store)
     });
     restart_node();
-    let response = cluster.send(node, "GET", "/v1/reports", "");
-    assert!(
-        response.status == 503 && response.text.contains("--unverified"),
-        "{response:?}"
-    );
+    let search = r#"{"identifier": {"type": "device", "value": "kept"}}"#;
+    for (method, path, body) in [
+        ("GET", "/v1/reports", ""),
+        ("GET", "/v1/reports/case-1", ""),
+        ("POST", "/v1/report-searches", search),
+    ] {
+        let response = cluster.send(node, method, path, body);
+        assert!(
+            response.status == 503 && response.text.contains("--unverified"),
+            "{response:?}"
+        );
+        let response = cluster.send(node, method, &format!("{path}?unverified=true"), body);
+        assert!(response.text.contains("case-1"), "{response:?}");
+    }
     let output = run_command(&cluster, &["export", "--unverified"]).unwrap();
     assert!(
         output.contains("case-1") && !output.contains("case-2"),

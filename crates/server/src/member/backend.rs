@@ -86,11 +86,11 @@ impl Node {
             unscored_count: status.unscored_count,
             rescored_index: status.rescored_index,
             scoring_error: status.scoring_error,
-            history: Some(self.get_history_state()),
             kept_quarantines: (self.store.list_kept_quarantines().iter())
                 .map(|path| path.display().to_string())
                 .collect(),
             clock_error: self.agreed_clock.describe_error(),
+            ..self.get_history_status()
         }
     }
 }
@@ -262,12 +262,18 @@ impl MemberBackend for Node {
             .await
     }
 
-    async fn accept_loss(&self) -> Result<bool, ReportError> {
-        self.store.accept_loss().await.map_err(convert_write_error)
+    async fn accept_loss(&self, generation_id: Option<&str>) -> Result<bool, ReportError> {
+        self.accept_loss_in(generation_id)
+            .await
+            .map_err(convert_write_error)
     }
 
-    async fn get_report(&self, report_id: &str) -> Result<Option<SavedReport>, Unavailable> {
-        self.check_history_for_read().await?;
+    async fn get_report(
+        &self,
+        report_id: &str,
+        allows_unverified: bool,
+    ) -> Result<Option<SavedReport>, Unavailable> {
+        self.check_history_for_read(allows_unverified).await?;
         let record = self.store.get_report(report_id).await;
         Ok(record.map_err(convert_read_error)?.map(convert_record))
     }
@@ -290,10 +296,7 @@ impl MemberBackend for Node {
         limit: usize,
         allows_unverified: bool,
     ) -> Result<Vec<SavedReport>, Unavailable> {
-        match allows_unverified {
-            true => self.check_history_for_read().await?,
-            false => self.check_history_for_export().await?,
-        }
+        self.check_history_for_read(allows_unverified).await?;
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())
@@ -304,8 +307,9 @@ impl MemberBackend for Node {
         identifier: NormalizedIdentifier,
         after: Option<String>,
         limit: usize,
+        allows_unverified: bool,
     ) -> Result<Vec<SavedReport>, Unavailable> {
-        self.check_history_for_read().await?;
+        self.check_history_for_read(allows_unverified).await?;
         let records = self.store.search_reports(identifier, after, limit).await;
         let records = records.map_err(convert_read_error)?;
         Ok(records.into_iter().map(convert_record).collect())

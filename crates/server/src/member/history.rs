@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use nilhaven_api::HistoryState;
+use nilhaven_api::{HistoryState, StoreState};
 use nilhaven_config::{ManifestDirectory, read_manifest};
 use nilhaven_http::{ReportError, Unavailable};
 use nilhaven_manifest::MemberId;
-use nilhaven_store::HistoryError;
+use nilhaven_store::{HistoryError, StoreError};
 
 use super::node::Node;
 
@@ -28,11 +28,32 @@ pub fn has_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::R
 }
 
 impl Node {
-    pub fn get_history_state(&self) -> HistoryState {
-        match self.store.check_history() {
-            Ok(()) => HistoryState::Current,
-            Err(HistoryError::NoWitness | HistoryError::Unconfirmed) => HistoryState::Unverified,
-            Err(_) => HistoryState::Behind,
+    /// Returns a status with only the fields that describe the history.
+    pub fn get_history_status(&self) -> StoreState {
+        let (result, identity) = self.store.identify_history();
+        StoreState {
+            history: Some(match result {
+                Ok(()) => HistoryState::Current,
+                Err(HistoryError::NoWitness | HistoryError::Unconfirmed) => {
+                    HistoryState::Unverified
+                }
+                Err(_) => HistoryState::Behind,
+            }),
+            history_id: (result.ok().and(identity))
+                .map(|identity| format!("{:016x}-{}", identity.founder, identity.number)),
+            generation_id: identity.map(|identity| format!("{:016x}", identity.generation_founder)),
+            ..StoreState::default()
+        }
+    }
+
+    /// Accepts the loss, unless the store has another ID than `generation_id`.
+    pub async fn accept_loss_in(&self, generation_id: Option<&str>) -> Result<bool, StoreError> {
+        match generation_id
+            .map(|id| u64::from_str_radix(id, 16))
+            .transpose()
+        {
+            Ok(founder) => self.store.accept_loss(founder).await,
+            Err(_) => Ok(false),
         }
     }
 
@@ -51,15 +72,13 @@ impl Node {
         }
     }
 
-    /// Refuses an export that may lack acknowledged reports, so that it replaces no complete backup.
-    pub async fn check_history_for_export(&self) -> Result<(), Unavailable> {
-        let result = self.store.check_history_for_export().await;
-        result.map_err(|error| Unavailable(error.to_string()))
-    }
-
-    /// Refuses a read from a store that is behind, or empty and unverified.
-    pub async fn check_history_for_read(&self) -> Result<(), Unavailable> {
-        let result = self.store.check_history_for_read().await;
+    /// Refuses a read that may lack acknowledged writes. With `allows_unverified`, it refuses only a
+    /// store that is behind, or empty and unverified.
+    pub async fn check_history_for_read(&self, allows_unverified: bool) -> Result<(), Unavailable> {
+        let result = match allows_unverified {
+            true => self.store.check_history_for_unverified_read().await,
+            false => self.store.check_history_for_read().await,
+        };
         result.map_err(|error| Unavailable(error.to_string()))
     }
 }

@@ -11,7 +11,7 @@ use openraft::{ChangeMembers, EmptyNode};
 use serde::{Deserialize, Serialize};
 
 use super::coordinator::PROBE_TIMEOUT;
-use super::history::{HistoryError, handle_refusal};
+use super::history::{HistoryError, handle_refusal, is_log_tail_expendable};
 use super::rules::{self, NodeReport};
 use crate::codec::create_corruption_error;
 use crate::error::Unavailability;
@@ -170,7 +170,8 @@ pub(crate) async fn admit_node(
         .map_err(|_| Unavailability::Timeout)?
 }
 
-/// Until its history is verified, a group takes only nodes that lose no entry by joining it.
+/// Until its history is verified, a group takes only nodes that lose no applied entry and no
+/// witness by joining it.
 async fn find_refusal(
     node: &Node,
     replica: &Replica,
@@ -184,6 +185,13 @@ async fn find_refusal(
     let last_log_id = probe.await?.log.last_log_id.max(applied);
     match (is_compatible(replica, last_log_id).await?, error) {
         (true, _) => Ok(None),
+        // A leader of this group that failed has entries that the group never committed.
+        (false, HistoryError::Behind)
+            if is_compatible(replica, applied).await?
+                && is_log_tail_expendable(node, replica, last_log_id).await? =>
+        {
+            Ok(None)
+        }
         (false, HistoryError::Behind) => Ok(Some(JoinOutcome::LeaderBehind)),
         (false, _) => Err(Unavailability::Recovering),
     }

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
@@ -23,6 +24,7 @@ use crate::node::Node;
 use crate::raft_types::{LogId, RaftId};
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
+use crate::storage::state::State;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The upper half of an epoch counts the losses that the member's operator has accepted.
@@ -54,6 +56,11 @@ impl Witness {
         Self::new(self.epoch, log_id).leader == self.leader
     }
 
+    /// Returns whether a log that ends with `last_log_id` has the entry among those of its last leader.
+    fn is_in_tail_of(self, last_log_id: LogId) -> bool {
+        self.has_leader_of(last_log_id) && last_log_id.index >= self.index
+    }
+
     /// Returns the first epoch of the history with `number` that replaces this witness's.
     ///
     /// Its lower half identifies the witness, with a key because the aggregators see epochs and must
@@ -81,29 +88,18 @@ impl Witness {
             return Ok(self.precedes_history_of(progress.epoch)
                 && progress.epoch == self.compute_replacement_epoch(number, settings));
         }
-        let mut index = match (self.leader, self.index, progress.applied) {
-            (0, ..) if number == 0 && settings.predates_witnesses => {
-                return Ok(state
-                    .find_leader_start(0)?
-                    .is_some_and(rules::is_from_release_0_2_0));
+        let applied_index = progress.applied.map(|applied| applied.index);
+        let (last_index, leader_count) = match (self.leader, self.index) {
+            (0, _) if number == 0 && settings.predates_witnesses => {
+                let first_entry = state.find_leader_start(0)?;
+                return Ok(first_entry.is_some_and(rules::is_from_release_0_2_0));
             }
-            (0, ..) => return Ok(true),
-            (_, 0, applied) => applied.map(|applied| applied.index),
-            (_, index, applied) => {
-                applied.and_then(|applied| (index <= applied.index).then_some(index))
-            }
+            (0, _) => return Ok(true),
+            (_, 0) => (applied_index, usize::MAX),
+            (_, index) => (Some(index).filter(|_| Some(index) <= applied_index), 1),
         };
-        while let Some(start) = index
-            .map(|index| state.find_leader_start(index))
-            .transpose()?
-            .flatten()
-        {
-            if self.has_leader_of(start) {
-                return Ok(true);
-            }
-            index = start.index.checked_sub(1).filter(|_| self.index == 0);
-        }
-        Ok(false)
+        (list_leader_starts(state, last_index).take(leader_count))
+            .process_results(|mut starts| starts.any(|start| self.has_leader_of(start)))
     }
 }
 
@@ -121,13 +117,60 @@ pub struct HistorySettings {
     pub predates_witnesses: bool,
 }
 
+/// Identifies the log that a run has compared with the witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryIdentity {
+    /// The Raft ID that began the log.
+    pub founder: u64,
+    /// The number of accepted losses. Current stores with the same `founder` and `number` have
+    /// each other's acknowledged writes.
+    pub number: u64,
+    /// The Raft ID that began the present generation. A generation loses no committed entry, even
+    /// if it is behind, and never resumes once another has started.
+    pub generation_founder: u64,
+}
+
+impl HistoryIdentity {
+    /// It blocks.
+    fn read(AppliedState { state, progress }: &AppliedState) -> io::Result<Self> {
+        let get_leader = |log_id: LogId| u64::from(log_id.leader_id.node_id);
+        let get_generation = |log_id: LogId| rules::get_generation(log_id.leader_id.term);
+        let mut generation_founder = 0;
+        for start in list_leader_starts(state, progress.applied.map(|applied| applied.index)) {
+            let start = start?;
+            if Some(get_generation(start)) != progress.applied.map(get_generation) {
+                break;
+            }
+            generation_founder = get_leader(start);
+        }
+        Ok(Self {
+            founder: state.find_leader_start(0)?.map_or(0, get_leader),
+            number: get_history_number(progress.epoch),
+            generation_founder,
+        })
+    }
+}
+
+/// Returns the first entry of each leader up to `last_index`, newest first. It blocks.
+fn list_leader_starts(
+    state: &State,
+    last_index: Option<u64>,
+) -> impl Iterator<Item = io::Result<LogId>> {
+    let find_start = |index: Option<u64>| state.find_leader_start(index?).transpose();
+    std::iter::successors(find_start(last_index), move |start| {
+        find_start(start.as_ref().ok()?.index.checked_sub(1))
+    })
+}
+
 /// The result of the history check that a write needs.
 #[derive(Clone, Copy)]
 pub(crate) enum HistoryRequirement {
     /// The group has the witness, so no other disk can replace its log.
     Current,
-    /// The write refills a store that is behind, or accepts its loss.
+    /// The write refills a store that is behind.
     Behind,
+    /// The write accepts the loss of a store that is behind in the generation with this founder.
+    BehindInGeneration(u64),
     /// The write only copies API tokens that the nodes also keep outside the store, or revokes one.
     Any,
 }
@@ -138,13 +181,17 @@ impl HistoryRequirement {
         if node.get_replica()?.raft_id != replica.raft_id {
             return Err(Unavailability::Recovering);
         }
+        let founder = (node.history.get_identity()).map(|identity| identity.generation_founder);
         match (self, node.history.get_result()) {
+            (Self::BehindInGeneration(expected), Err(HistoryError::Behind))
+                if founder == Some(expected) =>
+            {
+                Ok(())
+            }
             (Self::Current, Ok(()))
             | (Self::Behind, Err(HistoryError::Behind))
             | (Self::Any, _) => Ok(()),
-            (Self::Behind, Ok(())) | (_, Err(HistoryError::Unconfirmed)) => {
-                Err(Unavailability::Recovering)
-            }
+            (_, Ok(())) | (_, Err(HistoryError::Unconfirmed)) => Err(Unavailability::Recovering),
             _ => Err(Unavailability::UnverifiedHistory),
         }
     }
@@ -162,13 +209,13 @@ pub enum HistoryError {
          aggregators in committee 0 has answered; check the links to them, and that they are ready"
     )]
     NoWitness,
-    /// The same, in an export.
+    /// The same, in a read of reports.
     #[error(
-        "the export may be incomplete, because the report store cannot rule out that its disks are \
-         empty or old until a majority of the aggregators in committee 0 has answered; to export \
-         what it has, pass `--unverified`, or the parameter `unverified=true`"
+        "the result may be outdated, because the report store cannot rule out that its disks are \
+         empty or old until a majority of the aggregators in committee 0 has answered; to read \
+         what it has, pass the parameter `unverified=true`, or `--unverified` to `export` or `backup`"
     )]
-    UnverifiedExport,
+    UnverifiedRead,
     /// The witness has not been compared with a state that a leader has confirmed.
     #[error("the report store has not confirmed that it is up to date")]
     Unconfirmed,
@@ -200,6 +247,8 @@ struct Run {
     started_at: Instant,
     result: Result<(), HistoryError>,
     witness: Option<Witness>,
+    /// It is set before `result` becomes `Ok` or `Behind`.
+    identity: Option<HistoryIdentity>,
     /// The term in which this node led when it asked for `witness`.
     witness_term: Option<u64>,
     /// The ID of the run, if its disk should found a generation.
@@ -212,6 +261,7 @@ impl Run {
             started_at: Instant::now(),
             result: Err(HistoryError::Unconfirmed),
             witness: None,
+            identity: None,
             witness_term: None,
             founder: None,
         }
@@ -257,6 +307,18 @@ impl History {
 
     pub(crate) fn get_result(&self) -> Result<(), HistoryError> {
         self.run.lock().result
+    }
+
+    pub(crate) fn get_identity(&self) -> Option<HistoryIdentity> {
+        self.run.lock().identity
+    }
+
+    /// Returns the result, and the identity of the log that it is about.
+    pub(crate) fn get_identified_result(
+        &self,
+    ) -> (Result<(), HistoryError>, Option<HistoryIdentity>) {
+        let run = self.run.lock();
+        (run.result, run.identity)
     }
 
     pub(crate) fn get_run_age(&self) -> Duration {
@@ -353,6 +415,8 @@ async fn wait_until_satisfied(
         let attestor = node.directory.attestor.clone();
         let record_check = move || attestor.record_history_check(false);
         storage.disk.run(record_check).await?;
+        let identity = read_identity(replica).await?;
+        history.run.lock().identity = Some(identity);
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
         loop {
@@ -381,17 +445,22 @@ async fn wait_until_satisfied(
             "the report store has started a new history, without the data that it lacked"
         );
     }
-    let (directory, current) = (node.directory.clone(), storage.machine.get_current());
+    let (directory, identity) = (node.directory.clone(), read_identity(replica).await?);
+    history.run.lock().identity = Some(identity);
     let record_history = move || {
-        let first_entry = current.state.find_leader_start(0)?;
-        let founder = first_entry.map_or(0, |log_id| u64::from(log_id.leader_id.node_id));
-        directory.record_history(founder, get_history_number(current.progress.epoch))?;
+        directory.record_history(identity.founder, identity.number)?;
         directory.attestor.record_history_check(true)
     };
     storage.disk.run(record_history).await?;
     history.was_behind.store(false, Ordering::Relaxed);
     history.set_result(Ok(()));
     Ok(())
+}
+
+async fn read_identity(replica: &Replica) -> io::Result<HistoryIdentity> {
+    let current = replica.storage.machine.get_current();
+    let read = move || HistoryIdentity::read(&current);
+    replica.storage.disk.run(read).await
 }
 
 async fn is_in_applied_state(node: &Node, replica: &Replica, witness: Witness) -> io::Result<bool> {
@@ -416,6 +485,24 @@ pub(crate) async fn confirm_history(node: &Node) -> Result<(), Unavailability> {
     Ok(())
 }
 
+/// Returns whether a log that ends with `last_log_id` only continues a term of this group, which is
+/// behind, and does so without reaching the witness.
+pub(crate) async fn is_log_tail_expendable(
+    node: &Node,
+    replica: &Replica,
+    last_log_id: Option<LogId>,
+) -> io::Result<bool> {
+    let (Some(witness), Some(last)) = (node.history.get_witness(), last_log_id) else {
+        return Ok(false);
+    };
+    let state = replica.storage.machine.get_current().state;
+    let has_leader = move || {
+        list_leader_starts(&state, Some(last.index))
+            .process_results(|mut starts| starts.any(|start| start.leader_id == last.leader_id))
+    };
+    Ok(!witness.is_in_tail_of(last) && replica.storage.disk.run(has_leader).await?)
+}
+
 /// Decides whether this node's disk should replace the group, whose leader is behind and has refused it.
 pub(crate) async fn handle_refusal(node: &Node, replica: &Replica) -> io::Result<()> {
     let Some(witness) = node.history.get_witness() else {
@@ -423,8 +510,7 @@ pub(crate) async fn handle_refusal(node: &Node, replica: &Replica) -> io::Result
     };
     // After a power loss, the state can lack entries that the log has.
     let last_log_id = replica.storage.log.get_last_log_id();
-    let is_in_log =
-        last_log_id.is_some_and(|last| witness.has_leader_of(last) && last.index >= witness.index);
+    let is_in_log = last_log_id.is_some_and(|last| witness.is_in_tail_of(last));
     if is_in_log || is_in_applied_state(node, replica, witness).await? {
         node.history.run.lock().founder = Some(replica.raft_id);
         node.history.set_result(Err(HistoryError::AwaitingNodes));

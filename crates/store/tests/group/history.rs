@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
-use nilhaven_store::{HistoryError, LogPosition, RetractOutcome, SaveOutcome, Store, StoreError};
+use nilhaven_store::{
+    HistoryError, LogPosition, RetractOutcome, Role, SaveOutcome, Store, StoreConfig, StoreError,
+};
 
 use crate::harness::{
     Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_until,
@@ -187,12 +189,16 @@ async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has
     let witness = member.group.witness.send_replace(None);
     member.replace_disks(false);
     member.wait_for_error(HistoryError::NoWitness).await;
-    let result = member.group.get_store(0).check_history_for_read().await;
+    let result = member
+        .group
+        .get_store(0)
+        .check_history_for_unverified_read()
+        .await;
     assert!(
         matches!(result, Err(StoreError::History(HistoryError::NoWitness))),
         "{result:?}"
     );
-    assert!(member.group.get_store(0).accept_loss().await.is_err());
+    assert!(member.group.get_store(0).accept_loss(None).await.is_err());
 
     for node in 0..3 {
         member.return_real_disk(node);
@@ -201,7 +207,7 @@ async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has
     member
         .group
         .get_store(0)
-        .check_history_for_read()
+        .check_history_for_unverified_read()
         .await
         .unwrap();
     member.wait_for_error(HistoryError::NoWitness).await;
@@ -213,7 +219,7 @@ async fn group_without_a_witness_overwrites_no_disk_and_exports_only_what_it_has
 #[tokio::test]
 async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_is_kept() {
     let mut member = Member::start(3).await;
-    assert!(!member.group.get_store(0).accept_loss().await.unwrap());
+    assert!(!member.group.get_store(0).accept_loss(None).await.unwrap());
     member.replace_disks(false);
     member.wait_for_error(HistoryError::Behind).await;
     let store = member.group.get_store(1);
@@ -227,7 +233,7 @@ async fn restored_reports_count_once_the_loss_is_accepted_and_a_late_real_disk_i
     member.group.start_stopped_nodes();
     member.wait_for_error(HistoryError::Behind).await;
 
-    assert!(member.group.get_store(2).accept_loss().await.unwrap());
+    assert!(member.group.get_store(2).accept_loss(None).await.unwrap());
     member.group.wait_until_ready().await;
     member.publish_witness().await;
     member.return_real_disk(1);
@@ -349,7 +355,7 @@ async fn unpublished_history_is_behind_once_the_replaced_one_has_continued() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
     member.wait_for_error(HistoryError::Behind).await;
-    member.group.get_store(0).accept_loss().await.unwrap();
+    member.group.get_store(0).accept_loss(None).await.unwrap();
     // The new history survives a restart while the witness is the one that it replaces.
     for _ in 0..3 {
         member.group.kill_all();
@@ -382,11 +388,11 @@ async fn loss_is_accepted_only_once_the_write_gate_has_passed_the_new_history() 
         }));
     }
     let store = member.group.get_store(0);
-    assert!(store.accept_loss().await.is_err());
+    assert!(store.accept_loss(None).await.is_err());
     member.group.wait_until_ready().await;
-    assert!(store.accept_loss().await.is_err());
+    assert!(store.accept_loss(None).await.is_err());
     is_open.store(true, Ordering::Relaxed);
-    assert!(!store.accept_loss().await.unwrap());
+    assert!(!store.accept_loss(None).await.unwrap());
 }
 
 #[tokio::test]
@@ -396,7 +402,7 @@ async fn member_of_release_0_2_0_without_a_witness_is_behind_on_empty_disks() {
     group.start_stopped_nodes();
     let member = Member { group };
     member.wait_for_error(HistoryError::Behind).await;
-    assert!(member.group.get_store(0).accept_loss().await.unwrap());
+    assert!(member.group.get_store(0).accept_loss(None).await.unwrap());
     member.group.wait_until_ready().await;
 }
 
@@ -445,7 +451,7 @@ async fn old_disks_inherit_the_newer_tokens_of_the_nodes_and_none_of_an_abandone
         }
         member.wait_for_error(HistoryError::Behind).await;
         assert!(is_token_valid(&member.group, &secret).await);
-        member.group.get_store(0).accept_loss().await.unwrap();
+        member.group.get_store(0).accept_loss(None).await.unwrap();
         member.group.wait_until_ready().await;
         member.publish_witness().await;
         assert!(is_token_valid(&member.group, &secret).await);
@@ -458,4 +464,101 @@ async fn old_disks_inherit_the_newer_tokens_of_the_nodes_and_none_of_an_abandone
     let file = abandoned.get_store(0).read_api_tokens().await.unwrap();
     member.group.get_store(0).add_known_api_tokens(&file);
     assert!(!is_token_valid(&member.group, &secret).await);
+}
+
+#[tokio::test]
+async fn loss_is_accepted_only_in_the_expected_generation() {
+    let mut member = Member::start(3).await;
+    let mut founders = Vec::new();
+    // Both starts are from the same copies, so only the generation tells them apart.
+    for _ in 0..2 {
+        member.group.kill_all();
+        (0..3).for_each(|node| member.group.restore_disk(node));
+        member.group.start_stopped_nodes();
+        member.wait_for_error(HistoryError::Behind).await;
+        let identity = member.group.get_store(0).identify_history().1.unwrap();
+        founders.push(identity.generation_founder);
+    }
+    let store = member.group.get_store(1);
+    assert!(!store.accept_loss(Some(founders[0])).await.unwrap());
+    assert_eq!(store.check_history(), Err(HistoryError::Behind));
+    for _ in 0..2 {
+        assert!(store.accept_loss(Some(founders[1])).await.unwrap());
+    }
+    member.group.wait_until_ready().await;
+}
+
+#[tokio::test]
+async fn failed_leader_with_uncommitted_entries_rejoins_a_group_that_is_behind() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let group = &mut member.group;
+    let leader = group.find_leader().await;
+    group
+        .get_store(leader)
+        .restore_reports(create_reports(0..1))
+        .await
+        .unwrap();
+    wait_until("every node votes", || {
+        let mut stores = group.list_running();
+        stores.all(|(_, store)| matches!(store.get_status().role, Role::Leader | Role::Follower))
+    })
+    .await;
+    group.set_partition(leader, true, true);
+    let write = group
+        .get_store(leader)
+        .restore_reports(create_reports(1..2));
+    assert!(write.await.is_err());
+    group.kill_node(leader);
+    group.find_leader().await;
+    group.start_node(leader);
+    wait_until("the former leader votes", || {
+        let store = group.get_store(leader);
+        assert_ne!(store.check_history(), Err(HistoryError::Excluded));
+        store.get_status().role == Role::Follower
+    })
+    .await;
+}
+
+/// Both markers are intact, and neither disk shows that its node has voted on another machine.
+#[tokio::test]
+async fn majority_that_returns_to_earlier_machines_is_behind_until_the_third_node_replaces_it() {
+    let mut member = Member::start(3).await;
+    let machines = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    (0..2).for_each(|node| member.group.kill_node(node));
+    let moved = [0, 1].map(|node| {
+        member.group.start_store(StoreConfig {
+            data_directory: machines[node].path().to_owned(),
+            ..member.group.create_config(node)
+        })
+    });
+    save_with_retries(&moved[0], create_reports(10..11)).await;
+    wait_until("the leader has a witness of the save", || {
+        let mut stores = moved.iter().chain([member.group.get_store(2)]);
+        let witness = stores.find_map(|store| {
+            let position = store.get_leader_position()?;
+            (store.get_leader_witness()).filter(|witness| witness.index == position.index)
+        });
+        witness
+            .inspect(|&witness| _ = member.group.witness.send_replace(Some(witness)))
+            .is_some()
+    })
+    .await;
+    member.group.wait_until_ready().await;
+    member.group.set_partition(2, true, true);
+    drop(moved);
+
+    member.group.start_stopped_nodes();
+    wait_until("nodes 0 and 1 are behind", || {
+        (0..2).all(|node| {
+            let store = member.group.get_store(node);
+            assert_eq!(look_up_level(store, 10), None);
+            store.check_history() == Err(HistoryError::Behind)
+        })
+    })
+    .await;
+    member.group.set_partition(2, false, false);
+    member.group.wait_until_ready().await;
+    member.group.wait_for_report_count(10, 1).await;
 }

@@ -1,0 +1,64 @@
+//! Detects that a member's store was replaced during a transfer of many requests.
+
+use std::time::Duration;
+
+use nilhaven_api::{HistoryState, StoreState};
+use nilhaven_client::Client;
+use tokio::time::{Instant, sleep};
+
+use crate::{ImportError, upload::BULK_POLICY};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// While `id` is unchanged, the store has every upload that it has acknowledged.
+#[derive(Clone, Debug)]
+pub(crate) struct StoreIdentity {
+    /// `None` at a node of release 0.4.0 or earlier.
+    pub id: Option<String>,
+    pub is_behind: bool,
+}
+
+impl StoreIdentity {
+    /// Waits until a node has checked its history. With `is_restore`, the ID also covers uploads to
+    /// a store that is behind; without it, such a store is an error.
+    pub async fn fetch(client: &Client, is_restore: bool) -> Result<Self, ImportError> {
+        let deadline = Instant::now() + BULK_POLICY.timeout;
+        loop {
+            let node = client.get_status().await?.node;
+            let store = node.store.unwrap_or_default();
+            let is_behind = store.history == Some(HistoryState::Behind);
+            let is_refused = is_behind && !is_restore;
+            if is_checked(&store) && !is_refused {
+                let id = if is_restore {
+                    store.generation_id
+                } else {
+                    store.history_id
+                };
+                return Ok(Self { id, is_behind });
+            }
+            if is_checked(&store) || Instant::now() >= deadline {
+                return Err(ImportError::StoreNotCurrent(
+                    node.not_ready_reasons.join("; "),
+                ));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether `later` shows that the store was replaced.
+    pub fn is_replaced_by(&self, later: &Self) -> bool {
+        match (&self.id, &later.id) {
+            (Some(id), Some(later_id)) => id != later_id,
+            _ => later.is_behind && !self.is_behind,
+        }
+    }
+}
+
+fn is_checked(store: &StoreState) -> bool {
+    match store.history {
+        None | Some(HistoryState::Current) => true,
+        Some(HistoryState::Unverified) => false,
+        // A node that its group has not admitted knows neither.
+        Some(HistoryState::Behind) => store.generation_id.is_some() || store.leader.is_some(),
+    }
+}

@@ -1,0 +1,13 @@
+# Reads and searches were answered from old disks
+
+**Found by** the project's own review, as a documented limit. An independent tester, a model, reproduced it.
+
+**How it showed.** With the aggregators down, a member on old snapshots gave 404 for a saved report, and the content of a retracted one.
+
+**Cause.** These reads passed after 3 s without the witness if the store had any report, so that a search would need no aggregator.
+
+**Fix.** They follow the export's rule, and take its parameter `unverified=true`.
+
+**Cost.** While no majority of the aggregators answers, a node that has rebooted, or any restarted node of five, gives 503 without that parameter.
+
+**Test.** `without_aggregators_only_a_store_that_is_known_to_be_current_is_exported`.
