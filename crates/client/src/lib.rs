@@ -38,5 +38,26 @@ pub use node::NodeClient;
 /// Returns a new query ID, a UUIDv7 with the current time. Store it with the payment to get the
 /// same answer again later.
 pub fn create_query_id() -> uuid::Uuid {
-    uuid::Uuid::now_v7()
+    create_query_id_at(std::time::SystemTime::now())
+}
+
+/// `Uuid::now_v7` never goes back, so it would keep a wrong time after the clock is corrected.
+fn create_query_id_at(time: std::time::SystemTime) -> uuid::Uuid {
+    let since_epoch = (time.duration_since(std::time::UNIX_EPOCH)).unwrap_or_default();
+    uuid::Builder::from_unix_timestamp_millis(since_epoch.as_millis() as u64, &rand::random())
+        .into_uuid()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    #[test]
+    fn query_id_follows_a_clock_that_is_set_back() {
+        for unix_s in [1_800_003_600, 1_800_000_000] {
+            let id =
+                super::create_query_id_at(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s));
+            assert_eq!(id.get_timestamp().unwrap().to_unix(), (unix_s, 0));
+        }
+    }
 }

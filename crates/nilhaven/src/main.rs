@@ -56,7 +56,7 @@ fn main() -> ExitCode {
 fn run_cli() -> anyhow::Result<()> {
     nilhaven_crypto::oprf::Backend::from_environment()?;
     let cli = Cli::parse();
-    logging::initialize_logging(&cli.logging)?;
+    let _log_guard = logging::initialize_logging(&cli.logging)?;
     reserve_descriptors().context("cannot raise the open-file limit")?;
     commands::run_command(cli.command)
 }

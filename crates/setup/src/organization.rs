@@ -158,6 +158,29 @@ impl Organization {
         Ok(self.enrolment.write_to(&path)?)
     }
 
+    /// Takes over the newest enrolment that this organization has signed, from `exchange` or from its
+    /// accepted manifest. A directory that is restored from a backup may have an older one.
+    pub fn adopt_newest_enrolment(&mut self, exchange: &Exchange) -> Result<(), SetupError> {
+        let mut candidates = Vec::new();
+        if exchange.get_enrolment_path(self.get_name())?.exists() {
+            candidates.push(exchange.read_enrolment(self.get_name())?);
+        }
+        for chain in [self.open_manifests()?, exchange.open_manifests()?] {
+            if let Some(latest) = chain.read_latest()? {
+                candidates.extend(latest.manifest().list_enrolments());
+            }
+        }
+        for candidate in candidates {
+            let (found, own) = (&candidate.statement, self.get_enrolment());
+            if found.keys == own.keys && found.serial > own.serial {
+                candidate.verify_enrolment()?;
+                candidate.write_to(&self.directory.join(ENROLMENT_FILE))?;
+                self.enrolment = candidate;
+            }
+        }
+        Ok(())
+    }
+
     /// Starts a certificate rotation by adding a second CA to the enrolment.
     pub fn add_ca(&mut self) -> Result<(), SetupError> {
         if self.get_enrolment().ca_certificates.len() >= MAX_CA_CERTIFICATES {

@@ -185,9 +185,15 @@ class AsyncClient:
         request = Request("POST", "/v1/compactions", lambda receipt: int(receipt["log_index"]), {})
         return await self._pool.execute(request, self._report_policy)
 
-    async def create_token(self, name: str, scopes: Sequence[Scope]) -> str:
-        """Create an API token and return its secret, which cannot be read again."""
-        secret = f"nh_{secrets.token_hex(24)}"
+    async def create_token(
+        self, name: str, scopes: Sequence[Scope], secret: str | None = None
+    ) -> str:
+        """Create an API token and return its secret, which cannot be read again.
+
+        To repeat the call after an `UnavailableError`, pass the same `secret` each time: `nh_` and
+        48 random hexadecimal digits.
+        """
+        secret = secret or f"nh_{secrets.token_hex(24)}"
         body = {"name": name, "scopes": list(scopes), "token": secret}
         request = Request("POST", "/v1/tokens", lambda created: str(created["token"]), body)
         return await self._pool.execute(request, self._report_policy)

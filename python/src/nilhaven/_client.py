@@ -5,6 +5,8 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -23,6 +25,40 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
+class DaemonExecutor(ThreadPoolExecutor):
+    """Runs each host name lookup on a daemon thread of its own.
+
+    The standard pool refuses work once the main thread has returned, while other threads still run.
+    An event loop accepts only that class as its executor.
+    """
+
+    def submit(
+        self, function: Callable[P, T], /, *arguments: P.args, **keywords: P.kwargs
+    ) -> Future[T]:
+        future: Future[T] = Future()
+
+        def run_function() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(function(*arguments, **keywords))
+                except Exception as error:
+                    future.set_exception(error)
+
+        try:
+            threading.Thread(target=run_function, name="nilhaven-lookup", daemon=True).start()
+        except RuntimeError:
+            # From Python 3.12, no thread starts while `atexit` handlers run.
+            run_function()
+        return future
+
+
+class CallState(threading.local):
+    """What one thread is doing in a `Client`. A signal handler can interrupt it."""
+
+    depth = 0
+    is_close_requested = False
+
+
 class ClientThread:
     """An `AsyncClient` and the thread of its event loop, which exists in one process only."""
 
@@ -30,6 +66,7 @@ class ClientThread:
         self.client = client
         self.process_id = os.getpid()
         self.loop = asyncio.new_event_loop()
+        self.loop.set_default_executor(DaemonExecutor())
         self._thread = threading.Thread(target=self._run_loop, name="nilhaven", daemon=True)
         self._thread.start()
 
@@ -61,15 +98,17 @@ def make_blocking(
 ) -> Callable[Concatenate["Client", P], T]:
     @wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **keywords: P.kwargs) -> T:
-        with self._lock:
-            thread = self._get_thread()
-            coroutine = method(thread.client, *arguments, **keywords)
-            future = asyncio.run_coroutine_threadsafe(coroutine, thread.loop)
-        try:
-            return future.result()
-        finally:
-            # Has an effect only after an interrupt.
-            future.cancel()
+        with self._track_call():
+            with self._get_lock():
+                thread = self._get_thread()
+                coroutine = method(thread.client, *arguments, **keywords)
+                future = asyncio.run_coroutine_threadsafe(coroutine, thread.loop)
+            try:
+                return future.result()
+            finally:
+                # Has an effect only after an interrupt. `close` lets the call finish.
+                if not self._call_state.is_close_requested:
+                    future.cancel()
 
     return call_method
 
@@ -99,7 +138,9 @@ class Client:
             report_policy=report_policy,
             provisional_refusal_retries=provisional_refusal_retries,
         )
-        self._lock = threading.Lock()
+        # By process ID, since a forked process can inherit a lock that another thread held.
+        self._locks: dict[int, threading.RLock] = {}
+        self._call_state = CallState()
         self._start_thread()
 
     def __enter__(self) -> "Client":
@@ -109,9 +150,12 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Wait for the calls in progress and close the connections. A later call opens new ones."""
-        with self._lock:
-            self._stop_thread()
+        """Wait for the calls in progress and close the connections. A later call opens new ones.
+
+        In a signal handler that has interrupted a call, this happens when that call ends.
+        """
+        with self._track_call():
+            self._call_state.is_close_requested = True
 
     query = make_blocking(AsyncClient.query)
     save_report = make_blocking(AsyncClient.save_report)
@@ -140,6 +184,26 @@ class Client:
         while after is not None:
             reports, after = self._fetch_page(create_request(after))
             yield from reports
+
+    def _get_lock(self) -> "threading.RLock":
+        return self._locks.setdefault(os.getpid(), threading.RLock())
+
+    @contextmanager
+    def _track_call(self) -> Iterator[None]:
+        """Close the client at the end of the thread's outermost call, if that was requested.
+
+        An interrupted call may hold a lock that the event loop needs in order to stop.
+        """
+        state = self._call_state
+        state.depth += 1
+        try:
+            yield
+        finally:
+            state.depth -= 1
+            if state.depth == 0 and state.is_close_requested:
+                state.is_close_requested = False
+                with self._get_lock():
+                    self._stop_thread()
 
     def _get_thread(self) -> ClientThread:
         if not self._stop_thread.alive or self._thread.process_id != os.getpid():

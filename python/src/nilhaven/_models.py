@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from datetime import datetime, timezone
+from datetime import datetime
 from typing import Any, Literal
 from uuid import UUID
 
@@ -130,7 +130,7 @@ def encode_time(name: str, time: datetime | None) -> str | None:
         return None
     if time.utcoffset() is None:
         raise ValueError(f"{name} has no time zone; set tzinfo, for example to timezone.utc")
-    return time.astimezone(timezone.utc).isoformat()
+    return time.isoformat()
 
 
 def decode_time(text: str) -> datetime:

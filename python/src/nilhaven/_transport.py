@@ -140,7 +140,7 @@ class Transport:
                 method,
                 URL(url + path, encoded=True),
                 data=body,
-                timeout=aiohttp.ClientTimeout(total=timeout_s),
+                timeout=aiohttp.ClientTimeout(total=timeout_s if timeout_s < math.inf else None),
                 allow_redirects=False,
             ) as response:
                 retry_after = response.headers.get("Retry-After", "")

@@ -11,6 +11,10 @@ use crate::RetryPolicy;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A denied hedge is tried again after this time at most, by when a probe has shown a silent node.
+const MAX_DENIAL_DELAY: Duration = Duration::from_millis(500);
+/// Longer timeouts and hedge delays are cut to this, so that adding them to an instant cannot overflow.
+const MAX_DELAY: Duration = Duration::from_secs(365 * 86_400);
 /// The latest time in a call until which a refusal waits. The margin is for the timer's resolution.
 const MAX_REFUSAL_DELAY: Duration = QUERY_DEADLINE.saturating_sub(Duration::from_millis(2));
 
@@ -47,7 +51,7 @@ impl<N: Probe> NodePool<N> {
         mut send_attempt: impl FnMut(usize, &'a N) -> F,
     ) -> Completion<T, impl Stream<Item = T> + Unpin> {
         let mut now = Instant::now();
-        let deadline = now + options.policy.timeout;
+        let deadline = now + options.policy.timeout.min(MAX_DELAY);
         let refusal_deadline = deadline.min(now + MAX_REFUSAL_DELAY);
         let mut call = Call::new(self, options, now);
         let mut attempts = FuturesUnordered::new();
@@ -186,11 +190,11 @@ impl<'a, N: Probe> Call<'a, N> {
             .filter(|(_, node)| node.not_before <= now)
             .map(|(position, node)| (self.pool.nodes[node.index].get_health(), position))
             .min()?;
-        self.hedge_at = now + self.options.policy.hedge_delay;
+        self.hedge_at = now + self.options.policy.hedge_delay.min(MAX_DELAY);
         if let Some(awaited_node) = self.awaited_node
             && !self.admit_hedge(awaited_node, health, now)
         {
-            self.hedge_at = self.hedge_at.max(now + INITIAL_BACKOFF);
+            self.hedge_at = (self.hedge_at).clamp(now + INITIAL_BACKOFF, now + MAX_DENIAL_DELAY);
             return None;
         }
         self.may_hedge_early = self.is_watched();

@@ -138,12 +138,14 @@ impl<N: Probe> MonitoredNode<N> {
         self.set_health(&mut state, health, now);
     }
 
-    /// Records that an attempt has exceeded the hedge delay.
-    pub(super) fn record_overdue_attempt(&self, now: Instant) {
+    /// Records that an attempt has exceeded the hedge delay, and schedules a probe.
+    pub(super) fn record_overdue_attempt(self: &Arc<Self>, now: Instant) {
         let mut state = self.state.lock();
         if state.health == Health::Healthy {
             self.set_health(&mut state, Health::Failing, now);
         }
+        state.is_recheck_requested = true;
+        self.start_prober(&mut state);
     }
 
     fn set_health(&self, state: &mut NodeState, health: Health, now: Instant) {

@@ -229,3 +229,33 @@ async fn distant_nodes_are_not_hedged_once_their_round_trip_is_known() {
     let later_attempts = record.attempts.iter().filter(|attempt| attempt.1 >= 1000);
     assert_eq!(later_attempts.count(), 36);
 }
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_reports_leaves_a_paused_node_within_a_second_of_the_hedge_delay() {
+    let paused = Behavior {
+        pause_ms: [0, 1 << 30],
+        ..HEALTHY
+    };
+    let report = CallOptions {
+        policy: RetryPolicy::FOR_REPORTS,
+        is_query: false,
+        ..QUERY
+    };
+    let behaviors = [paused, HEALTHY, HEALTHY, HEALTHY, HEALTHY];
+    let record = run_calls(&behaviors, std::iter::repeat_n((0, report), 2000)).await;
+    let last_attempt_ms = record
+        .attempts
+        .iter()
+        .map(|attempt| attempt.1)
+        .max()
+        .unwrap();
+    assert!(last_attempt_ms < 3000, "{last_attempt_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn longest_timeout_and_hedge_delay_do_not_overflow() {
+    let mut options = QUERY;
+    (options.policy.timeout, options.policy.hedge_delay) = (Duration::MAX, Duration::MAX);
+    let record = run_calls(&[HEALTHY; 2], [(0, options)].into_iter()).await;
+    assert_eq!((record.attempts.len(), record.refused_call_count), (1, 0));
+}

@@ -226,6 +226,7 @@ fn publish_revision(
 ) -> anyhow::Result<()> {
     let mut organization = step.organization.open()?;
     let exchange = Exchange::new(&step.exchange.exchange_directory);
+    organization.adopt_newest_enrolment(&exchange)?;
     revise(&mut organization)?;
     organization.publish_enrolment(&exchange)?;
     let enrolment = organization.get_enrolment();

@@ -107,3 +107,27 @@ fn node_with_a_withdrawn_version_is_ignored_and_names_the_conflict() {
     cluster.restart_nodes(&["m00-0"]);
     cluster.wait_for_responders("m02-0", &["mule"], 6);
 }
+
+#[test]
+fn a_restored_organization_directory_keeps_the_published_declaration() {
+    let root = tempfile::tempdir().unwrap();
+    let operators = Operators {
+        root: root.path().to_owned(),
+    };
+    operators.run_command(
+        "bank",
+        "org init --consortium local --name bank --role member",
+    );
+    let path = root.path().join("organizations/bank/enrolment.json");
+    let backup = std::fs::read(&path).unwrap();
+    operators.run_command("bank", "org declare --runs-aggregator true");
+    std::fs::write(&path, backup).unwrap();
+    operators.run_command("bank", "org declare --identifiers-per-day 9");
+    let exchange = nilhaven_setup::Exchange::new(root.path().join("exchange"));
+    let enrolment = exchange.read_enrolment("bank").unwrap().statement;
+    assert!(enrolment.declaration.runs_aggregator);
+    assert_eq!(
+        (enrolment.serial, enrolment.declaration.identifiers_per_day),
+        (3, Some(9))
+    );
+}

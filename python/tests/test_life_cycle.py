@@ -1,0 +1,89 @@
+"""The blocking client across forks, signals and the end of the main thread."""
+
+import math
+import subprocess
+import sys
+from datetime import datetime, timedelta, timezone
+
+import pytest
+from test_hedging import DEVICE, nodes  # noqa: F401
+
+from nilhaven import Client, RetryPolicy
+from nilhaven._models import encode_time
+
+PREAMBLE = """
+import asyncio, faulthandler, os, signal, sys, threading
+from nilhaven import Client, Identifier, RetryPolicy
+faulthandler.dump_traceback_later(60, exit=True)
+client = Client(sys.argv[1], "token", query_policy=RetryPolicy(20, 60))
+device = [Identifier("device", "d-17")]
+submit = asyncio.run_coroutine_threadsafe
+"""
+
+
+@pytest.fixture
+def run_script(nodes):  # noqa: F811
+    def run(script):
+        url = nodes[0].url.replace("127.0.0.1", "localhost")
+        command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", PREAMBLE + script, url]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=90, check=False)
+        assert (result.returncode, result.stderr) == (0, "")
+        return result.stdout
+
+    return run
+
+
+def test_a_process_that_is_forked_during_a_submission_can_query(run_script):
+    script = """
+is_submitting, is_forked = threading.Event(), threading.Event()
+def submit_after_fork(*arguments):
+    asyncio.run_coroutine_threadsafe = submit
+    is_submitting.set()
+    is_forked.wait()
+    return submit(*arguments)
+asyncio.run_coroutine_threadsafe = submit_after_fork
+thread = threading.Thread(target=client.query, args=[device])
+thread.start()
+is_submitting.wait()
+if os.fork() == 0:
+    signal.alarm(30)
+    print(client.query(device).verdict, flush=True)
+    os._exit(0)
+is_forked.set()
+thread.join()
+assert os.wait()[1] == 0
+"""
+    assert run_script(script) == "clear\n"
+
+
+def test_close_in_a_signal_handler_lets_the_interrupted_call_finish(run_script):
+    script = """
+def submit_after_signal(*arguments):
+    signal.raise_signal(signal.SIGTERM)
+    return submit(*arguments)
+signal.signal(signal.SIGTERM, lambda *_: client.close())
+asyncio.run_coroutine_threadsafe = submit_after_signal
+print(client.query(device).verdict, "nilhaven" in [thread.name for thread in threading.enumerate()])
+"""
+    assert run_script(script) == "clear False\n"
+
+
+def test_a_worker_resolves_host_names_after_the_main_thread_has_returned(run_script):
+    script = """
+def query_after_main():
+    threading.main_thread().join()
+    print(client.query(device).verdict)
+threading.Thread(target=query_after_main).start()
+"""
+    assert run_script(script) == "clear\n"
+
+
+def test_infinite_timeouts_mean_none(nodes):  # noqa: F811
+    with Client(nodes[0].url, "token", query_policy=RetryPolicy(math.inf, math.inf)) as client:
+        assert client.query(DEVICE).verdict == "clear"
+
+
+@pytest.mark.parametrize("date", [(9999, 12, 31), (1, 1, 1)])
+def test_a_time_at_the_end_of_the_range_keeps_its_date(date):
+    time = datetime(*date, tzinfo=timezone(timedelta(hours=1)))
+    assert encode_time("expires_at", time) == f"{time.date()}T00:00:00+01:00"
