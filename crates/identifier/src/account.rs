@@ -162,3 +162,32 @@ pub(crate) fn has_luhn_checksum(digits: &str) -> bool {
         .sum();
     checksum.is_multiple_of(10)
 }
+
+/// Rejects a `spelling` of the US account `canonical` that has two account numbers, or a mask.
+pub(crate) fn check_single_us_account(
+    spelling: &str,
+    canonical: &str,
+) -> Result<(), InvalidIdentifier> {
+    /// Spaces also group the digits of one number, and a slash precedes a short suffix.
+    const MIN_SPACED_LENGTH: usize = 6;
+    const MIN_LISTED_LENGTH: usize = 4;
+    let account = &canonical[ROUTING_DIGITS + 1..];
+    if (account.strip_prefix('X')).is_some_and(|digits| digits.len() <= 4 && is_digits(digits)) {
+        return Err(InvalidIdentifier::Masked);
+    }
+    let mut digits = spelling.match_indices(|c: char| c.is_ascii_digit());
+    let account_start = digits
+        .nth(ROUTING_DIGITS - 1)
+        .map_or(0, |(index, _)| index + 1);
+    let count_parts = |separators: &[char], min_length: usize| {
+        let parts = spelling[account_start..].split(separators);
+        parts
+            .filter(|part| part.bytes().filter(u8::is_ascii_alphanumeric).count() >= min_length)
+            .count()
+    };
+    if count_parts(&['/', ','], MIN_LISTED_LENGTH) > 1 || count_parts(&[' '], MIN_SPACED_LENGTH) > 1
+    {
+        return Err(InvalidIdentifier::SeveralValues);
+    }
+    Ok(())
+}

@@ -3,6 +3,10 @@
 use std::borrow::Cow;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::{
+    CodePointMapData,
+    props::{GeneralCategory, GeneralCategoryGroup},
+};
 use percent_encoding::percent_decode_str;
 
 use crate::{
@@ -44,6 +48,38 @@ pub(crate) fn check_unaltered(spelling: &str, canonical: &str) -> Result<(), Inv
     }
     if is_masked(local_part) {
         return Err(InvalidIdentifier::Masked);
+    }
+    Ok(())
+}
+
+/// Rejects an address that has absorbed a quotation mark, a symbol or a footnote mark beside it.
+pub(crate) fn check_no_adjacent_text(
+    spelling: &str,
+    canonical: &str,
+) -> Result<(), InvalidIdentifier> {
+    let (local_part, domain) = canonical.split_once('@').unwrap_or_default();
+    // The text marker of `'+1202...@` has become the mailbox, and the rest its tag.
+    if local_part == "'" {
+        return Err(InvalidIdentifier::EmailTextMarker);
+    }
+    let word = (GeneralCategoryGroup::Letter).union(GeneralCategoryGroup::Mark);
+    let is_symbol = |c: char| {
+        !c.is_ascii() && !word.contains(CodePointMapData::<GeneralCategory>::new().get(c))
+    };
+    // The conversion to ASCII turns some symbols into letters, so this reads the written domain.
+    let (_, written_domain) = spelling.rsplit_once('@').unwrap_or_default();
+    let written_domain = written_domain.split('?').next().unwrap_or_default();
+    let written_top_level = written_domain
+        .trim_end_matches(['.', '。'])
+        .rsplit(['.', '。'])
+        .next();
+    let top_level = domain.rsplit('.').next().unwrap_or_default();
+    if local_part.starts_with(is_symbol)
+        || written_top_level.is_some_and(|label| label.contains(is_symbol))
+        || !(top_level.starts_with("xn--")
+            || top_level.bytes().all(|byte| byte.is_ascii_alphabetic()))
+    {
+        return Err(InvalidIdentifier::EmailAdjacentText);
     }
     Ok(())
 }

@@ -78,7 +78,7 @@ pub enum InvalidIdentifier {
     #[error("the phone number has the wrong length or prefix for its country")]
     PhoneLayout,
     #[error(
-        "the digits may be a national number, or another number that lost its + or 0; write + and the calling code"
+        "the digits may be a national number, or another number that lost its + or 0, or has 00 for +; write + and the calling code, without (0)"
     )]
     PhoneAmbiguous,
     #[error(
@@ -106,6 +106,14 @@ pub enum InvalidIdentifier {
         "the email address has a Turkish dotted I or dotless i, as after a case conversion under a Turkish locale; write i, or the domain in Punycode"
     )]
     EmailTurkishCase,
+    #[error(
+        "the email address starts with a symbol, or its top-level domain has a symbol or a digit; remove quotation marks and footnote marks"
+    )]
+    EmailAdjacentText,
+    #[error(
+        "the email address starts with a spreadsheet's text marker before its +; remove the apostrophe"
+    )]
+    EmailTextMarker,
 
     #[error(
         "expected an IPv6 address, or an IPv4 address of four decimal octets without leading zeros"

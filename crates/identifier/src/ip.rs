@@ -38,6 +38,22 @@ pub(crate) fn normalize_ip(value: &str) -> Result<NormalizedIdentifier, InvalidI
     Ok(NormalizedIdentifier::new(IdentifierType::Ip, &canonical))
 }
 
+/// Rejects a `spelling` whose zone has absorbed further text, and an address in the benchmarking
+/// range, which proxies hand out locally.
+pub(crate) fn check_single_host(spelling: &str, canonical: &str) -> Result<(), InvalidIdentifier> {
+    let zone = strip_quotes(spelling)
+        .split_once('%')
+        .map_or("", |(_, zone)| zone);
+    let zone = zone.split([']', '/']).next().unwrap_or_default();
+    if zone.contains([' ', ',', ';', '|', ':']) {
+        return Err(InvalidIdentifier::SeveralValues);
+    }
+    if canonical.starts_with("198.18.") || canonical.starts_with("198.19.") {
+        return Err(InvalidIdentifier::IpNotGlobal);
+    }
+    Ok(())
+}
+
 /// Returns the address of `/192.0.2.1` or `host.example/192.0.2.1:443`, as Java prints them.
 pub(crate) fn strip_host_name(value: &str) -> &str {
     let Some((name, host)) = strip_text_marker(strip_quotes(value)).split_once('/') else {

@@ -46,6 +46,8 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub enum Rules {
     /// The rules for new input.
     Current,
+    /// The rules for new input of release 0.4.0, on which its answers to queries depend.
+    Release0_4,
     /// The rules for new input of release 0.3.0, on which its answers to queries depend.
     Release0_3,
     /// Current forms, but also accepts what only earlier releases accepted and may have saved.
@@ -67,12 +69,13 @@ impl Rules {
                 max_bytes: MAX_VALUE_BYTES,
             });
         }
-        let is_new_input = matches!(self, Self::Current | Self::Release0_3);
+        let is_since_0_4 = matches!(self, Self::Current | Self::Release0_4);
+        let is_new_input = is_since_0_4 || self == Self::Release0_3;
         if is_new_input && text::is_misdecoded_utf8(value) {
             return Err(InvalidIdentifier::MisdecodedText);
         }
         let folded = text::fold_characters(value);
-        if self == Self::Current && text::has_workbook_escape(&folded) {
+        if is_since_0_4 && text::has_workbook_escape(&folded) {
             return Err(InvalidIdentifier::EscapeSequence);
         }
         let spelling = match identifier_type {
@@ -86,11 +89,14 @@ impl Rules {
         if is_new_input && identifier_type == IdentifierType::Phone {
             phone::check_single_reading(&folded, parsed.value())?;
         }
+        if self == Self::Current && identifier_type == IdentifierType::Phone {
+            phone::check_leading_zeros(&folded, parsed.value())?;
+        }
         let preferred = parsed.resolve_alias().unwrap_or(parsed);
         if is_new_input {
             placeholders::check_not_shared(&preferred)?;
         }
-        if self == Self::Current {
+        if is_since_0_4 {
             let canonical = preferred.value();
             match identifier_type {
                 IdentifierType::Phone => phone::check_single_number(&folded, canonical)?,
@@ -99,6 +105,16 @@ impl Rules {
                     placeholders::check_not_marker(canonical)?;
                     device_text::check_single_id(value, canonical)?;
                 }
+                _ => {}
+            }
+        }
+        if self == Self::Current {
+            match identifier_type {
+                IdentifierType::UsAccount => {
+                    account::check_single_us_account(&folded, preferred.value())?
+                }
+                IdentifierType::Email => email::check_no_adjacent_text(&folded, preferred.value())?,
+                IdentifierType::Ip => ip::check_single_host(spelling, preferred.value())?,
                 _ => {}
             }
         }

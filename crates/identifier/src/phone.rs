@@ -62,6 +62,25 @@ pub(crate) fn check_single_reading(spelling: &str, e164: &str) -> Result<(), Inv
     Ok(())
 }
 
+/// Rejects a `spelling` that parses to `e164`, but is another number if `00` stands for `+`, or if
+/// `(0)` is a trunk prefix. Some exit codes have a third digit, and in Italy the 0 is significant.
+pub(crate) fn check_leading_zeros(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {
+    let dialed = extract_dialed_digits(strip_text_marker(strip_quotes(spelling)))?;
+    let international = (dialed.strip_prefix("00"))
+        .and_then(|digits| normalize_phone(&["+", digits].concat(), None).ok());
+    let is_italian_mobile = |national: &str| {
+        parse_number(&["+39", national].concat(), None)
+            .is_ok_and(|number| number.get_type() == PhoneNumberType::Mobile)
+    };
+    if international.is_some_and(|number| number.value() != e164)
+        || (spelling.replace(' ', "").contains("(0)")
+            && e164.strip_prefix("+390").is_some_and(is_italian_mobile))
+    {
+        return Err(InvalidIdentifier::PhoneAmbiguous);
+    }
+    Ok(())
+}
+
 /// Rejects a `spelling` that has a complete number and further digits, which `e164` has absorbed.
 /// That is possible where national numbers vary in length.
 pub(crate) fn check_single_number(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {

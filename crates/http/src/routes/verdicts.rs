@@ -132,6 +132,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         let may_be_version_1 =
             self.backend.has_used_normalization_version_1() && request.skip_invalid != Some(true);
         let earlier_rules = [
+            Some(Rules::Release0_4),
             Some(Rules::Release0_3),
             may_be_version_1.then_some(Rules::Version1),
         ];

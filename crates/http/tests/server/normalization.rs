@@ -67,3 +67,17 @@ async fn an_answer_of_release_0_3_keeps_its_skipped_identifiers() {
     let reply = node.send_request(ROUTE, &query).await;
     reply.assert_problem(422, "invalid_identifier", Some("identifiers[0].value"));
 }
+
+#[tokio::test]
+async fn an_answer_of_release_0_4_is_repeated_for_a_value_that_is_now_invalid() {
+    let node = TestNode::start_member().await;
+    let mut query = create_device_query("", COMMITTEE_UNIX_MS);
+    // Release 0.3.0 rejected the first, and this release rejects the second.
+    query["identifiers"] = json!([
+        {"type": "ip", "value": "/192.0.2.1"},
+        {"type": "phone", "value": "0057 321 555 0101", "country": "CO"},
+    ]);
+    query["skip_invalid"] = false.into();
+    assert_eq!(node.send_request(ROUTE, &query).await.status, 200);
+    assert_eq!(take_queries(&node), [("192.0.2.1".into(), true)]);
+}

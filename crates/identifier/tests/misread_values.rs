@@ -1,0 +1,175 @@
+//! Values that release 0.4.0 read as another identifier, and real ones that resemble them.
+
+use nilhaven_identifier::{
+    IdentifierType::{self, *},
+    InvalidIdentifier::{self, *},
+    Rules, normalize,
+};
+
+/// `value` is rejected as new input. What release 0.4.0 saved for it must still be valid in a
+/// backup and in a search, and have the form from which report IDs are derived.
+#[track_caller]
+fn assert_rejected(
+    identifier_type: IdentifierType,
+    value: &str,
+    country: Option<&str>,
+    expected: InvalidIdentifier,
+) {
+    assert_eq!(
+        normalize(identifier_type, value, country),
+        Err(expected),
+        "{value}"
+    );
+    let saved = (Rules::Release0_4.normalize(identifier_type, value, country)).expect(value);
+    for spelling in [value, saved.value()] {
+        let stored = Rules::Stored.normalize(identifier_type, spelling, country);
+        assert_eq!(stored.as_ref(), Ok(&saved), "{value}");
+    }
+    assert!(
+        Rules::Version1
+            .normalize(identifier_type, value, country)
+            .is_ok(),
+        "{value}"
+    );
+}
+
+#[track_caller]
+fn assert_unchanged(identifier_type: IdentifierType, country: Option<&str>, values: &[&str]) {
+    for value in values {
+        let expected = (Rules::Release0_4.normalize(identifier_type, value, country)).expect(value);
+        assert_eq!(
+            normalize(identifier_type, value, country),
+            Ok(expected),
+            "{value}"
+        );
+    }
+}
+
+#[test]
+fn a_number_with_00_for_its_plus_is_never_read_as_another() {
+    assert_rejected(Phone, "0057 321 555 0101", Some("CO"), PhoneAmbiguous);
+    let numbers = [
+        "+573215550101",
+        "+5519987650102",
+        "+919876500103",
+        "+971505550104",
+        "+918255550105",
+        "+4915123450001",
+        "+393455550106",
+        "+819012345678",
+        "+12025550107",
+        "+442079460123",
+    ];
+    let letters = || b'A'..=b'Z';
+    let countries = letters().flat_map(|first| letters().map(move |second| [first, second]));
+    let mut accepted_count = 0;
+    for country in countries {
+        let country = str::from_utf8(&country).unwrap();
+        for number in numbers {
+            if let Ok(found) = normalize(Phone, &number.replace('+', "00"), Some(country)) {
+                assert_eq!(found.value(), number, "{country}");
+                accepted_count += 1;
+            }
+        }
+    }
+    assert!(accepted_count > 1500, "{accepted_count}");
+    assert_unchanged(Phone, Some("SG"), &["001 44 20 7946 0123"]);
+    assert_unchanged(Phone, Some("AU"), &["0011 1 202 555 0107"]);
+    assert_unchanged(Phone, Some("BR"), &["0021 44 20 7946 0123"]);
+}
+
+#[test]
+fn an_italian_mobile_number_with_a_trunk_zero_is_not_a_landline() {
+    assert_rejected(Phone, "+39 (0)345 5550106", None, PhoneAmbiguous);
+    assert_rejected(Phone, "0039 (0) 345 5550106", Some("GB"), PhoneAmbiguous);
+    assert_unchanged(
+        Phone,
+        None,
+        &[
+            "+39 (0)2 1234 5678",
+            "+39 0345 5550106",
+            "+44 (0)20 7946 0123",
+        ],
+    );
+}
+
+#[test]
+fn two_us_accounts_or_a_mask_are_not_one_account() {
+    for account in [
+        "55500001 / 55500002",
+        "55500001,55500002",
+        "55500001 55500002",
+        "5551/5552",
+    ] {
+        assert_rejected(
+            UsAccount,
+            &format!("021000021 {account}"),
+            None,
+            SeveralValues,
+        );
+    }
+    for value in ["021000021 x6789", "021000021X789"] {
+        assert_rejected(UsAccount, value, None, Masked);
+    }
+    let values = [
+        "021000021 / 55500001",
+        "021000021,55500001",
+        "021000021 5550 0001 2345",
+        "0210-0002-1 55500001/01",
+        "021000021 555000-123456",
+        "021000021 X55500001",
+    ];
+    assert_unchanged(UsAccount, None, &values);
+}
+
+#[test]
+fn an_address_absorbs_no_adjacent_symbol_or_text_marker() {
+    for value in [
+        "«payee@example.com»",
+        "„payee@example.com",
+        "payee@example.com¹",
+        "payee@example.com©",
+        "payee@example.com†",
+        "payee@example.com™",
+        "payee@example.com1",
+    ] {
+        assert_rejected(Email, value, None, EmailAdjacentText);
+    }
+    assert_rejected(
+        Email,
+        "'+12025550103@sms.example.com",
+        None,
+        EmailTextMarker,
+    );
+    let values = [
+        "+12025550103@sms.example.com",
+        "'payee@example.com",
+        "o'brien@example.com",
+        "payee@пример.рф",
+        "payee@example.xn--p1ai",
+        "payee@i❤.example",
+        "payee@例え。テスト",
+        "«Payee» <payee@example.com>",
+        "mailto:payee@example.com?subject=€1",
+        "émile@example.com",
+    ];
+    assert_unchanged(Email, None, &values);
+}
+
+#[test]
+fn a_zone_absorbs_no_second_address_and_the_benchmarking_range_is_not_global() {
+    for value in [
+        "2001:db8::1%eth0, 2001:db8:1::2",
+        "2001:db8::1%eth0 192.0.2.1",
+    ] {
+        assert_rejected(Ip, value, None, SeveralValues);
+    }
+    assert_rejected(Ip, "198.19.0.7", None, IpNotGlobal);
+    let values = [
+        "2001:db8::1%eth0",
+        "[2001:db8::1%3]:443",
+        "2001:db8::1%eth0/64",
+        "198.180.0.7",
+    ];
+    assert_unchanged(Ip, None, &values);
+}
