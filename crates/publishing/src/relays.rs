@@ -73,6 +73,10 @@ impl Relays {
         (self.list_current(now)).any(|(_, state)| state.reachable.has_both_kinds())
     }
 
+    pub fn count_current(&self, now: Micros) -> usize {
+        self.list_current(now).count()
+    }
+
     pub fn is_current(&self, relay: u8, now: Micros) -> bool {
         self.list_current(now).any(|(other, _)| other == relay)
     }

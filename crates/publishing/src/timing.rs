@@ -59,7 +59,7 @@ pub(crate) const MINIMUM_RETRY_INTERVAL: Micros = 500 * MILLISECOND;
 /// How often an aggregator reads the minimums of a majority.
 pub(crate) const READ_INTERVAL: Micros = 500 * MILLISECOND;
 /// The replies that form a majority, for a write or a read, arrive within this time of the request.
-pub(crate) const QUORUM_TIMEOUT: Micros = 1_400 * MILLISECOND;
+pub const QUORUM_TIMEOUT: Micros = 1_400 * MILLISECOND;
 /// For this long after its start an aggregator neither recovers nor answers reads. By then every
 /// majority that counts a reply of its previous process is complete or void.
 pub(crate) const RECOVERY_DELAY: Micros = 1_500 * MILLISECOND;

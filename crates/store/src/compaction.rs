@@ -52,7 +52,7 @@ pub(crate) async fn run_compactions(node: &Node, replica: &Replica) {
             .wait_for_state(|current| current.state.is_compaction_requested())
             .await;
         // Until then the quarantine and the log may be the only copy of something.
-        if !node.is_ready() {
+        if !node.is_up_to_date() {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
             continue;
         }

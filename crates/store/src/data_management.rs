@@ -1,11 +1,16 @@
 //! The store's operations for searching, purging and compacting.
 
+use std::sync::Arc;
+
 use nilhaven_api::limits::MAX_PURGE_REPORTS;
 use nilhaven_identifier::NormalizedIdentifier;
+use tokio::time::Instant;
 
 use crate::error::{StoreError, Unavailability};
+use crate::lease::read_current_state;
 use crate::raft_types::{Operation, Outcome};
 use crate::recovery::history::HistoryRequirement;
+use crate::replica::Replica;
 use crate::report::{ReportRecord, validate_report_id};
 use crate::storage::schema::ExpiryEntry;
 use crate::store::{MAX_EXPORT_PAGE_SIZE, Store};
@@ -50,6 +55,7 @@ impl Store {
         // The state alone is no proof: the leader that expired a report may have had a wrong clock.
         let now_ms = self.inner.node.get_unix_time_ms();
         let before_ms = before_ms.min(now_ms.ok_or(StoreError::UnknownTime)?.saturating_add(1));
+        self.wait_for_expiry(before_ms.saturating_sub(1)).await?;
         let mut entries = self
             .read_records(move |state| {
                 state.list_expired_reports(before_ms, after, MAX_PURGE_REPORTS)
@@ -72,6 +78,24 @@ impl Store {
             .write(&self.inner.node, operations, false)
             .await?;
         Ok((outcomes.len() as u64, next_after))
+    }
+
+    /// Waits until every acknowledged report that expires at or before `time_ms` is expired.
+    async fn wait_for_expiry(&self, time_ms: i64) -> Result<(), Unavailability> {
+        self.run_on_store_thread(|node| async move {
+            let node = &*node;
+            let attempt = |replica: Arc<Replica>| async move {
+                read_current_state(node, &replica, true).await?;
+                let machine = &replica.storage.machine;
+                machine
+                    .inspect_progress(|progress| progress.has_expired_through(time_ms))
+                    .then_some(())
+                    .ok_or(Unavailability::Timeout)
+            };
+            let deadline = Instant::now() + node.get_request_timeout();
+            node.retry_until(deadline, attempt).await
+        })
+        .await
     }
 
     /// Asks every node to remove erased content from its files, with the durability of a save.

@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::raft_types::LogId;
 use crate::replica::Replica;
 use crate::storage::state::State;
+use crate::timekeeping::check_expiry;
 
 /// A lookup includes every write that was acknowledged at least this long before it.
 pub const LEASE_DURATION: Duration = Duration::from_secs(3);
@@ -122,6 +123,7 @@ pub(crate) async fn run_lease_renewal(node: &Node, replica: &Replica) {
             continue;
         };
         node.directory.attestor.clear_wait();
+        check_expiry(node, replica);
         node.lease.extend(Grant {
             state,
             requested_at_ms,

@@ -5,6 +5,10 @@
 //! served from memory, and only under a freshness lease. Any start may be from an old or empty
 //! disk: the `recovery` module explains why that is safe.
 
+// The group harness of the integration tests names this crate.
+#[cfg(test)]
+extern crate self as nilhaven_store;
+
 mod api_tokens;
 mod clock;
 mod codec;
@@ -14,6 +18,7 @@ mod data_management;
 mod error;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod handover;
 mod history;
 mod import_volume;
 mod lease;
@@ -43,6 +48,7 @@ mod writer;
 pub use api_tokens::table::TokenTable;
 pub use config::{StoreConfig, StoreOptions};
 pub use error::{Stale, StoreError, Unavailability};
+pub use handover::RelayCheck;
 pub use lease::LEASE_DURATION;
 pub use node::UnixClock;
 pub use publishing::{Changes, ShardScan, WriteGate};
@@ -58,3 +64,4 @@ pub use status::{Role, StoreStatus};
 pub use storage::initial::{Filler, build_initial_state, copy_initial_state};
 pub use storage::shards::{BUCKET_COUNT, ShardLabel};
 pub use store::{MAX_EXPORT_PAGE_SIZE, Store};
+pub use timekeeping::TimeRangeSource;

@@ -9,7 +9,7 @@ use crate::compaction::request_due_compaction;
 use crate::node::Node;
 use crate::recovery::admission::finish_joint_change;
 use crate::replica::Replica;
-use crate::timekeeping::{discard_misdated_shards, log_clock};
+use crate::timekeeping::{discard_misdated_shards, discard_uncertain_shards, log_clock};
 
 const LEADER_INTERVAL: Duration = Duration::from_secs(1);
 const FOLLOWER_INTERVAL: Duration = Duration::from_secs(4);
@@ -19,13 +19,13 @@ const CATCH_UP_RETENTION_FACTOR: u64 = 16;
 /// Memtables are sized for imports, and would take hours to fill at a normal report rate. Flushing
 /// them this often keeps a node's memory level (journal/member-memory.md).
 const FLUSH_INTERVAL: Duration = Duration::from_secs(120);
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Every step is retried on the next pass, so errors and timeouts are ignored.
 pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
     // A random phase keeps the nodes that start together from flushing together.
     let mut flush_at = Instant::now() + FLUSH_INTERVAL.mul_f64(rand::random());
     let mut erasure_seen_at = None;
+    let mut server_metrics = replica.raft.server_metrics();
     loop {
         replica.snapshots.drop_abandoned_transfer();
         publish_metrics(node);
@@ -39,17 +39,25 @@ pub(crate) async fn run_maintenance(node: &Node, replica: &Replica) {
             if replica.raft.is_leader() {
                 let _ = finish_joint_change(replica).await;
                 log_clock(node, replica).await;
+                discard_uncertain_shards(node, replica).await;
                 discard_misdated_shards(node, replica).await;
             }
         };
         let _ = tokio::time::timeout(node.get_request_timeout(), pass).await;
         let is_following = replica.is_voter() && !replica.raft.is_leader();
-        tokio::time::sleep(if is_following {
-            FOLLOWER_INTERVAL
+        if is_following {
+            // A new leader continues expiry at once.
+            let election = async {
+                while !replica.raft.is_leader() {
+                    if server_metrics.changed().await.is_err() {
+                        std::future::pending().await
+                    }
+                }
+            };
+            let _ = tokio::time::timeout(FOLLOWER_INTERVAL, election).await;
         } else {
-            LEADER_INTERVAL
-        })
-        .await;
+            tokio::time::sleep(LEADER_INTERVAL).await;
+        }
     }
 }
 
@@ -84,37 +92,6 @@ pub(crate) async fn purge_log_through(replica: &Replica, purge_index: u64) {
             .is_ok()
     {
         let _ = replica.raft.trigger().purge_log(purge_index).await;
-    }
-}
-
-/// If this node leads, passes leadership to the most up-to-date connected voter.
-pub(crate) async fn hand_over_leadership(node: &Node, replica: &Replica) {
-    let connected = node.links.list_connected_peers();
-    let successor = {
-        let metrics = replica.raft.metrics();
-        let metrics = metrics.borrow_watched();
-        let voters = metrics
-            .membership_config
-            .voter_ids()
-            .filter(|voter| connected.contains(&voter.get_node()));
-        metrics
-            .replication
-            .as_ref()
-            .and_then(|matched| voters.max_by_key(|voter| matched.get(voter)))
-    };
-    if let Some(successor) = successor
-        && replica
-            .raft
-            .trigger()
-            .transfer_leader(successor)
-            .await
-            .is_ok()
-    {
-        let _ = replica
-            .raft
-            .wait(Some(HANDOVER_TIMEOUT))
-            .current_leader(successor, "handover")
-            .await;
     }
 }
 

@@ -25,6 +25,7 @@ use crate::rescoring::ScoringService;
 use crate::status::{Role, StoreStatus};
 use crate::storage::directory::DataDirectory;
 use crate::supervisor::Control;
+use crate::timekeeping::ExpiryCheck;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// Covers a change of leader and the withdrawal of a publisher that is behind.
@@ -51,6 +52,8 @@ pub(crate) struct Node {
     pub write_gate: RwLock<Option<WriteGate>>,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
+    pub relay_check: RwLock<crate::handover::RelayCheck>,
+    pub expiry_check: ExpiryCheck,
     pub unix_clock: RwLock<UnixClock>,
     pub clock_source: RwLock<Option<crate::sibling_clocks::ClockSource>>,
     pub trace_source: RwLock<Option<crate::query_traces::TraceSource>>,
@@ -75,6 +78,10 @@ impl Node {
         self.unix_clock.read()()?.try_into().ok()
     }
 
+    pub(crate) fn has_relay_majority(&self) -> bool {
+        self.relay_check.read()()
+    }
+
     pub(crate) fn has_lease(&self) -> bool {
         self.lease.read_state(|_| ()).is_ok()
     }
@@ -86,9 +93,10 @@ impl Node {
     pub(crate) fn is_ready(&self) -> bool {
         self.lease.read_state(|state| state.rules.load().is_some()) == Ok(true)
             && self.is_up_to_date()
+            && !self.expiry_check.is_failing()
     }
 
-    /// Like [`Self::is_ready`], but the scorer may still lack an input.
+    /// Like [`Self::is_ready`], but the scorer may still lack an input, and expiry may be uncertain.
     pub(crate) fn is_up_to_date(&self) -> bool {
         self.has_lease()
             && self.can_give_levels()

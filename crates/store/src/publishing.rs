@@ -98,12 +98,16 @@ impl Store {
 
     /// Fixes the levels of `buckets` on the current day, for a new shard. Lookups and
     /// [`Store::read_changes`] are unaffected until [`Store::commit_shard`]. Uncommitted builds
-    /// that overlap `buckets` are cancelled. Fails unless this node leads.
+    /// that overlap `buckets` are cancelled. Fails unless this node leads, and while
+    /// [`Store::is_expiry_uncertain`] has been true for some seconds.
     ///
     /// # Panics
     /// If `buckets` is empty or ends after [`BUCKET_COUNT`].
     pub async fn begin_shard(&self, buckets: Range<u16>) -> Result<ShardScan, StoreError> {
         assert!(is_valid_range(&buckets), "invalid buckets {buckets:?}");
+        if self.inner.node.expiry_check.is_failure_lasting() {
+            return Err(StoreError::UnknownLevels);
+        }
         let id = rand::random();
         self.commit_as_leader(Operation::BeginShard {
             id,

@@ -23,6 +23,7 @@ use crate::raft_types::{
 use crate::recovery::history::HistoryError;
 use crate::recovery::rules;
 use crate::storage::Storage;
+use crate::storage::expiry::split_by_due_reports;
 
 const HEARTBEAT_INTERVAL_MS: u64 = 300;
 /// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
@@ -199,8 +200,9 @@ impl Replica {
         }
     }
 
-    /// Confirms leadership with a quorum, in a heartbeat round that starts after this call.
-    pub(crate) async fn get_read_index_as_leader(
+    /// Confirms leadership with a quorum, in a heartbeat round that starts after this call. It does
+    /// not wait for this node's disk, so a stalled one ends no other node's lease.
+    pub(crate) async fn confirm_read_index(
         &self,
         is_urgent: bool,
     ) -> Result<LogId, Unavailability> {
@@ -210,7 +212,15 @@ impl Replica {
             .get_read_linearizer(option)
             .await
             .map_err(|_| Unavailability::NoLeader)?;
-        let log_id = *linearizer.read_log_id().log_id();
+        Ok(*linearizer.read_log_id().log_id())
+    }
+
+    /// Like [`Self::confirm_read_index`], and waits until this node has applied the result.
+    pub(crate) async fn get_read_index_as_leader(
+        &self,
+        is_urgent: bool,
+    ) -> Result<LogId, Unavailability> {
+        let log_id = self.confirm_read_index(is_urgent).await?;
         let applied = self.storage.machine.wait_until_applied(log_id);
         tokio::time::timeout(LEASE_DURATION, applied)
             .await
@@ -268,16 +278,19 @@ impl Replica {
             {
                 tokio::time::sleep_until(paced.start_at).await;
             }
-            let response = self
-                .raft
-                .client_write(self.create_command(node, operations))
-                .await
-                .map_err(|_| Unavailability::NoLeader)?;
+            let (mut last_log_id, mut outcomes) = (None, Vec::new());
+            for part in split_by_due_reports(operations, node.get_unix_time_ms()) {
+                let write = self.raft.client_write(self.create_command(node, part));
+                let response = write.await.map_err(|_| Unavailability::NoLeader)?;
+                outcomes.extend(response.data);
+                last_log_id = Some(response.log_id);
+            }
+            let log_id = last_log_id.expect("there is at least one part");
             let epoch = self
                 .storage
                 .machine
                 .inspect_progress(|progress| progress.epoch);
-            let position = LogPosition::new(epoch, response.log_id);
+            let position = LogPosition::new(epoch, log_id);
             // With three nodes, a commit needs only two. The leader's own position in
             // `replication` is its last synced entry, like a follower's.
             let count_copies = |metrics: &RaftMetrics<Types>| {
@@ -286,13 +299,13 @@ impl Replica {
                     .iter()
                     .flatten()
                     .map(|(raft_id, matched)| (*raft_id, *matched));
-                rules::count_copies(durable_logs, response.log_id)
+                rules::count_copies(durable_logs, log_id)
             };
             let mut metrics = self.raft.metrics();
             loop {
                 match &*metrics.borrow_watched() {
                     current if count_copies(current) >= required => {
-                        return Ok((position, response.data));
+                        return Ok((position, outcomes));
                     }
                     current if current.replication.is_none() => {
                         return Err(Unavailability::NoLeader);

@@ -22,8 +22,8 @@ use crate::api_tokens::cache::TokenCache;
 use crate::api_tokens::exchange::exchange_tokens;
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
+use crate::handover::hand_over_leadership;
 use crate::lease::{Lease, read_current_state};
-use crate::maintenance::hand_over_leadership;
 use crate::network::links::Links;
 use crate::network::service::serve_requests;
 use crate::node::{Node, UnixClock};
@@ -40,6 +40,7 @@ use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::state::State;
 use crate::supervisor::supervise_node;
+use crate::timekeeping::ExpiryCheck;
 use crate::writer::WriteQueue;
 
 /// Most records in one page of [`Store::export_reports`].
@@ -145,6 +146,8 @@ impl Store {
             scoring_service,
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
+            relay_check: RwLock::new(Arc::new(|| true)),
+            expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),
             trace_source: Default::default(),
             unix_clock: RwLock::new(Arc::new(|| None)),
@@ -334,7 +337,7 @@ impl Store {
     /// # Panics
     /// If `tokens` and `levels` differ in length.
     pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
-        if !self.inner.node.can_give_levels() {
+        if !self.inner.node.can_give_levels() || self.is_expiry_uncertain() {
             return Err(Stale);
         }
         self.inner.node.lease.read_state(|state| {

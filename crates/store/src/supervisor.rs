@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::api_tokens::cache::follow_stored_tokens;
 use crate::compaction::run_compactions;
+use crate::handover::run_fitness_checks;
 use crate::lease::run_lease_renewal;
 use crate::maintenance::run_maintenance;
 use crate::node::Node;
@@ -123,6 +124,7 @@ async fn run_until_freeze(
             run_history_checks(node, replica),
             run_lease_renewal(node, replica),
             run_maintenance(node, replica),
+            run_fitness_checks(node, replica),
             run_rescoring(node, replica),
             run_scorer_agreement(node, replica),
             run_compactions(node, replica),

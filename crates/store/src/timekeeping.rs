@@ -1,18 +1,129 @@
-//! The leader's steps that keep expiry and decay at the time of the store's clock.
+//! The leader's steps that keep expiry and decay at the time of the store's clock, and each node's
+//! check that they are.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::future::try_join_all;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
+use parking_lot::RwLock;
 
+use crate::clock::get_boot_time_ms;
 use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::replica::Replica;
+use crate::storage::schema::Progress;
+use crate::store::Store;
 
 /// How long after midnight a shard may have the previous day: two rotations of the shards.
 const MAX_SHARD_LAG_MS: i64 = 2 * 3_600_000;
+/// How long after its expiry time a report may still count on a node that answers lookups.
+const MAX_EXPIRY_LAG_MS: i64 = 5_000;
+/// The same limit for a node that is to begin answering.
+const MAX_INITIAL_EXPIRY_LAG_MS: i64 = 1_500;
+/// How long expiry is uncertain before the shards are discarded. It covers the first moments after a
+/// start, in which the time is unknown.
+const DISCARD_DELAY_MS: u64 = 5_000;
+/// Commands in flight while more reports are due than one command expires.
+const MAX_PIPELINED_COMMANDS: usize = 16;
+
+/// Returns the Unix times in milliseconds that the present may have, or `None` if the store's
+/// clock is beyond doubt.
+pub type TimeRangeSource = Arc<dyn Fn() -> Option<RangeInclusive<i64>> + Send + Sync>;
+
+/// Whether the states and levels of a node's reports are right at every time that the present may have.
+#[derive(Default)]
+pub(crate) struct ExpiryCheck {
+    time_range_source: RwLock<Option<TimeRangeSource>>,
+    /// The boot time since which the check has failed, or 0.
+    failing_since_ms: AtomicU64,
+}
+
+impl ExpiryCheck {
+    pub(crate) fn is_failing(&self) -> bool {
+        self.failing_since_ms.load(Ordering::Acquire) != 0
+    }
+
+    /// While this is true, the member must have no standby shards.
+    pub(crate) fn is_failure_lasting(&self) -> bool {
+        let since_ms = self.failing_since_ms.load(Ordering::Acquire);
+        since_ms != 0 && get_boot_time_ms().saturating_sub(since_ms) >= DISCARD_DELAY_MS
+    }
+}
+
+impl Store {
+    /// Sets the source that says when the clock of [`Self::set_unix_clock`] is unknown or disputed.
+    pub fn set_time_range_source(&self, source: TimeRangeSource) {
+        *self.inner.node.expiry_check.time_range_source.write() = Some(source);
+    }
+
+    /// Returns whether a report's expiry is overdue, or its state or level depends on a time that
+    /// is in doubt. The node then is not ready and answers no lookup, and as leader builds no shard.
+    pub fn is_expiry_uncertain(&self) -> bool {
+        self.inner.node.expiry_check.is_failing()
+    }
+}
+
+/// Updates the node's [`ExpiryCheck`]. It runs before each lease, because a lookup cannot read the clock.
+pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
+    let check = &node.expiry_check;
+    let source = check.time_range_source.read().clone();
+    let (time_range, time_ms) = (source.and_then(|read| read()), node.get_unix_time_ms());
+    let lag_ms = match node.is_ready() {
+        true => MAX_EXPIRY_LAG_MS,
+        false => MAX_INITIAL_EXPIRY_LAG_MS,
+    };
+    let is_certain = replica
+        .storage
+        .machine
+        .inspect_progress(|progress| match time_range {
+            Some(time_range) => is_valid_throughout(progress, time_range, lag_ms),
+            None => time_ms.is_none_or(|time_ms| progress.has_expired_through(time_ms - lag_ms)),
+        });
+    if is_certain == check.is_failing() {
+        let since_ms = if is_certain { 0 } else { get_boot_time_ms() };
+        check.failing_since_ms.store(since_ms, Ordering::Release);
+    }
+}
+
+fn is_valid_throughout(progress: &Progress, time_range: RangeInclusive<i64>, lag_ms: i64) -> bool {
+    let (earliest_ms, latest_ms) = (*time_range.start(), time_range.end() - lag_ms);
+    let has_decay = progress.live_report_count > 0
+        && (progress.scorer.as_ref()).is_some_and(ScorerSettings::depends_on_day);
+    let is_day_uncertain =
+        progress.is_day_outdated(earliest_ms) || progress.is_day_outdated(latest_ms);
+    progress.has_expired_through(latest_ms)
+        && !progress.is_cursor_ahead_of(earliest_ms)
+        && !(has_decay && is_day_uncertain)
+}
+
+/// Discards the shards while expiry is uncertain, which makes the publisher withdraw the member.
+pub(crate) async fn discard_uncertain_shards(node: &Node, replica: &Replica) {
+    // The leader may just have expired what was overdue.
+    check_expiry(node, replica);
+    // A leader without relays cannot withdraw, and its successor may know the time.
+    if !node.expiry_check.is_failure_lasting()
+        || !node.has_relay_majority()
+        || !node.is_up_to_date()
+    {
+        return;
+    }
+    let state = replica.storage.machine.get_current().state;
+    let has_shards = move || state.read_shards(|shards, _| !shards.builds.is_empty());
+    if let Ok(Some(true)) = tokio::task::spawn_blocking(has_shards).await
+        && (replica
+            .commit_operation(node, Operation::DiscardShards)
+            .await)
+            .is_ok()
+    {
+        tracing::warn!("discarded the standby shards, because it is uncertain which reports count");
+    }
+}
 
 /// Commits empty commands while expiry is due or the logged day is outdated.
 pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
+    let mut command_count = 1;
     loop {
         let command = replica.create_command(node, Arc::default());
         let is_needed = replica.storage.machine.inspect_progress(|progress| {
@@ -21,12 +132,14 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
             })
         });
         // Without the lease check, an isolated leader would add an entry on every pass.
-        if !is_needed
-            || node.lease.read_state(|_| ()).is_err()
-            || replica.raft.client_write(command).await.is_err()
-        {
+        if !is_needed || !node.has_lease() || !node.history.is_current() {
             return;
         }
+        let writes = (0..command_count).map(|_| replica.raft.client_write(command.clone()));
+        if try_join_all(writes).await.is_err() {
+            return;
+        }
+        command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
     }
 }
 

@@ -218,38 +218,110 @@ fn nodes_that_start_while_every_clock_is_ahead_neither_hide_nor_purge_a_report()
     assert!(fault.contains("nilhaven confirm-time"), "{fault}");
 }
 
+/// Stops the member, and edits its clock file as a reboot after `outage` would leave it.
+fn simulate_reboot(cluster: &TestCluster, outage: SignedDuration) {
+    let path = get_clock_path(cluster, NODE);
+    let read_file = || serde_json::from_slice::<Value>(&std::fs::read(&path).unwrap()).unwrap();
+    wait_until("the starts of a majority of aggregators", || {
+        let starts = read_file()["content"]["aggregator_starts"].take();
+        (starts.as_object().unwrap().len() >= 2)
+            .then_some(())
+            .ok_or(starts)
+    });
+    cluster.kill_member("m02");
+    let mut file = read_file();
+    file["content"]["boot_id"] = json!("another boot");
+    let origin = &mut file["content"]["observation"]["time"]["origin_unix_ms"];
+    *origin = json!(origin.as_i64().unwrap() - outage.as_millis() as i64);
+    std::fs::write(&path, file.to_string()).unwrap();
+}
+
+fn wait_for_uncertain_expiry(cluster: &TestCluster) {
+    wait_until("a status that asks for a confirmation", || {
+        let status = cluster.send(NODE, "GET", "/v1/status", "").text;
+        (status.contains("uncertain which reports count")
+            && status.contains("nilhaven confirm-time"))
+        .then_some(())
+        .ok_or(status)
+    });
+}
+
+fn confirm_time(cluster: &TestCluster) {
+    let url = &cluster.file.find_node(NODE).unwrap().url;
+    wait_until("the confirmation", || {
+        let output = build_command(&["confirm-time", "--url", url])
+            .env("NILHAVEN_TOKEN", cluster.file.get_api_token(NODE).unwrap())
+            .output()
+            .unwrap();
+        output.status.success().then_some(()).ok_or(output)
+    });
+}
+
 #[test]
-fn purge_after_a_reboot_needs_a_confirmation_of_the_time_that_no_node_observed() {
+fn outage_with_a_reboot_needs_no_confirmation_while_the_aggregators_run() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let purge = save_expiring_reports(&cluster);
-    cluster.kill_member("m02");
-    let path = get_clock_path(&cluster, NODE);
-    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    file["content"]["boot_id"] = json!("another boot");
-    std::fs::write(&path, file.to_string()).unwrap();
+    simulate_reboot(&cluster, DAY * 2);
+    start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
+    assert_real_time_applies(&cluster, &purge);
+    wait_for_score_sum(&cluster, "expires-tomorrow", 1);
+}
+
+#[test]
+fn member_that_cannot_tell_the_time_after_a_reboot_does_not_count_until_a_confirmation() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let purge = save_expiring_reports(&cluster);
+    simulate_reboot(&cluster, SignedDuration::ZERO);
     // To the node, this is the same as an outage of two days.
     for name in AGGREGATORS {
         restart_with_clock_error(&cluster, name, DAY * 2);
     }
     start_with_clock_error(&cluster, NODE, DAY * 2);
-    wait_for_report_state(&cluster, "expires-tomorrow", "expired");
+    wait_for_uncertain_expiry(&cluster);
     let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 1, "{response:?}");
-    assert!(response.json["next_after"].is_string(), "{response:?}");
-    let response = cluster.send(NODE, "POST", "/v1/report-purges", &purge);
-    assert!(
-        response.status == 503 && response.text.contains("nilhaven confirm-time"),
-        "{response:?}"
-    );
-    assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "expired");
+    assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
 
-    let url = &cluster.file.find_node(NODE).unwrap().url;
-    let output = build_command(&["confirm-time", "--url", url])
-        .env("NILHAVEN_TOKEN", cluster.file.get_api_token(NODE).unwrap())
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{output:?}");
+    confirm_time(&cluster);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
     let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 1, "{response:?}");
+    cluster.wait_for_coverage(NODE);
+}
+
+#[test]
+fn unreadable_clock_file_is_kept_until_a_confirmation() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    save_expiring_reports(&cluster);
+    simulate_reboot(&cluster, SignedDuration::ZERO);
+    let path = get_clock_path(&cluster, NODE);
+    std::fs::write(&path, "{").unwrap();
+    start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
+    wait_for_uncertain_expiry(&cluster);
+    save_dated_report(&cluster, "saved-meanwhile", "expires_at", DAY);
+    assert_eq!(std::fs::read(&path).unwrap(), b"{");
+    confirm_time(&cluster);
+    wait_for_score_sum(&cluster, "expires-tomorrow", 1);
+}
+
+#[test]
+fn confirmation_survives_the_node_that_took_it() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 3);
+    save_expiring_reports(&cluster);
+    cluster.kill_member("m02");
+    for name in AGGREGATORS {
+        restart_with_clock_error(&cluster, name, DAY * 2);
+    }
+    for name in [NODE, "m02-1", "m02-2"] {
+        start_with_clock_error(&cluster, name, DAY * 2);
+    }
+    wait_for_report_state(&cluster, "expires-tomorrow", "live");
+    confirm_time(&cluster);
+    cluster.processes.kill_node(NODE).unwrap();
+    wait_until("the expiry at a sibling", || {
+        let response = cluster.send("m02-1", "GET", "/v1/reports/expires-tomorrow", "");
+        (response.json["state"] == "expired")
+            .then_some(())
+            .ok_or(response)
+    });
 }

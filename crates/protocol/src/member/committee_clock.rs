@@ -42,6 +42,15 @@ impl CommitteeClock {
 }
 
 impl Links {
+    /// See [`super::MemberNode::list_aggregator_uptimes`].
+    pub fn list_aggregator_uptimes(&self, now: Micros) -> Vec<(u8, Micros)> {
+        let links = self.iter().filter(|link| link.node.committee == 0);
+        links
+            .filter(|link| link.get_live_status(now).is_some())
+            .map(|link| (link.node.aggregator, link.convert_time(now)))
+            .collect()
+    }
+
     /// See [`super::MemberNode::get_agreed_unix_ms`].
     pub fn get_agreed_unix_ms(&self, now: Now) -> Option<u64> {
         let mut readings = list_organization_maxima(self.iter().filter_map(|link| {

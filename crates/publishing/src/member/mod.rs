@@ -400,6 +400,11 @@ impl StandbyMember {
         }
     }
 
+    /// Returns whether this node hears enough relays to store a minimum.
+    pub fn has_relay_majority(&self, now: Micros) -> bool {
+        self.context.relays.count_current(now) >= self.context.topology.majority as usize
+    }
+
     /// Returns what would happen if this node's member stopped, if a majority of relays says so.
     pub fn get_maintenance(&self, now: Micros) -> Option<Maintenance> {
         let predicted = (self.context.relays).get_maintenance(self.context.topology.majority, now);

@@ -1,6 +1,7 @@
 //! The time by which reports expire: the wall clocks, checked against the [`ObservedTime`] that the
 //! node shares with its siblings and keeps in a file.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +14,18 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::observed_time::{ObservedTime, WallClocks, is_same_time};
+use super::observed_time::{AggregatorStarts, ObservedTime, WallClocks, is_same_time};
 use crate::clock::{read_boot_time, read_clocks};
 use crate::driver::Driver;
 
 const FILE_NAME: &str = "clock.json";
 const WRITE_INTERVAL_MS: u64 = 60_000;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest interval while the wall clocks disagree with the observation.
+const DISPUTED_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// Covers the update interval of a sibling of release 0.4.0.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest interval while the node has no usable observation. It grows with the node's age.
 const STARTUP_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -51,6 +57,9 @@ struct ClockFile {
     /// `None` if the kernel's is unreadable.
     boot_id: Option<String>,
     observation: Observation,
+    /// Absent from a file of release 0.4.0.
+    #[serde(default)]
+    aggregator_starts: AggregatorStarts,
 }
 
 impl Document for ClockFile {
@@ -58,10 +67,10 @@ impl Document for ClockFile {
     const ACCESS: Access = Access::Public;
 }
 
-/// Returns the observation in the file `path`, with a gap unless it is from the boot `boot_id`.
-fn read_observation(path: &Path, boot_id: Option<&str>) -> anyhow::Result<Option<Observation>> {
+/// Returns the state in the file `path`, with a gap unless it is from the boot `boot_id`.
+fn read_state(path: &Path, boot_id: Option<&str>) -> anyhow::Result<State> {
     if !path.try_exists()? {
-        return Ok(None);
+        return Ok(State::default());
     }
     let file = ClockFile::read_from(path)?;
     let after_gap = Observation::new(ObservedTime {
@@ -71,14 +80,22 @@ fn read_observation(path: &Path, boot_id: Option<&str>) -> anyhow::Result<Option
     let is_same_boot = boot_id.is_some()
         && boot_id == file.boot_id.as_deref()
         && file.observation.boot_time_ms <= after_gap.boot_time_ms;
-    Ok(Some(match is_same_boot {
-        true => file.observation,
-        false => after_gap,
-    }))
+    Ok(State {
+        observation: Some(match is_same_boot {
+            true => file.observation,
+            false => after_gap,
+        }),
+        aggregator_starts: file.aggregator_starts,
+        ..State::default()
+    })
 }
 
+#[derive(Default)]
 struct State {
     observation: Option<Observation>,
+    aggregator_starts: AggregatorStarts,
+    /// Whether the node had an observation that it cannot read. It then does not start a new one.
+    is_file_unreadable: bool,
     /// Whether the siblings that could have a better observation have been asked.
     has_asked_siblings: bool,
 }
@@ -89,7 +106,20 @@ impl State {
     }
 
     fn is_usable(&self) -> bool {
-        self.has_asked_siblings || self.observation.is_some_and(|last| !last.time.has_gap)
+        match self.observation {
+            Some(last) => self.has_asked_siblings || !last.time.has_gap,
+            None => self.has_asked_siblings && !self.is_file_unreadable,
+        }
+    }
+
+    fn replace_observation(&mut self, time: ObservedTime) {
+        // The starts are in terms of the origin that a confirmation replaces.
+        if (self.observation)
+            .is_some_and(|last| last.time.confirmation_count != time.confirmation_count)
+        {
+            self.aggregator_starts = AggregatorStarts::default();
+        }
+        self.observation = Some(Observation::new(time));
     }
 }
 
@@ -100,8 +130,8 @@ pub struct AgreedClock {
     state: Mutex<State>,
     path: PathBuf,
     boot_id: Option<String>,
-    /// The time in the file, if this process wrote it. It is locked during a write.
-    written_time: tokio::sync::Mutex<Option<ObservedTime>>,
+    /// What the file holds, if this process wrote it. It is locked during a write.
+    written_time: tokio::sync::Mutex<Option<(ObservedTime, AggregatorStarts)>>,
 }
 
 impl AgreedClock {
@@ -109,21 +139,27 @@ impl AgreedClock {
     pub fn start(driver: Arc<Driver<MemberNode>>, store: Store, manifest_dir: &Path) -> Arc<Self> {
         let path = manifest_dir.join(FILE_NAME);
         let boot_id = nilhaven_attestation::read_boot_id().ok();
-        let observation = read_observation(&path, boot_id.as_deref()).unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "ignoring the node's observed time");
-            None
+        let state = read_state(&path, boot_id.as_deref()).unwrap_or_else(|error| {
+            tracing::warn!(path = %path.display(), %error, "cannot read the node's observed time");
+            State {
+                is_file_unreadable: true,
+                ..State::default()
+            }
         });
         let clock = Arc::new(Self {
             driver,
             store,
-            state: Mutex::new(State {
-                observation,
-                has_asked_siblings: false,
-            }),
+            state: Mutex::new(state),
             path,
             boot_id,
             written_time: Default::default(),
         });
+        let reader = Arc::clone(&clock);
+        (clock.store).set_time_range_source(Arc::new(move || {
+            let (earliest_ms, latest_ms) = reader.read_possible_times()?.into_inner();
+            let convert_time = |time_ms| i64::try_from(time_ms).unwrap_or(i64::MAX);
+            Some(convert_time(earliest_ms)..=convert_time(latest_ms))
+        }));
         let reader = Arc::clone(&clock);
         (clock.store).set_unix_clock(Arc::new(move || Some(reader.read_times()?.0)));
         let reader = Arc::clone(&clock);
@@ -144,13 +180,21 @@ impl AgreedClock {
                 tracing::error!(%error, "cannot save the node's observed time");
             }
             let observation = self.state.lock().observation;
-            let interval = match observation.is_some_and(|last| !last.time.has_gap) {
-                true => UPDATE_INTERVAL,
-                false => {
-                    (started_at.elapsed() / 50).clamp(STARTUP_UPDATE_INTERVAL, UPDATE_INTERVAL)
+            let interval = if observation.is_none_or(|last| last.time.has_gap) {
+                (started_at.elapsed() / 50).clamp(STARTUP_UPDATE_INTERVAL, DISPUTED_UPDATE_INTERVAL)
+            } else {
+                UPDATE_INTERVAL
+            };
+            // A dispute ends the wait, because a sibling may then take a confirmation.
+            let wait_for_dispute = async {
+                loop {
+                    tokio::time::sleep(DISPUTED_UPDATE_INTERVAL).await;
+                    if self.is_disputed() {
+                        return;
+                    }
                 }
             };
-            tokio::time::sleep(interval).await;
+            let _ = tokio::time::timeout(interval, wait_for_dispute).await;
         }
     }
 
@@ -158,51 +202,72 @@ impl AgreedClock {
     async fn update_observation(&self) {
         let siblings = self.store.fetch_sibling_clocks().await;
         let clocks = self.read_wall_clocks();
+        let (uptimes_ms, majority) = self.read_aggregator_uptimes();
         let mut state = self.state.lock();
+        let lower_bound_ms = (state.aggregator_starts).find_lower_bound(&uptimes_ms, majority);
         state.has_asked_siblings |= siblings.is_complete;
         if let Some(last) = &mut state.observation {
             let mut present = last.advance_to_present();
             if let Some(clocks) = clocks {
                 let interval_ms = present.time.elapsed_ms - last.time.elapsed_ms;
+                if let Some(lower_bound_ms) = lower_bound_ms {
+                    (present.time).advance_to(lower_bound_ms.min(clocks.agreed_ms));
+                }
                 (present.time).follow_agreed_time(clocks.agreed_ms, interval_ms);
             }
             *last = present;
         }
-        let decode_time = |bytes: &Vec<u8>| serde_json::from_slice::<ObservedTime>(bytes).ok();
-        for time in siblings.clocks.iter().filter_map(decode_time) {
+        for time in decode_times(&siblings.clocks) {
             if (state.observation).is_none_or(|own| time.supersedes(own.time)) {
-                state.observation = Some(Observation::new(time));
+                state.replace_observation(time);
             }
         }
         if let Some(clocks) = clocks
             && state.observation.is_none()
+            && !state.is_file_unreadable
             && siblings.is_complete
             && is_same_time(clocks.agreed_ms, clocks.local_ms)
         {
-            state.observation = Some(Observation::new(ObservedTime::new(clocks.agreed_ms, 0)));
+            state.replace_observation(ObservedTime::new(clocks.agreed_ms, 0));
+        }
+        if let Some(time) = state.get_observed_time()
+            && clocks.is_some()
+            && uptimes_ms.len() >= majority
+        {
+            state.aggregator_starts.record_uptimes(&uptimes_ms, time);
         }
     }
 
     /// Writes the observation, unless the file has the same one of less than a write interval ago.
     async fn update_file(&self) -> anyhow::Result<()> {
         let mut written_time = self.written_time.lock().await;
-        let Some(observation) = self.state.lock().observation else {
+        let (observation, aggregator_starts) = {
+            let state = self.state.lock();
+            (state.observation, state.aggregator_starts.clone())
+        };
+        let Some(observation) = observation else {
             return Ok(());
         };
         let time = observation.time;
-        if written_time.is_some_and(|written| {
-            (written.confirmation_count, written.has_gap) == (time.confirmation_count, time.has_gap)
-                && time.elapsed_ms.abs_diff(written.elapsed_ms) < WRITE_INTERVAL_MS
-        }) {
+        if written_time
+            .as_ref()
+            .is_some_and(|(written, written_starts)| {
+                (written.confirmation_count, written.has_gap)
+                    == (time.confirmation_count, time.has_gap)
+                    && time.elapsed_ms.abs_diff(written.elapsed_ms) < WRITE_INTERVAL_MS
+                    && written_starts.agrees_with(&aggregator_starts)
+            })
+        {
             return Ok(());
         }
         let (path, boot_id) = (self.path.clone(), self.boot_id.clone());
         let file = ClockFile {
             boot_id,
             observation,
+            aggregator_starts: aggregator_starts.clone(),
         };
         tokio::task::spawn_blocking(move || file.write_to(&path)).await??;
-        *written_time = Some(time);
+        *written_time = Some((time, aggregator_starts));
         Ok(())
     }
 
@@ -212,6 +277,37 @@ impl AgreedClock {
             agreed_ms: node.get_agreed_unix_ms(now)?,
             local_ms: now.unix_ms,
         })
+    }
+
+    /// Returns whether the agreed time is known, and differs from the observed time.
+    fn is_disputed(&self) -> bool {
+        let clocks = self.read_wall_clocks();
+        let observed = self.state.lock().get_observed_time();
+        (clocks.zip(observed)).is_some_and(|(clocks, observed)| {
+            !is_same_time(clocks.agreed_ms, observed.get_unix_ms())
+        })
+    }
+
+    /// Returns the uptimes in milliseconds, and the number of aggregators that are a majority.
+    fn read_aggregator_uptimes(&self) -> (Vec<(u8, u64)>, usize) {
+        let node = self.driver.lock_node();
+        let uptimes = node.list_aggregator_uptimes(read_clocks().monotonic);
+        let convert_uptime = |(aggregator, uptime)| (aggregator, uptime / MILLISECOND);
+        let aggregator_count = node.get_versions().get_newest().manifest.aggregators.len();
+        (
+            uptimes.into_iter().map(convert_uptime).collect(),
+            aggregator_count / 2 + 1,
+        )
+    }
+
+    /// Returns the times that the present may have, or `None` if the time is beyond doubt.
+    fn read_possible_times(&self) -> Option<RangeInclusive<u64>> {
+        let clocks = self.read_wall_clocks();
+        let state = self.state.lock();
+        match state.get_observed_time() {
+            Some(observed) => observed.find_possible_times(clocks),
+            None => (clocks.is_none() || !state.is_usable()).then_some(0..=u64::MAX),
+        }
     }
 
     /// Returns the time by which reports expire and its sources, or `None` if it is unknown.
@@ -226,43 +322,89 @@ impl AgreedClock {
     /// Returns why reports do not expire, or else which clocks disagree.
     pub fn describe_error(&self) -> Option<String> {
         let Some((_, clocks, observed)) = self.read_times() else {
-            return Some(StoreError::UnknownTime.to_string());
+            let state = self.state.lock();
+            return Some(
+                match state.is_file_unreadable && state.observation.is_none() {
+                    true => format!(
+                        "the time is unknown: {} is unreadable, and no other node of this member has \
+                     observed the time; if the clocks are right, run `nilhaven confirm-time`",
+                        self.path.display()
+                    ),
+                    false => StoreError::UnknownTime.to_string(),
+                },
+            );
         };
         let jump = observed.and_then(|time| describe_offset(clocks.agreed_ms, time.get_unix_ms()));
-        match jump {
-            Some(offset) => Some(format!(
+        let jump = jump.map(|offset| {
+            format!(
                 "the aggregators' clocks are {offset} the time that this member's nodes have \
                  observed; if those clocks are right, run `nilhaven confirm-time`"
-            )),
-            None => describe_local_error(clocks),
-        }
+            )
+        });
+        let errors = Vec::from_iter(describe_local_error(clocks).into_iter().chain(jump));
+        (!errors.is_empty()).then(|| errors.join(", and "))
     }
 
     /// Returns a time that has passed even if every wall clock is wrong, within the tolerance of
     /// clocks that agree. Unlike an expiry, a purge is not undone when the clocks are corrected.
-    pub async fn read_proven_unix_ms(&self) -> i64 {
+    pub async fn read_proven_unix_ms(&self) -> Result<i64, StoreError> {
         self.update_observation().await;
-        let observed = self.state.lock().get_observed_time();
-        observed.map_or(i64::MIN, |time| {
-            (MAX_CLOCK_DIFFERENCE_MS as i64).saturating_add_unsigned(time.get_unix_ms())
-        })
+        let earliest_ms = self.read_possible_times().map(|times| *times.start());
+        let (_, _, observed) = self.read_times().ok_or(StoreError::UnknownTime)?;
+        Ok(observed.map_or(i64::MIN, |time| {
+            let time_ms = earliest_ms.unwrap_or(time.get_unix_ms());
+            (MAX_CLOCK_DIFFERENCE_MS as i64).saturating_add_unsigned(time_ms)
+        }))
     }
 
     /// Takes the operator's word that the wall clocks are right, and returns their time.
     pub async fn confirm_time(&self) -> Result<u64, String> {
         self.update_observation().await;
-        let times = self.read_times();
-        let (_, clocks, observed) = times.ok_or_else(|| StoreError::UnknownTime.to_string())?;
+        let clocks = self.read_wall_clocks();
+        let (observed, can_confirm) = {
+            let state = self.state.lock();
+            (
+                state.get_observed_time(),
+                state.has_asked_siblings || state.is_usable(),
+            )
+        };
+        let clocks =
+            (clocks.filter(|_| can_confirm)).ok_or_else(|| StoreError::UnknownTime.to_string())?;
         if let Some(error) = describe_local_error(clocks) {
             return Err(format!("{error}; correct the clocks first"));
         }
+        let was_disputed = self.is_disputed();
         let count = observed.map_or(0, |time| time.confirmation_count);
         let confirmed = ObservedTime::new(clocks.agreed_ms, count.saturating_add(1));
-        self.state.lock().observation = Some(Observation::new(confirmed));
+        self.state.lock().replace_observation(confirmed);
         let write = self.update_file().await;
         write.map_err(|error| format!("cannot save the time: {error:#}"))?;
+        if was_disputed {
+            let adoption = self.wait_for_adoption(confirmed.confirmation_count);
+            tokio::time::timeout(CONFIRMATION_TIMEOUT, adoption).await.map_err(|_| {
+                "only some of the member's nodes have the confirmed time; repeat the confirmation"
+            })?;
+        }
         Ok(clocks.agreed_ms)
     }
+
+    /// Waits until the siblings have adopted a confirmation, so that it survives this node.
+    async fn wait_for_adoption(&self, confirmation_count: u32) {
+        loop {
+            let siblings = self.store.fetch_sibling_clocks().await;
+            if siblings.is_complete
+                && decode_times(&siblings.clocks)
+                    .all(|time| time.confirmation_count >= confirmation_count)
+            {
+                return;
+            }
+            tokio::time::sleep(CONFIRMATION_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn decode_times(clocks: &[Vec<u8>]) -> impl Iterator<Item = ObservedTime> {
+    (clocks.iter()).filter_map(|bytes| serde_json::from_slice(bytes).ok())
 }
 
 fn describe_local_error(clocks: WallClocks) -> Option<String> {
@@ -300,7 +442,7 @@ mod tests {
                 elapsed_ms: 60_000,
                 has_gap,
             };
-            let observation = read_observation(&path, boot_id).unwrap().unwrap();
+            let observation = read_state(&path, boot_id).unwrap().observation.unwrap();
             assert_eq!(observation.time, expected);
         }
     }

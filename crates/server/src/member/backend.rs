@@ -57,6 +57,10 @@ impl Node {
             reasons.push("the member's reports are being retokenized after an upgrade".to_owned());
         } else if self.store.get_status().awaits_first_sweep {
             reasons.push("the scoring service has not finished its first sweep".to_owned());
+        } else if wait.is_none() && self.store.is_expiry_uncertain() {
+            let cause = self.agreed_clock.describe_error();
+            let cause = cause.as_deref().unwrap_or("their expiry is overdue");
+            reasons.push(format!("it is uncertain which reports count: {cause}"));
         } else if wait.is_none() && !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
@@ -320,8 +324,9 @@ impl MemberBackend for Node {
         before_ms: i64,
         after: Option<PurgeCursor>,
     ) -> Result<(u64, Option<PurgeCursor>), ReportError> {
-        self.select_write_path(false).await?;
         let proven_ms = self.agreed_clock.read_proven_unix_ms().await;
+        let proven_ms = proven_ms.map_err(convert_write_error)?;
+        self.select_write_path(false).await?;
         self.store
             .purge_reports(before_ms, proven_ms, after)
             .await

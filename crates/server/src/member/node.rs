@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use nilhaven_config::MemberConfig;
 use nilhaven_crypto::{FingerprintKey, Token};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
-use nilhaven_protocol::member::{MemberEvent, MemberNode};
+use nilhaven_protocol::member::{AggregatorAddress, MemberEvent, MemberNode};
 use nilhaven_protocol::message::Rejection;
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::timing::{AdmissionFilter, MIN_MARGIN, QUERY_DEADLINE};
 use nilhaven_protocol::tuning::Tuning;
+use nilhaven_publishing::timing::QUORUM_TIMEOUT;
 use nilhaven_scoring::DelaySampler;
 use nilhaven_store::{HistorySettings, Store, StoreConfig, StoreOptions};
 use nilhaven_transport::Trust;
@@ -211,11 +212,31 @@ impl Node {
             let attempts = explainer.list_local_attempts(QueryId(query_id));
             serde_json::to_vec(&attempts).expect("API types have only string keys")
         }));
+        let checker = Arc::clone(&node);
+        (node.store).set_relay_check(Arc::new(move || checker.can_reach_relays()));
         let migrator = Arc::clone(&node);
         tokio::spawn(async move { migrator.migrate_reports().await });
         let waiter = Arc::clone(&node);
         tokio::spawn(log_waits(move || waiter.describe_recovery_wait()));
         Ok(node)
+    }
+
+    /// Returns whether a majority of the relays would confirm a minimum in time. Only a leader sends
+    /// one, so the round trips are those of the query links to the same processes.
+    fn can_reach_relays(&self) -> bool {
+        let (state, now) = (self.driver.lock_node(), read_monotonic());
+        let aggregator_count = state.get_versions().get_newest().manifest.aggregators.len();
+        let round_trips = (0..aggregator_count as u8).filter_map(|aggregator| {
+            let address = AggregatorAddress {
+                committee: 0,
+                aggregator,
+            };
+            state.get_link_health(address, now)?.round_trip
+        });
+        let fast_count = round_trips
+            .filter(|&time| time < QUORUM_TIMEOUT / 2)
+            .count();
+        2 * fast_count > aggregator_count && self.standby.has_relay_majority()
     }
 
     fn handle_event(&self, event: MemberEvent) {

@@ -1,5 +1,8 @@
 //! The time that a member's nodes have seen elapse on their monotonic clocks, which no wall clock can advance.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use nilhaven_protocol::member::MAX_CLOCK_DIFFERENCE_MS;
 use serde::{Deserialize, Serialize};
 
@@ -62,25 +65,80 @@ impl ObservedTime {
         }
     }
 
-    /// Returns the time by which reports expire. If it cannot be told which clock is wrong, that
-    /// is the earlier time, which hides no report.
-    pub fn select_expiry_time(self, clocks: WallClocks) -> u64 {
-        let WallClocks {
-            agreed_ms,
-            local_ms,
-        } = clocks;
-        let observed_ms = self.get_unix_ms();
-        if is_same_time(agreed_ms, observed_ms) {
-            agreed_ms
-        } else if is_same_time(local_ms, observed_ms) {
-            local_ms
-        } else if !self.has_gap {
-            agreed_ms.min(observed_ms)
-        } else if local_ms > observed_ms && !is_same_time(local_ms, agreed_ms) {
-            agreed_ms.min(local_ms)
-        } else {
-            agreed_ms
+    /// Adds the time that this member's nodes did not count, if `lower_bound_ms` shows that it passed.
+    pub fn advance_to(&mut self, lower_bound_ms: u64) {
+        let missed_ms = lower_bound_ms.saturating_sub(self.get_unix_ms());
+        if self.has_gap || missed_ms > MAX_CLOCK_DIFFERENCE_MS {
+            self.elapsed_ms += missed_ms;
         }
+    }
+
+    /// Returns the wall clock time that confirms this one, if there is one. After a gap, the local
+    /// clock confirms nothing: a machine may boot with the last time that it saved.
+    fn find_confirming_time(self, clocks: WallClocks) -> Option<u64> {
+        let local_ms = (!self.has_gap).then_some(clocks.local_ms);
+        let mut candidates = [Some(clocks.agreed_ms), local_ms].into_iter().flatten();
+        candidates.find(|&time_ms| is_same_time(time_ms, self.get_unix_ms()))
+    }
+
+    /// Returns the time by which reports expire, which no jump of wall clocks moves.
+    pub fn select_expiry_time(self, clocks: WallClocks) -> u64 {
+        self.find_confirming_time(clocks)
+            .unwrap_or(self.get_unix_ms())
+    }
+
+    /// Returns the times that the present may have, or `None` if this one is beyond doubt.
+    ///
+    /// Wall clocks that are ahead of an observation without a gap have jumped. Those that are behind
+    /// it may have been corrected since the origin, which would have hidden live reports.
+    pub fn find_possible_times(self, clocks: Option<WallClocks>) -> Option<RangeInclusive<u64>> {
+        let observed_ms = self.get_unix_ms();
+        if clocks.is_some_and(|clocks| {
+            self.find_confirming_time(clocks).is_some()
+                || (!self.has_gap && clocks.agreed_ms > observed_ms)
+        }) {
+            return None;
+        }
+        let agreed_ms = clocks.map_or(observed_ms, |clocks| clocks.agreed_ms);
+        let latest_ms = match self.has_gap && agreed_ms <= observed_ms {
+            true => u64::MAX,
+            false => agreed_ms.max(observed_ms),
+        };
+        Some(agreed_ms.min(observed_ms)..=latest_ms)
+    }
+}
+
+/// When the process of each aggregator started, in observed time. With the processes' uptimes, that
+/// gives a lower bound on the time after a gap. It holds for a later process too, whose uptime is shorter.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AggregatorStarts(BTreeMap<u8, u64>);
+
+impl AggregatorStarts {
+    /// Returns the latest time that `majority` of the aggregators in `uptimes_ms` show to have passed.
+    pub fn find_lower_bound(&self, uptimes_ms: &[(u8, u64)], majority: usize) -> Option<u64> {
+        let mut bounds = Vec::from_iter(uptimes_ms.iter().filter_map(|(aggregator, uptime_ms)| {
+            Some(self.0.get(aggregator)?.saturating_add(*uptime_ms))
+        }));
+        bounds.sort_unstable();
+        bounds.into_iter().nth_back(majority - 1)
+    }
+
+    pub fn record_uptimes(&mut self, uptimes_ms: &[(u8, u64)], time: ObservedTime) {
+        for &(aggregator, uptime_ms) in uptimes_ms {
+            let start_ms = time.get_unix_ms().saturating_sub(uptime_ms);
+            let recorded_ms = self.0.entry(aggregator).or_default();
+            // With a gap, `time` is only a lower bound.
+            if !time.has_gap || start_ms > *recorded_ms {
+                *recorded_ms = start_ms;
+            }
+        }
+    }
+
+    /// Returns whether both have the same aggregators, with starts that agree.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.0.keys().eq(other.0.keys())
+            && (self.0.values().zip(other.0.values()))
+                .all(|(&own, &other)| is_same_time(own, other))
     }
 }
 
@@ -92,33 +150,58 @@ mod tests {
     const DAY_MS: u64 = 86_400_000;
 
     #[test]
-    fn wall_clocks_advance_the_expiry_time_only_after_a_gap() {
-        // The errors of the agreed and the local clock, the length of the gap, and the resulting error.
-        let cases = [
-            (0, -2, 0, 0),
-            (0, 2, 0, 0),
-            (2, 0, 0, 0),
-            (-2, 0, 0, 0),
-            (2, 2, 0, 0),
-            (2, -2, 0, 0),
-            (-2, -2, 0, -2),
-            (0, 0, 1, 0),
-            (0, -2, 1, 0),
-            (0, 2, 1, 0),
-            (2, 0, 1, 0),
-            (2, 2, 1, 2),
-        ];
+    fn expiry_time_is_right_or_else_the_possible_times_include_the_right_one() {
         let add_days = |days: i64| TRUE_MS.saturating_add_signed(days * DAY_MS as i64);
-        for case @ (agreed_days, local_days, gap_days, expected_days) in cases {
+        let read_clocks = |agreed_days, local_days| WallClocks {
+            agreed_ms: add_days(agreed_days),
+            local_ms: add_days(local_days),
+        };
+        for gap_days in [0, 1] {
             let observed = ObservedTime {
                 has_gap: gap_days > 0,
                 ..ObservedTime::new(add_days(-gap_days), 0)
             };
-            let selected_ms = observed.select_expiry_time(WallClocks {
-                agreed_ms: add_days(agreed_days),
-                local_ms: add_days(local_days),
-            });
-            assert_eq!(selected_ms, add_days(expected_days), "{case:?}");
+            for agreed_days in [-2, 0, 2] {
+                for local_days in [-2, -1, 0, 2] {
+                    let clocks = read_clocks(agreed_days, local_days);
+                    let case = (gap_days, agreed_days, local_days);
+                    assert_eq!(observed.select_expiry_time(clocks), add_days(-gap_days));
+                    match observed.find_possible_times(Some(clocks)) {
+                        Some(times) => assert!(times.contains(&TRUE_MS), "{case:?}"),
+                        None => assert_eq!(gap_days, 0, "{case:?}"),
+                    }
+                    if gap_days == 0 && (agreed_days >= 0 || local_days == 0) {
+                        assert_eq!(observed.find_possible_times(Some(clocks)), None);
+                    }
+                }
+            }
+        }
+        // Every clock was ahead at the origin, and has been corrected.
+        let observed = ObservedTime::new(add_days(2), 0);
+        let times = observed.find_possible_times(Some(read_clocks(0, 0)));
+        assert_eq!(times, Some(TRUE_MS..=add_days(2)));
+    }
+
+    #[test]
+    fn uptimes_of_a_majority_close_a_gap_and_never_overstate_it() {
+        let mut starts = AggregatorStarts::default();
+        let before_gap = ObservedTime::new(TRUE_MS - DAY_MS, 0);
+        starts.record_uptimes(&[(0, 1_000), (1, 2_000), (2, 3_000)], before_gap);
+        let [continued, restarted, overstated] = [DAY_MS + 2_000, 5_000, 9 * DAY_MS];
+        for (uptimes_ms, is_closed) in [
+            ([DAY_MS + 1_000, continued, restarted], true),
+            ([overstated, continued, restarted], true),
+            ([restarted, continued, restarted], false),
+        ] {
+            let uptimes_ms = Vec::from_iter((0..).zip(uptimes_ms));
+            let mut observed = ObservedTime {
+                has_gap: true,
+                ..before_gap
+            };
+            observed.advance_to(starts.find_lower_bound(&uptimes_ms, 2).unwrap());
+            observed.follow_agreed_time(TRUE_MS, 0);
+            assert!(observed.get_unix_ms() <= TRUE_MS);
+            assert_eq!(observed.has_gap, !is_closed, "{uptimes_ms:?}");
         }
     }
 

@@ -9,6 +9,7 @@ pub struct MemberState {
     pub coverage: Coverage,
     pub maintenance: Option<Maintenance>,
     pub has_caught_up: bool,
+    pub has_relay_majority: bool,
 }
 
 impl Default for MemberState {
@@ -17,6 +18,7 @@ impl Default for MemberState {
             coverage: Err(Uncovered::AggregatorsUnavailable),
             maintenance: None,
             has_caught_up: false,
+            has_relay_majority: false,
         }
     }
 }

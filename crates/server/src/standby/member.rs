@@ -145,6 +145,11 @@ impl MemberStandby {
         self.coverage.borrow().has_caught_up
     }
 
+    /// Returns whether this node hears enough relays to store a minimum.
+    pub fn has_relay_majority(&self) -> bool {
+        self.coverage.borrow().has_relay_majority
+    }
+
     /// Runs `drain`, which ends this node's writes. If the node leads its store, it publishes a
     /// version meanwhile, which releases the waiting writes, and a last one if it is still withdrawn.
     pub async fn flush_during(&self, drain: impl Future) {
@@ -330,6 +335,7 @@ impl Driver {
                 coverage,
                 maintenance: state.get_maintenance(now),
                 has_caught_up: state.has_caught_up(),
+                has_relay_majority: state.has_relay_majority(now),
             })
             .coverage;
         if coverage != previous {

@@ -86,7 +86,15 @@ impl StoreTasks {
             }),
             StoreRequest::BuildShard(build) => drop(self.tasks.spawn(async move {
                 let id = build.id;
-                let result = log_failure("build_shard", build_shard(&store, build).await);
+                let result = match build_shard(&store, build).await {
+                    // As above.
+                    Err(error)
+                        if matches!(error.downcast_ref(), Some(StoreError::UnknownLevels)) =>
+                    {
+                        None
+                    }
+                    result => log_failure("build_shard", result),
+                };
                 let (shard, scan) = result.unzip();
                 (StoreReply::BuildShard(id, shard), Some(id).zip(scan))
             })),

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Frame, PROTOCOL, PROTOCOL_3, Reply, Request};
+use super::messages::{Frame, PROTOCOL, PROTOCOL_3, PROTOCOL_4, Reply, Request};
 use crate::codec::{decode, encode};
 use crate::config::StoreConfig;
 use crate::error::{StoreError, Unavailability};
@@ -148,8 +148,11 @@ impl Links {
             trust: router.restrict_trust(config.trust),
             faults: config.faults,
         };
-        let endpoint =
-            Endpoint::start_with_newer_protocols(endpoint_config, &[PROTOCOL_3], router.clone())?;
+        let endpoint = Endpoint::start_with_newer_protocols(
+            endpoint_config,
+            &[PROTOCOL_4, PROTOCOL_3],
+            router.clone(),
+        )?;
         endpoint.set_idle_timeout(IDLE_TIMEOUT);
         let lower_peers = config.peers.into_iter().filter(|&(node, _)| node < local);
         endpoint.set_dial_targets(
@@ -178,17 +181,24 @@ impl Links {
         self.router.connected.lock().clone()
     }
 
-    /// Returns whether every configured peer is connected with [`PROTOCOL_3`].
+    /// Returns whether every configured peer is connected with [`PROTOCOL_3`] or later.
     pub(crate) fn are_all_peers_upgraded(&self) -> bool {
         (self.router.peers.iter()).all(|&node| self.is_peer_upgraded(node))
     }
 
-    /// Returns whether `node` is connected with [`PROTOCOL_3`].
+    /// Returns whether `node` is connected with [`PROTOCOL_3`] or later.
     pub(crate) fn is_peer_upgraded(&self, node: u8) -> bool {
+        matches!(self.get_peer_protocol(node), Some(PROTOCOL_3 | PROTOCOL_4))
+    }
+
+    pub(crate) fn can_report_fitness(&self, node: u8) -> bool {
+        self.get_peer_protocol(node) == Some(PROTOCOL_4)
+    }
+
+    fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {
         let member = self.router.member;
         self.endpoint
             .get_peer_protocol(NodeId::Member { member, node })
-            == Some(PROTOCOL_3)
     }
 
     /// Sends `request` to `node`, which may be the local node, and waits for the response.

@@ -16,6 +16,8 @@ use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Typ
 pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
 /// Offered before [`PROTOCOL`]. It adds the scorers for which `ScorerSettings::has_floor` is true.
 pub(crate) const PROTOCOL_3: &str = "nilhaven-store/3";
+/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`].
+pub(crate) const PROTOCOL_4: &str = "nilhaven-store/4";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
 pub(crate) type Reply = Result<Bytes, Unavailability>;
@@ -72,6 +74,8 @@ pub(crate) enum Request {
     QueryTraces([u8; 16]),
     /// Since [`PROTOCOL_3`]. The response is an `Option<Vec<u8>>` from the receiver's `ClockSource`.
     Clock,
+    /// Since [`PROTOCOL_4`]. The response is the receiver's `Fitness`.
+    Fitness,
 }
 
 #[derive(Serialize, Deserialize)]

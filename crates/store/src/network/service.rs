@@ -10,6 +10,7 @@ use super::messages::{AppendResponse, RaftMessage, Reply, Request};
 use crate::api_tokens::cache::get_known_tokens;
 use crate::codec::encode;
 use crate::error::Unavailability;
+use crate::handover::Fitness;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
@@ -52,11 +53,9 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::Write(operations) => {
             encode_reply(node.get_replica()?.write_as_leader(node, operations).await)
         }
-        Request::ReadIndex { is_urgent } => encode_reply(
-            node.get_replica()?
-                .get_read_index_as_leader(is_urgent)
-                .await,
-        ),
+        Request::ReadIndex { is_urgent } => {
+            encode_reply(node.get_replica()?.confirm_read_index(is_urgent).await)
+        }
         Request::Join { raft_id, .. } if raft_id.get_node() != sender => {
             Err(Unavailability::InvalidMessage)
         }
@@ -79,6 +78,10 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             encode_reply(Ok(traces.ok().flatten()))
         }
         Request::Clock => encode_reply(Ok(node.clock_source.read().as_ref().map(|read| read()))),
+        Request::Fitness => encode_reply(Ok(Fitness::measure_as_successor(
+            node,
+            &*node.get_replica()?,
+        ))),
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

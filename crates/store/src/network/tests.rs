@@ -182,6 +182,17 @@ fn frames_match_the_version_2_fixture() {
 }
 
 #[test]
+fn fitness_has_the_bytes_of_version_4() {
+    let fitness = crate::handover::Fitness {
+        has_working_disk: true,
+        can_publish: false,
+        knows_time: true,
+        can_sweep: true,
+    };
+    assert_eq!(encode(&(Request::Fitness, fitness)), [13, 1, 0, 1, 1]);
+}
+
+#[test]
 fn frame_that_declares_a_huge_batch_is_refused() {
     let mut frame = encode(&Frame::Request {
         call_id: 1,

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -13,6 +14,7 @@ use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
 use super::state::RECORDS;
 use super::transaction::Transaction;
 use crate::codec::create_corruption_error;
+use crate::raft_types::Operation;
 use crate::report::{ReportState, StoredReport};
 
 /// Bounds the work of one log entry.
@@ -21,15 +23,39 @@ const MAX_REPORTS_PER_UPDATE: usize = 1024;
 /// between two leaders revives nothing.
 pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
 
+/// Divides `operations` into commands, each of which saves no more reports that are due at
+/// `unix_time_ms` than it can expire. Such a report then never counts.
+pub(crate) fn split_by_due_reports(
+    operations: Arc<Vec<Operation>>,
+    unix_time_ms: Option<i64>,
+) -> Vec<Arc<Vec<Operation>>> {
+    let is_due = |operation: &Operation| {
+        matches!(operation, Operation::Save(report)
+            if report.content.expires_at_ms.is_some_and(|time_ms| Some(time_ms) <= unix_time_ms))
+    };
+    let due_indexes = operations.iter().positions(is_due);
+    let starts = Vec::from_iter(due_indexes.step_by(MAX_REPORTS_PER_UPDATE).skip(1));
+    if starts.is_empty() {
+        return vec![operations];
+    }
+    let bounds = [0].into_iter().chain(starts).chain([operations.len()]);
+    let copy_part = |(start, end)| Arc::new(operations[start..end].to_vec());
+    bounds.tuple_windows().map(copy_part).collect()
+}
+
 impl Progress {
-    /// Returns whether a command at `unix_time_ms` would move the cursor.
-    pub(crate) fn is_expiry_due(&self, unix_time_ms: i64) -> bool {
+    /// Returns whether every report that expires at or before `unix_time_ms` is expired.
+    pub(crate) fn has_expired_through(&self, unix_time_ms: i64) -> bool {
         self.next_expiry_ms
-            .is_some_and(|time_ms| time_ms <= unix_time_ms)
-            || self.is_cursor_ahead_of(unix_time_ms)
+            .is_none_or(|time_ms| time_ms > unix_time_ms)
     }
 
-    fn is_cursor_ahead_of(&self, unix_time_ms: i64) -> bool {
+    /// Returns whether a command at `unix_time_ms` would move the cursor.
+    pub(crate) fn is_expiry_due(&self, unix_time_ms: i64) -> bool {
+        !self.has_expired_through(unix_time_ms) || self.is_cursor_ahead_of(unix_time_ms)
+    }
+
+    pub(crate) fn is_cursor_ahead_of(&self, unix_time_ms: i64) -> bool {
         let limit_ms = unix_time_ms.saturating_add(CLOCK_TOLERANCE_MS);
         self.expiry_cursor
             .as_ref()

@@ -183,6 +183,7 @@ async fn run_group_commit(
     while receiver.recv_many(&mut queued, MAX_QUEUED_WRITES).await > 0 {
         let (groups, completions): (Vec<_>, Vec<_>) = queued.drain(..).unzip();
         let database = database.clone();
+        let _timer = disk.writes.start_write();
         let result = disk
             .run(move || database.write_and_sync(groups))
             .await

@@ -161,6 +161,7 @@ impl StateMachine {
                 .send_modify(|current| current.progress = progress);
             Ok(outcomes)
         };
+        let _timer = self.disk.writes.start_write();
         for (responder, outcomes) in responders.into_iter().zip(self.run_exclusive(apply).await?) {
             if let Some(responder) = responder {
                 responder.send(outcomes);

@@ -6,7 +6,7 @@ pub(crate) mod directory;
 mod engine;
 mod engine_check;
 mod erasure;
-mod expiry;
+pub(crate) mod expiry;
 pub(crate) mod initial;
 pub(crate) mod level_rules;
 pub(crate) mod log;
@@ -29,6 +29,7 @@ mod tally;
 mod tests;
 mod transaction;
 mod write_behind;
+pub(crate) mod write_monitor;
 
 use std::io;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use tokio::sync::watch;
 use self::directory::DataDirectory;
 use self::log::LogStore;
 use self::machine::StateMachine;
+use self::write_monitor::WriteMonitor;
 use crate::config::StoreOptions;
 use crate::error::Unavailability;
 
@@ -71,6 +73,7 @@ impl Failure {
 #[derive(Clone, Default)]
 pub(crate) struct DiskExecutor {
     failure: watch::Sender<Option<Failure>>,
+    pub writes: WriteMonitor,
 }
 
 impl DiskExecutor {

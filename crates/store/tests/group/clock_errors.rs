@@ -5,7 +5,9 @@ use std::sync::Arc;
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
 
-use crate::harness::{Group, create_report, look_up_level, save_with_retries, wait_until};
+use crate::harness::{
+    Group, create_report, create_reports, look_up_level, save_with_retries, wait_until,
+};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -67,4 +69,92 @@ async fn purge_spares_a_report_that_has_expired_only_by_the_clock_of_the_leader(
         look_up_level(follower, 1) == Some(1)
     })
     .await;
+}
+
+#[tokio::test]
+async fn reports_that_are_saved_after_their_expiry_never_count() {
+    let mut group = Group::new(1);
+    group.options.request_timeout_ms = 30_000;
+    group.start_all().await;
+    let store = group.get_store(0);
+    let mut reports = create_reports(0..10_000);
+    for (expires_at_ms, report) in (0..).zip(&mut reports) {
+        report.content.expires_at_ms = Some(expires_at_ms);
+    }
+    let outcomes = store.import_reports(reports).await.unwrap();
+    assert_eq!(store.get_status().live_report_count, 0);
+    assert_eq!(outcomes, [nilhaven_store::SaveOutcome::Created; 10_000]);
+}
+
+#[tokio::test]
+async fn purge_waits_for_reports_whose_expiry_is_due() {
+    let mut group = Group::new(1);
+    group.options.request_timeout_ms = 30_000;
+    group.start_all().await;
+    let store = group.get_store(0);
+    set_time(store, 0);
+    let mut reports = create_reports(0..5_000);
+    for report in &mut reports {
+        report.content.expires_at_ms = Some(DAY_MS);
+    }
+    save_with_retries(store, reports).await;
+    set_time(store, 2 * DAY_MS);
+    let purge = store.purge_reports(i64::MAX, i64::MAX, None);
+    assert_eq!(purge.await.unwrap(), (5_000, None));
+}
+
+#[tokio::test]
+async fn levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affects_a_report() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    set_time(store, 10 * DAY_MS);
+    let mut reports = create_reports(0..2);
+    reports[0].content.expires_at_ms = Some(5 * DAY_MS);
+    reports[1].content.expires_at_ms = Some(15 * DAY_MS);
+    save_with_retries(store, reports).await;
+    let set_day_range = |first_day: i64, last_day: i64| {
+        store.set_time_range_source(Arc::new(move || {
+            Some(first_day * DAY_MS..=last_day * DAY_MS)
+        }));
+    };
+    for (first_day, last_day) in [(4, 10), (10, 16)] {
+        let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+        assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
+        set_day_range(first_day, last_day);
+        wait_until("lookups fail", || look_up_level(store, 1).is_none()).await;
+        assert!(!store.is_ready());
+        let wait_for_discard = async {
+            while store.read_changes(0).await.unwrap().shards != [(0..BUCKET_COUNT, None)] {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        };
+        let timeout = std::time::Duration::from_secs(60);
+        tokio::time::timeout(timeout, wait_for_discard)
+            .await
+            .unwrap();
+        assert!(store.begin_shard(0..BUCKET_COUNT).await.is_err());
+
+        set_day_range(6, 14);
+        group.wait_for_level(1, 1).await;
+        assert_eq!(look_up_level(store, 0), Some(0));
+    }
+}
+
+#[tokio::test]
+async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expired() {
+    let mut group = Group::start(1).await;
+    set_time(group.get_store(0), 0);
+    let mut report = create_report("case-1", &[1]);
+    report.content.expires_at_ms = Some(DAY_MS);
+    save_with_retries(group.get_store(0), vec![report]).await;
+    assert_eq!(look_up_level(group.get_store(0), 1), Some(1));
+    group.kill_all();
+    group.start_node(0);
+    let mut first_level = None;
+    wait_until("a lookup succeeds", || {
+        first_level = look_up_level(group.get_store(0), 1);
+        first_level.is_some()
+    })
+    .await;
+    assert_eq!(first_level, Some(0));
 }

@@ -4,6 +4,7 @@ mod api_tokens;
 mod attestation;
 mod clock_errors;
 mod erasure;
+mod handover;
 mod harness;
 mod history;
 mod publishing;

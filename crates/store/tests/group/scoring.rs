@@ -44,6 +44,24 @@ async fn scorer_changes_on_every_node_once_a_majority_is_configured_with_it() {
 }
 
 #[tokio::test]
+async fn sweeps_continue_when_the_leader_has_no_service() {
+    let level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&level);
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    let leader = group.find_leader().await;
+    for node in (0..3).filter(|&node| node != leader) {
+        group.scorers[node] = create_config(&service, 1);
+        group.kill_node(node);
+        group.start_all().await;
+    }
+    for expected in [2, 4, 3] {
+        level.store(expected.into(), Ordering::Relaxed);
+        group.wait_for_level(0, expected).await;
+    }
+}
+
+#[tokio::test]
 async fn reply_applies_only_to_unchanged_reports() {
     let (sender, mut calls) = mpsc::unbounded_channel::<(Item, oneshot::Sender<u32>)>();
     let service = TestService::start(move |mut request| {
