@@ -7,6 +7,8 @@ use crate::config::DEFAULT_THRESHOLDS;
 use crate::{Level, ScorerConfig, ScorerConfigError, Thresholds};
 
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
+/// The relative difference within which a sum of weights equals a threshold.
+const SUM_TOLERANCE: f64 = 1e-9;
 
 /// Converts a Unix time to the `today_unix_day` argument of [`BuiltInScorer::score`].
 pub fn convert_to_unix_day(unix_ms: u64) -> u32 {
@@ -54,7 +56,12 @@ impl BuiltInScorer {
             ScorerConfig::CategoryWeights {
                 weights,
                 thresholds,
-            } => (Input::CategoryWeight(weights.to_array()), thresholds),
+            } => {
+                let weights = weights.to_array();
+                let thresholds =
+                    thresholds.map(|threshold| lower_to_equal_sum(threshold, &weights));
+                (Input::CategoryWeight(weights), thresholds)
+            }
             ScorerConfig::Amount { thresholds } => {
                 (Input::AmountDigits, thresholds.map(find_min_digits))
             }
@@ -80,9 +87,7 @@ impl BuiltInScorer {
             Input::NegatedAge => {
                 -f64::from(today_unix_day.saturating_sub(features.confirmed_unix_day().into()))
             }
-            Input::CategoryWeight(weights) => (0..CATEGORY_COUNT)
-                .map(|index| weights[index] * f64::from(features.category_mask() >> index & 1))
-                .sum(),
+            Input::CategoryWeight(weights) => sum_weights(weights, features.category_mask().into()),
             Input::AmountDigits => f64::from(features.amount_digits()),
         };
         Level(
@@ -115,6 +120,21 @@ pub(crate) fn score_in_constant_time(
     // `black_box` keeps the compiler from skipping the computation for a miss.
     let level = std::hint::black_box(score(input.unwrap_or(placeholder)));
     Level(level.0 * u8::from(is_match))
+}
+
+#[inline]
+fn sum_weights(weights: &[f64; CATEGORY_COUNT], category_mask: u32) -> f64 {
+    (0..CATEGORY_COUNT)
+        .map(|index| weights[index] * f64::from(category_mask >> index & 1))
+        .sum()
+}
+
+/// Returns the smallest sum of `weights` that only rounding puts below `threshold`, or else
+/// `threshold`. Settings without such a sum stay equal to those that earlier releases replicate.
+fn lower_to_equal_sum(threshold: f64, weights: &[f64; CATEGORY_COUNT]) -> f64 {
+    let sums = (0..1 << CATEGORY_COUNT).map(|category_mask| sum_weights(weights, category_mask));
+    sums.filter(|&sum| sum >= threshold * (1.0 - SUM_TOLERANCE))
+        .fold(threshold, f64::min)
 }
 
 /// Returns the fewest digits for which every amount is at least `amount_minor`.

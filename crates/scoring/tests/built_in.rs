@@ -58,6 +58,17 @@ fn weights_of_distinct_categories_are_added() {
 }
 
 #[test]
+fn decimal_weights_that_add_up_to_a_threshold_reach_it() {
+    let features = [Features::from_parts(2, 0b100_0001, 0, TODAY)];
+    for (threshold, expected) in [(0.8, 4), (0.800_001, 3)] {
+        let text = format!(
+            "kind = 'category_weights'\nthresholds = [0.2, 0.5, {threshold}]\nweights = {{ mule_account = 0.7, other = 0.1 }}"
+        );
+        assert_eq!(compute_levels(&text, features), [expected]);
+    }
+}
+
+#[test]
 fn amount_is_rounded_down_to_a_power_of_ten() {
     let amounts = [
         None,

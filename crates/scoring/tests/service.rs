@@ -135,6 +135,41 @@ async fn slow_service_is_an_error() {
 }
 
 #[tokio::test]
+async fn silent_connection_gets_no_ping_and_is_replaced_after_a_timeout() {
+    use std::io::{Read, Write};
+
+    const PREFACE_BYTES: usize = 24;
+    const EMPTY_SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+    const PING_TYPE: u8 = 6;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = create_client(ServiceConfig {
+        timeout_ms: 3_000,
+        ..ServiceConfig::new(format!("http://{}", listener.local_addr().unwrap()))
+    });
+    // It ends when the client closes the connection.
+    let server = tokio::task::spawn_blocking(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream
+            .set_read_timeout(Some(std::time::Duration::from_secs(60)))
+            .unwrap();
+        stream.write_all(&EMPTY_SETTINGS).unwrap();
+        let mut bytes = Vec::new();
+        stream.read_to_end(&mut bytes).unwrap();
+        bytes
+    });
+    assert_eq!(
+        score_once(&client).await,
+        Err(ScoringError::Timeout { timeout_ms: 3_000 })
+    );
+    let bytes = server.await.unwrap();
+    let mut frames = &bytes[PREFACE_BYTES..];
+    while let [first, second, third, frame_type, ..] = *frames {
+        assert_ne!(frame_type, PING_TYPE);
+        frames = &frames[9 + u32::from_be_bytes([0, first, second, third]) as usize..];
+    }
+}
+
+#[tokio::test]
 async fn stopped_service_is_an_error_until_it_restarts() {
     let service = TestService::start(|_| ready(Ok(vec![1, 2, 2])));
     let port = service.get_port();

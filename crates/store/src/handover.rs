@@ -110,7 +110,7 @@ async fn find_fitter_voter(node: &Node, replica: &Replica) -> Option<(RaftId, Fi
     let polls = list_successors(node, replica)
         .into_iter()
         .map(|voter| async move {
-            if !node.links.can_report_fitness(voter.get_node()) {
+            if !node.links.has_protocol_4(voter.get_node()) {
                 // An earlier release is preferred only to a leader whose disk has stalled.
                 let assumed = Fitness {
                     has_working_disk: true,

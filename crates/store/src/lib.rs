@@ -30,6 +30,7 @@ mod publishing;
 mod query_traces;
 mod raft_types;
 mod recovery;
+mod refusals;
 mod replica;
 mod report;
 mod rescoring;

@@ -49,6 +49,7 @@ pub(crate) struct Node {
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,
     pub scoring_service: Option<ScoringService>,
+    pub sweep_records: crate::refusals::SweepRecords,
     pub write_gate: RwLock<Option<WriteGate>>,
     /// See [`crate::Store::set_levels_withheld`].
     pub are_levels_withheld: AtomicBool,
@@ -226,11 +227,12 @@ impl Node {
                 .progress
                 .count_unscored(current.state.index.len() as u64),
             awaits_first_sweep: current.progress.awaits_first_sweep(),
-            rescored_index: current.progress.service.rescored_index,
+            rescored_index: self.sweep_records.get_rescored_index(&current.progress),
             scoring_error: self
                 .scoring_service
                 .as_ref()
-                .and_then(|service| service.describe_error(&current.progress)),
+                .and_then(ScoringService::get_error)
+                .or_else(|| self.sweep_records.describe_refusals(&current.progress)),
             live_report_count: current.progress.live_report_count,
             token_count: current.state.index.len() as u64,
             index_memory_bytes: current.state.index.memory_bytes() as u64,

@@ -2,10 +2,13 @@
 //!
 //! The leader calls its own instance. A follower takes over while the leader makes no progress.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nilhaven_scoring::messages::ScoreBatchRequest;
+use itertools::Itertools;
+use nilhaven_crypto::Token;
+use nilhaven_scoring::messages::{Item, ScoreBatchRequest};
 use nilhaven_scoring::{Level, ScorerConfigError, ScoringError, ServiceClient, ServiceConfig};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,6 +17,7 @@ use crate::error::{StoreError, Unavailability};
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation, Outcome};
+use crate::refusals::RetrySchedule;
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
 use crate::storage::schema::Progress;
@@ -26,14 +30,16 @@ const MAX_BATCH_SIZE: usize = 1000;
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// Identifiers that are tried after a failure, to tell refused ones from a service that refuses all.
 const CONTROL_CANDIDATE_COUNT: usize = 8;
+/// Batches that are read in search of those, in a store whose reports have mostly expired.
+const MAX_SAMPLE_BATCH_COUNT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The default time between sweeps is 1 ms per identifier, within these limits.
 const MIN_SWEEP_INTERVAL_MS: u64 = 60_000;
 const MAX_SWEEP_INTERVAL_MS: u64 = 86_400_000;
-/// After a retokenization, the time between sweeps starts at this value and doubles, because the
-/// service may learn the new tokens at any later time.
+/// After a retokenization or a refusal, the time between sweeps starts at this value and doubles,
+/// because the service may learn the new tokens, or recover, at any later time.
 const FIRST_REPEAT_INTERVAL_MS: u64 = 5_000;
 
 /// This node's instance of the member's scoring service.
@@ -42,15 +48,7 @@ pub(crate) struct ScoringService {
     sweep_interval_s: Option<u32>,
     /// Why the latest call failed, while identifiers wait for a level.
     error: Mutex<Option<String>>,
-    refusals: Mutex<SweepRefusals>,
-}
-
-/// The identifiers that this node has passed without a level, in one sweep.
-#[derive(Default)]
-struct SweepRefusals {
-    request_index: u64,
-    count: usize,
-    first_report_id: String,
+    retries: Mutex<RetrySchedule>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +67,10 @@ struct Cursor {
     next_hash: u64,
     /// Halved after a timeout, which also isolates an identifier for which the service never replies.
     batch_size: usize,
+    /// A failure delays only its own cursor.
+    retry_at: Instant,
+    /// Why the cursor's latest batch failed.
+    error: Option<String>,
 }
 
 impl Cursor {
@@ -77,6 +79,15 @@ impl Cursor {
             is_sweep,
             next_hash: 0,
             batch_size: MAX_BATCH_SIZE,
+            retry_at: Instant::now(),
+            error: None,
+        }
+    }
+
+    fn has_work(&self, progress: &Progress) -> bool {
+        match self.is_sweep {
+            true => progress.service.sweep.is_some(),
+            false => progress.service.unscored_count > 0,
         }
     }
 }
@@ -109,6 +120,8 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         service.request_sweep_if_due(node, replica).await;
         if !machine.inspect_progress(has_work) {
             (*service.error.lock(), wrote_last_reply) = (None, false);
+            *service.retries.lock() = RetrySchedule::default();
+            cursors.iter_mut().for_each(|cursor| cursor.error = None);
             let _ = timeout(
                 POLL_INTERVAL,
                 machine.wait_for_state(|current| has_work(&current.progress)),
@@ -126,23 +139,38 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         // Changes and the sweep alternate, so that neither delays the other by more than a batch.
         let current = machine.get_current();
         cursors.reverse();
-        let cursor = &mut cursors[0];
-        match current.progress.service.sweep {
-            Some((_, next_hash)) if cursor.is_sweep => cursor.next_hash = next_hash,
-            _ if !cursor.is_sweep && current.progress.service.unscored_count > 0 => {}
-            _ => continue,
-        }
         let started_at = Instant::now();
-        let result = service.score_batch(node, replica, current, cursor).await;
-        wrote_last_reply = matches!(result, Ok(true));
-        *service.error.lock() = result.as_ref().err().map(ToString::to_string);
-        if let Err(error) = &result
-            && next_warning_at <= started_at
-        {
-            next_warning_at = started_at + WARNING_INTERVAL;
-            tracing::warn!(%error, "cannot update levels from the scoring service");
+        let is_due =
+            |cursor: &Cursor| cursor.has_work(&current.progress) && cursor.retry_at <= started_at;
+        if !is_due(&cursors[0]) {
+            cursors.reverse();
         }
-        sleep_until(started_at + result.map_or(POLL_INTERVAL, |_| BATCH_INTERVAL)).await;
+        if is_due(&cursors[0]) {
+            let cursor = &mut cursors[0];
+            if let Some((_, next_hash)) = current.progress.service.sweep.filter(|_| cursor.is_sweep)
+            {
+                cursor.next_hash = next_hash;
+            }
+            let result = service.score_batch(node, replica, current, cursor).await;
+            let is_refused = matches!(result, Err(BatchError::Refused(_)));
+            // A refusal shows that the service works, so a follower continues.
+            wrote_last_reply = matches!(result, Ok(true)) || (is_refused && wrote_last_reply);
+            cursor.error = result.err().map(|error| error.to_string());
+            if let Some(error) = &cursor.error {
+                if !is_refused || cursor.next_hash == 0 {
+                    cursor.retry_at = started_at + POLL_INTERVAL;
+                }
+                if next_warning_at <= started_at {
+                    next_warning_at = started_at + WARNING_INTERVAL;
+                    tracing::warn!(%error, "cannot update levels from the scoring service");
+                }
+            }
+        }
+        *service.error.lock() = machine.inspect_progress(|progress| {
+            let mut busy_cursors = cursors.iter().filter(|cursor| cursor.has_work(progress));
+            busy_cursors.find_map(|cursor| cursor.error.clone())
+        });
+        sleep_until(started_at + BATCH_INTERVAL).await;
     }
 }
 
@@ -155,27 +183,35 @@ async fn detect_stall(replica: &Replica) -> bool {
     timeout(TAKEOVER_DELAY, reply).await.is_err()
 }
 
+/// Reads some live identifiers, from a random search hash on.
+fn read_sample(state: &State) -> io::Result<Vec<Item>> {
+    let (mut items, mut next_hash, mut wrap_count) = (Vec::new(), rand::random(), 0);
+    let mut batch_size = CONTROL_CANDIDATE_COUNT;
+    for _ in 0..MAX_SAMPLE_BATCH_COUNT {
+        let batch = state.read_scoring_batch(true, next_hash, batch_size)?;
+        items.extend(batch.items);
+        (next_hash, batch_size) = (batch.last_hash.wrapping_add(1), MAX_BATCH_SIZE);
+        wrap_count += u8::from(next_hash == 0);
+        if items.len() >= CONTROL_CANDIDATE_COUNT || wrap_count == 2 {
+            break;
+        }
+    }
+    let distinct_items = items.into_iter().unique_by(|item| item.token.clone());
+    Ok(distinct_items.take(CONTROL_CANDIDATE_COUNT).collect())
+}
+
 impl ScoringService {
     pub(crate) fn new(config: &ServiceConfig) -> Result<Self, ScorerConfigError> {
         Ok(Self {
             client: ServiceClient::new(config)?,
             sweep_interval_s: config.sweep_interval_s,
             error: Mutex::default(),
-            refusals: Mutex::default(),
+            retries: Mutex::default(),
         })
     }
 
-    /// Returns why the latest call failed, or else what the latest sweep could not score.
-    pub(crate) fn describe_error(&self, progress: &Progress) -> Option<String> {
-        let refusals = self.refusals.lock();
-        let is_latest = refusals.request_index >= progress.service.rescored_index;
-        let summary = (is_latest && refusals.count > 0).then(|| {
-            format!(
-                "the scoring service refused {} identifiers in a sweep, the first of them in the report {:?}; they keep their last or provisional levels",
-                refusals.count, refusals.first_report_id
-            )
-        });
-        self.error.lock().clone().or(summary)
+    pub(crate) fn get_error(&self) -> Option<String> {
+        self.error.lock().clone()
     }
 
     async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) {
@@ -191,6 +227,10 @@ impl ScoringService {
             Some(interval_s) => u64::from(interval_s) * 1000,
             None => (state.index.len() as u64).clamp(MIN_SWEEP_INTERVAL_MS, MAX_SWEEP_INTERVAL_MS),
         };
+        if let Some(duration) = node.sweep_records.get_refusal_duration() {
+            interval_ms =
+                interval_ms.min((duration.as_millis() as u64).max(FIRST_REPEAT_INTERVAL_MS));
+        }
         let requested_at_ms = progress.service.requested_at_ms;
         let read = move || state.read_retokenization_time();
         if let Ok(Some(retokenized_at_ms)) = replica.storage.disk.run(read).await {
@@ -208,54 +248,80 @@ impl ScoringService {
         }
     }
 
-    /// Returns a level for each item of `batch`, or `None` if the service refuses it and scores others.
+    /// Returns a level for each of `items`, or `None` if the service refuses it and scores others.
     async fn score_items(
         &self,
         node: &Node,
         replica: &Replica,
         state: Arc<State>,
-        batch: &ScoringBatch,
+        items: Vec<Item>,
+        former_tokens: &[Vec<Token>],
     ) -> Result<Vec<Option<Level>>, BatchError> {
         let request = ScoreBatchRequest {
-            items: batch.items.clone(),
+            items,
             unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
         };
-        let (client, former_tokens) = (&self.client, &batch.former_tokens);
+        let client = &self.client;
         let error = match client
             .score_with_former_tokens(request.clone(), former_tokens)
             .await
         {
             Ok(levels) => return Ok(levels.into_iter().map(Some).collect()),
-            Err(error) if error.may_be_refusal(batch.items.len()) => error,
+            Err(error) if error.may_be_refusal(request.items.len()) => error,
             Err(error) => return Err(error.into()),
         };
-        let read_sample = move || {
-            let read_from = |hash| state.read_scoring_batch(true, hash, CONTROL_CANDIDATE_COUNT);
-            let mut items = read_from(rand::random())?.items;
-            items.extend(read_from(0)?.items);
-            items.truncate(CONTROL_CANDIDATE_COUNT);
-            Ok(items)
-        };
-        let sample = replica.storage.disk.run(read_sample).await;
+        let sample = replica.storage.disk.run(move || read_sample(&state)).await;
         let candidates = sample.map_err(Unavailability::from)?;
         let levels = client.score_around_refusals(&request, former_tokens, candidates, error);
         Ok(levels.await?)
     }
 
-    fn record_refusals(&self, request_index: u64, count: usize, first_report_id: &str) {
-        let mut refusals = self.refusals.lock();
-        if refusals.request_index != request_index {
-            tracing::warn!(
-                report_id = first_report_id,
-                "the scoring service refuses an identifier of this report; the sweep passes those that it refuses"
-            );
-            *refusals = SweepRefusals {
-                request_index,
-                count: 0,
-                first_report_id: first_report_id.to_owned(),
-            };
+    /// Like [`Self::score_items`], without sending the items whose retry is not due.
+    async fn score_due_items(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        state: Arc<State>,
+        batch: &ScoringBatch,
+        cursor: &mut Cursor,
+    ) -> Result<Vec<Option<Level>>, BatchError> {
+        let mut levels = vec![None; batch.items.len()];
+        let due_indexes = Vec::from_iter(
+            batch
+                .items
+                .iter()
+                .positions(|item| self.retries.lock().is_due(item)),
+        );
+        if due_indexes.is_empty() {
+            return Ok(levels);
         }
-        refusals.count += count;
+        let copy_item = |&index: &usize| {
+            (
+                batch.items[index].clone(),
+                batch.former_tokens[index].clone(),
+            )
+        };
+        let (items, former_tokens): (_, Vec<_>) = due_indexes.iter().map(copy_item).unzip();
+        let (started_at, batch_size) = (Instant::now(), cursor.batch_size);
+        let result = self
+            .score_items(node, replica, state, items, &former_tokens)
+            .await;
+        cursor.batch_size = match result {
+            Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
+            Err(BatchError::Service(ScoringError::Timeout { .. })) => {
+                batch.levels.len().div_ceil(2)
+            }
+            Err(_) => batch_size,
+        };
+        let mut retries = self.retries.lock();
+        retries.remove_outdated();
+        for (index, level) in due_indexes.into_iter().zip(result?) {
+            levels[index] = level;
+            if level.is_none() && !cursor.is_sweep {
+                retries.record_refusal(&batch.items[index], started_at.elapsed());
+            }
+        }
+        Ok(levels)
     }
 
     /// Scores the identifiers at `cursor`, and returns whether the reply was applied.
@@ -270,9 +336,15 @@ impl ScoringService {
             is_sweep,
             next_hash,
             batch_size,
+            ..
         } = *cursor;
         let state = current.state.clone();
-        let read = move || state.read_scoring_batch(is_sweep, next_hash, batch_size);
+        let read = move || match state.read_scoring_batch(is_sweep, next_hash, batch_size)? {
+            batch if batch.levels.is_empty() && !is_sweep => {
+                state.read_scoring_batch(false, 0, batch_size)
+            }
+            batch => Ok(batch),
+        };
         let mut batch = replica
             .storage
             .disk
@@ -280,16 +352,14 @@ impl ScoringService {
             .await
             .map_err(Unavailability::from)?;
         cursor.next_hash = batch.last_hash.wrapping_add(1);
+        // An empty reply would count as progress, and keep the other nodes from taking over.
+        if !is_sweep && batch.levels.is_empty() {
+            return Ok(false);
+        }
+        let mut refusal_count = 0;
         if !batch.items.is_empty() {
-            let result = self.score_items(node, replica, current.state, &batch).await;
-            cursor.batch_size = match result {
-                Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
-                Err(BatchError::Service(ScoringError::Timeout { .. })) => {
-                    batch.levels.len().div_ceil(2)
-                }
-                Err(_) => batch_size,
-            };
-            let new_levels = result?;
+            let new_levels =
+                (self.score_due_items(node, replica, current.state, &batch, cursor)).await?;
             let refused_report_ids = Vec::from_iter(
                 (batch.items.iter().zip(&new_levels))
                     .filter(|(_, level)| level.is_none())
@@ -309,7 +379,9 @@ impl ScoringService {
             });
             match (refused_report_ids.first(), current.progress.service.sweep) {
                 (Some(report_id), Some((request_index, _))) if is_sweep => {
-                    self.record_refusals(request_index, refused_report_ids.len(), report_id);
+                    // Before the reply, because that may end the sweep.
+                    refusal_count = refused_report_ids.len() as u64;
+                    (node.sweep_records).add_refusals(request_index, refusal_count, report_id);
                 }
                 (Some(&report_id), _) if batch.levels.is_empty() => {
                     return Err(BatchError::Refused(report_id.clone()));
@@ -326,13 +398,25 @@ impl ScoringService {
             levels: batch.levels,
             swept_hash: is_sweep.then_some(batch.last_hash),
         });
-        if replica.raft.is_leader() {
-            return Ok(replica.commit_operation(node, operation).await?);
+        let is_applied = commit_reply(node, replica, operation).await?;
+        if !is_applied {
+            node.sweep_records.local.lock().count -= refusal_count;
         }
-        let request = Request::Write(Arc::new(vec![operation]));
-        let (_, outcomes): (LogPosition, Vec<Outcome>) = replica
-            .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
-            .await?;
-        Ok(outcomes == [Outcome::Applied(true)])
+        Ok(is_applied)
     }
+}
+
+async fn commit_reply(
+    node: &Node,
+    replica: &Replica,
+    operation: Operation,
+) -> Result<bool, Unavailability> {
+    if replica.raft.is_leader() {
+        return replica.commit_operation(node, operation).await;
+    }
+    let request = Request::Write(Arc::new(vec![operation]));
+    let (_, outcomes): (LogPosition, Vec<Outcome>) = replica
+        .call_leader(|leader| node.links.call(leader, request, node.get_request_timeout()))
+        .await?;
+    Ok(outcomes == [Outcome::Applied(true)])
 }

@@ -144,6 +144,7 @@ impl Store {
             renewal_failures: Notify::new(),
             scorer,
             scoring_service,
+            sweep_records: Default::default(),
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),

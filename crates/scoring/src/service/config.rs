@@ -14,7 +14,7 @@ use crate::config::check_value;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_TIMEOUT_MS: u64 = 600_000;
-/// Limit on connecting, and on a connection's silence before it is probed and then replaced.
+/// Limit on connecting.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Connection to a member's own gRPC scoring service.
@@ -108,10 +108,8 @@ impl ServiceConfig {
             "scorer.sweep_interval_s",
             "expected at least 1",
         )?;
-        Ok(Endpoint::from(uri)
-            .connect_timeout(CONNECTION_TIMEOUT)
-            .http2_keep_alive_interval(CONNECTION_TIMEOUT)
-            .keep_alive_timeout(CONNECTION_TIMEOUT))
+        // No keep-alive: by default a gRPC server closes a connection whose client sends pings.
+        Ok(Endpoint::from(uri).connect_timeout(CONNECTION_TIMEOUT))
     }
 
     /// Like [`Self::parse_endpoint`], and reads the TLS files.

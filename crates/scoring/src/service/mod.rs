@@ -6,7 +6,7 @@ pub mod messages;
 mod refusals;
 
 use std::error::Error;
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use http::HeaderMap;
@@ -15,7 +15,7 @@ use http_body_util::BodyExt;
 use tonic::body::Body;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Request, Status};
+use tonic::{Code, ConnectError, Request, Status};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
@@ -37,6 +37,8 @@ pub enum ScoringError {
     Unreachable {
         /// The transport's error.
         cause: String,
+        /// Whether the service may have received the call, and reset it or exited.
+        was_connected: bool,
     },
     /// The reply is not a gRPC response with a `ScoreBatchResponse`.
     #[error("the scoring service sent an invalid reply: {cause}")]
@@ -69,6 +71,7 @@ impl From<Status> for ScoringError {
         match (status.source(), status.message()) {
             (Some(source), _) => Self::Unreachable {
                 cause: describe_error_chain(source),
+                was_connected: !iterate_error_chain(source).any(|error| error.is::<ConnectError>()),
             },
             (None, "") => Self::Rejected {
                 code: status.code(),
@@ -83,8 +86,9 @@ impl From<Status> for ScoringError {
 /// A connection to a member's own scoring service.
 pub struct ServiceClient {
     endpoint: Endpoint,
-    /// Created by the first batch, because it needs a runtime. It reconnects by itself.
-    channel: OnceLock<Channel>,
+    /// Created by a batch, because it needs a runtime. It reconnects by itself, unless its
+    /// connection is silently dead, so a timeout discards it.
+    channel: Mutex<Option<Channel>>,
     timeout_ms: u64,
 }
 
@@ -93,7 +97,7 @@ impl ServiceClient {
     pub fn new(config: &ServiceConfig) -> Result<Self, ScorerConfigError> {
         Ok(Self {
             endpoint: config.load_endpoint()?,
-            channel: OnceLock::new(),
+            channel: Mutex::default(),
             timeout_ms: config.timeout_ms,
         })
     }
@@ -112,10 +116,17 @@ impl ServiceClient {
         .await
         .unwrap_or(Err(ScoringError::Timeout { timeout_ms }))
         .and_then(|response| convert_levels(&response.levels, item_count));
+        if matches!(result, Err(ScoringError::Timeout { .. })) {
+            *self.lock_channel() = None;
+        }
         metrics::histogram!("nilhaven_scoring_service_seconds").record(started_at.elapsed());
         metrics::counter!("nilhaven_scoring_service_errors_total")
             .increment(result.is_err().into());
         result
+    }
+
+    fn lock_channel(&self) -> MutexGuard<'_, Option<Channel>> {
+        self.channel.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// No `grpc-timeout` is sent: the client library would enforce it too, and report it as a
@@ -124,13 +135,17 @@ impl ServiceClient {
         &self,
         request: ScoreBatchRequest,
     ) -> Result<ScoreBatchResponse, ScoringError> {
-        let channel = self.channel.get_or_init(|| self.endpoint.connect_lazy());
-        let mut client = Grpc::new(channel.clone().map_response(remove_status_text));
+        let channel = (self
+            .lock_channel()
+            .get_or_insert_with(|| self.endpoint.connect_lazy()))
+        .clone();
+        let mut client = Grpc::new(channel.map_response(remove_status_text));
         client
             .ready()
             .await
             .map_err(|error| ScoringError::Unreachable {
                 cause: describe_error_chain(&error),
+                was_connected: false,
             })?;
         let path = PathAndQuery::from_static(SCORE_BATCH_PATH);
         Ok(client
@@ -175,9 +190,15 @@ fn convert_levels(levels: &[u32], item_count: usize) -> Result<Vec<Level>, Scori
     levels.iter().map(convert_level).collect()
 }
 
+fn iterate_error_chain<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |error| (*error).source())
+}
+
 /// Joins the messages of `error` and its sources. The outermost is often only "transport error".
 fn describe_error_chain(error: &(dyn Error + 'static)) -> String {
-    let mut messages: Vec<_> = std::iter::successors(Some(error), |error| (*error).source())
+    let mut messages: Vec<_> = iterate_error_chain(error)
         .map(ToString::to_string)
         .collect();
     messages.dedup();

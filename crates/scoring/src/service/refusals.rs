@@ -1,6 +1,7 @@
 //! Scores a batch in which the service refuses some identifiers, and tells that from a service that refuses all.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use nilhaven_crypto::Token;
 use tonic::Code;
@@ -9,11 +10,37 @@ use super::messages::{Item, ScoreBatchRequest};
 use super::{ScoringError, ServiceClient};
 use crate::Level;
 
+/// How long a service that has exited during a call may take to listen again.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// If `may_restart`, repeats `call` while the service refuses connections.
+async fn call_after_restart<T, F>(
+    may_restart: bool,
+    call: impl Fn() -> F,
+) -> Result<T, ScoringError>
+where
+    F: Future<Output = Result<T, ScoringError>>,
+{
+    let deadline = Instant::now() + RESTART_TIMEOUT;
+    loop {
+        match call().await {
+            Err(ScoringError::Unreachable {
+                was_connected: false,
+                ..
+            }) if may_restart && Instant::now() < deadline => {
+                tokio::time::sleep(RESTART_POLL_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 impl ScoringError {
     /// Returns whether a single item can have caused the failure of a call with `item_count` items.
     pub fn may_be_refusal(&self, item_count: usize) -> bool {
         match self {
-            Self::Unreachable { .. } => false,
+            Self::Unreachable { was_connected, .. } => *was_connected,
             Self::Rejected { code } => *code != Code::Unavailable,
             // A larger call may only be slow.
             Self::Timeout { .. } => item_count == 1,
@@ -38,16 +65,22 @@ impl ServiceClient {
             items: items.to_vec(),
             unix_ms: request.unix_ms,
         };
+        let may_restart = matches!(error, ScoringError::Unreachable { .. });
         let score_range = |range: Range<usize>| {
-            let part = create_request(&request.items[range.clone()]);
-            self.score_with_former_tokens(part, &former_tokens[range])
+            call_after_restart(may_restart, move || {
+                let part = create_request(&request.items[range.clone()]);
+                self.score_with_former_tokens(part, &former_tokens[range.clone()])
+            })
+        };
+        let score_control = |control: ScoreBatchRequest| {
+            call_after_restart(may_restart, move || self.score_batch(control.clone()))
         };
         let mut candidates = candidates.chunks(1).map(create_request);
         let control = loop {
             let Some(candidate) = candidates.next() else {
                 return Err(error);
             };
-            match self.score_batch(candidate.clone()).await {
+            match score_control(candidate.clone()).await {
                 Ok(_) => break candidate,
                 Err(error) if error.may_be_refusal(1) => {}
                 Err(error) => return Err(error),
@@ -63,7 +96,7 @@ impl ServiceClient {
                 Err(error) if !error.may_be_refusal(range.len()) => return Err(error),
                 Err(_) if range.len() > 1 => ends.extend([end, range.start.midpoint(end)]),
                 Err(_) => {
-                    self.score_batch(control.clone()).await?;
+                    score_control(control.clone()).await?;
                     match score_range(range).await {
                         Err(error) if !error.may_be_refusal(1) => return Err(error),
                         result => levels.push(result.ok().map(|scored| scored[0])),

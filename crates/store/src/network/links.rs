@@ -191,7 +191,7 @@ impl Links {
         matches!(self.get_peer_protocol(node), Some(PROTOCOL_3 | PROTOCOL_4))
     }
 
-    pub(crate) fn can_report_fitness(&self, node: u8) -> bool {
+    pub(crate) fn has_protocol_4(&self, node: u8) -> bool {
         self.get_peer_protocol(node) == Some(PROTOCOL_4)
     }
 

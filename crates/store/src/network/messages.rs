@@ -16,7 +16,7 @@ use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Typ
 pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
 /// Offered before [`PROTOCOL`]. It adds the scorers for which `ScorerSettings::has_floor` is true.
 pub(crate) const PROTOCOL_3: &str = "nilhaven-store/3";
-/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`].
+/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`] and [`Request::SweepRefusals`].
 pub(crate) const PROTOCOL_4: &str = "nilhaven-store/4";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
@@ -76,6 +76,8 @@ pub(crate) enum Request {
     Clock,
     /// Since [`PROTOCOL_4`]. The response is the receiver's `Fitness`.
     Fitness,
+    /// Since [`PROTOCOL_4`]. The response is the receiver's own `SweepRefusals`.
+    SweepRefusals,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -182,7 +182,7 @@ fn frames_match_the_version_2_fixture() {
 }
 
 #[test]
-fn fitness_has_the_bytes_of_version_4() {
+fn messages_of_version_4_keep_their_bytes() {
     let fitness = crate::handover::Fitness {
         has_working_disk: true,
         can_publish: false,
@@ -190,6 +190,15 @@ fn fitness_has_the_bytes_of_version_4() {
         can_sweep: true,
     };
     assert_eq!(encode(&(Request::Fitness, fitness)), [13, 1, 0, 1, 1]);
+    let refusals = crate::refusals::SweepRefusals {
+        request_index: 9,
+        count: 2,
+        first_report_id: "a".to_owned(),
+    };
+    assert_eq!(
+        encode(&(Request::SweepRefusals, refusals)),
+        [14, 9, 2, 1, b'a']
+    );
 }
 
 #[test]

@@ -272,3 +272,122 @@ async fn previous_scorer_and_its_shards_stay_in_effect_until_the_first_sweep_end
     })
     .await;
 }
+
+/// Starts a service that gives level 3, or the result of `fail` for a call with the report `report-0`.
+fn start_selective_service<F>(fail: impl Fn() -> F + Send + Sync + 'static) -> TestService
+where
+    F: Future<Output = Option<Status>> + Send + 'static,
+{
+    TestService::start(move |request| {
+        let has_report = |item: &Item| item.report_ids == ["report-0"];
+        let failure = request.items.iter().any(has_report).then(&fail);
+        async move {
+            match futures::future::OptionFuture::from(failure).await.flatten() {
+                Some(status) => Err(status),
+                None => Ok(vec![3; request.items.len()]),
+            }
+        }
+    })
+}
+
+async fn start_group_with_service(size: usize, config: ScorerConfig) -> Group {
+    let mut group = Group::new(size);
+    group.scorers.fill(config);
+    group.start_all().await;
+    group
+}
+
+#[tokio::test]
+async fn follower_takes_over_exactly_one_full_batch() {
+    let levels = [(); 3].map(|()| Arc::new(AtomicU32::new(4)));
+    let services = levels.each_ref().map(start_constant_service);
+    let mut group = Group::new(3);
+    for (node, service) in services.iter().enumerate() {
+        group.scorers[node] = create_config(service, 86_400);
+    }
+    group.start_all().await;
+    levels[group.find_leader().await].store(9, Ordering::Relaxed);
+    save_with_retries(group.get_store(0), create_reports(0..1_000)).await;
+    group.wait_for_level(0, 4).await;
+}
+
+#[tokio::test]
+async fn identifier_on_which_the_service_hangs_is_not_sent_between_the_batches_of_a_sweep() {
+    let call_count = Arc::new(AtomicU32::new(0));
+    let counter = call_count.clone();
+    let service = start_selective_service(move || {
+        counter.fetch_add(1, Ordering::Relaxed);
+        std::future::pending()
+    });
+    let config = ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 2_000,
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    });
+    let group = start_group_with_service(1, config).await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(1..3_000)).await;
+    wait_until("all are scored", || store.get_status().unscored_count == 0).await;
+    save_with_retries(store, create_reports(0..1)).await;
+    wait_until("the refusal", || store.get_status().scoring_error.is_some()).await;
+
+    let count_before_sweep = call_count.load(Ordering::Relaxed);
+    let log_index = store.request_rescoring().await.unwrap();
+    wait_until("the sweep ends", || {
+        store.get_status().rescored_index >= log_index
+    })
+    .await;
+    assert_eq!(call_count.load(Ordering::Relaxed), count_before_sweep);
+}
+
+#[tokio::test]
+async fn identifier_on_which_the_service_resets_the_stream_does_not_block_others() {
+    let service = start_selective_service(|| async { panic!("the handler aborts") });
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    save_with_retries(group.get_store(0), create_reports(0..8)).await;
+    for number in 1..8 {
+        group.wait_for_level(number, 3).await;
+    }
+}
+
+#[tokio::test]
+async fn refused_identifier_is_isolated_among_expired_reports() {
+    let service = start_selective_service(|| ready(Some(Status::internal(""))));
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let mut expired_reports = create_reports(2..20_000);
+    for report in &mut expired_reports {
+        report.content.expires_at_ms = Some(0);
+    }
+    save_with_retries(group.get_store(0), expired_reports).await;
+    save_with_retries(group.get_store(0), create_reports(0..2)).await;
+    group.wait_for_level(1, 3).await;
+}
+
+#[tokio::test]
+async fn every_node_names_the_refusals_of_a_sweep_which_is_soon_repeated() {
+    let is_refusing = Arc::new(AtomicBool::new(false));
+    let flag = is_refusing.clone();
+    let service = start_selective_service(move || {
+        ready(flag.load(Ordering::Relaxed).then(|| Status::internal("")))
+    });
+    let group = start_group_with_service(3, create_config(&service, 86_400)).await;
+    save_with_retries(group.get_store(0), create_reports(0..8)).await;
+    group.wait_for_level(0, 3).await;
+    is_refusing.store(true, Ordering::Relaxed);
+    let log_index = group.get_store(0).request_rescoring().await.unwrap();
+    for (_, store) in group.list_running() {
+        wait_until("the sweep ends", || {
+            store.get_status().rescored_index >= log_index
+        })
+        .await;
+        let error = store.get_status().scoring_error.unwrap();
+        assert!(error.contains("report-0"), "{error}");
+    }
+    is_refusing.store(false, Ordering::Relaxed);
+    for (_, store) in group.list_running() {
+        wait_until("a sweep without refusals", || {
+            store.get_status().scoring_error.is_none()
+        })
+        .await;
+    }
+}

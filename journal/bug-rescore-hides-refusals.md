@@ -1,0 +1,14 @@
+# `nilhaven rescore` reported success although the service had refused most identifiers
+
+Found by an independent tester of scoring, a model. A service whose case database was down refused 90 of 100 identifiers. The command printed "every level is up to date", and the old levels stayed until the next sweep, a day later.
+
+**Cause.** Only the node that swept knew of the refusals, and the command read only the index of the last complete sweep.
+
+**Fix.** When a sweep ends, each node asks its siblings for their refusals, and only then shows that sweep's index in its status (`refusals.rs`). The command fails if the status then has a scoring error.
+After a sweep with refusals, the next follows in 5 s, and that time doubles.
+
+An unscored row for each refused identifier would survive restarts. It needs a new operation in the log, which earlier releases cannot decode, so it could not be used while any node is absent.
+
+**Cost and limit.** An identifier that is always refused causes up to 14 more sweeps after each start. The counts are in memory: if the sweeping node restarts during a sweep, those before the restart are not reported.
+
+**Test.** `every_node_names_the_refusals_of_a_sweep_which_is_soon_repeated`.
