@@ -11,6 +11,7 @@ mod load;
 mod log;
 mod marker;
 mod range_reader;
+mod segment_file;
 mod version_1;
 mod writer;
 
@@ -49,6 +50,8 @@ pub struct DiskOptions {
     pub segment_bytes: u64,
     /// A write fails if this much is waiting for the disk.
     pub max_queued_bytes: usize,
+    /// Whether blocks that give an I/O error count as corrupt. Otherwise they fail the opening.
+    pub skips_unreadable_blocks: bool,
 }
 
 impl Default for DiskOptions {
@@ -56,6 +59,7 @@ impl Default for DiskOptions {
         Self {
             segment_bytes: 16 << 20,
             max_queued_bytes: 256 << 20,
+            skips_unreadable_blocks: false,
         }
     }
 }
@@ -111,6 +115,7 @@ impl DiskStore {
         let locked_directory = load::lock_directory(directory)?;
         let log = Arc::new(Log {
             directory: directory.to_owned(),
+            skips_unreadable_blocks: options.skips_unreadable_blocks,
             marker: Mutex::new(LogMarker::open(runtime_directory, directory)?),
             state: Mutex::default(),
             work_available: Condvar::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::thread;
@@ -18,6 +19,7 @@ use crate::format::{
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
 use crate::marker::{HEADER_DIGEST, Integrity};
+use crate::segment_file::{is_skipped_error, read_segment_file};
 
 const MAX_LOAD_THREADS: usize = 8;
 
@@ -64,11 +66,16 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         list_segments(&log.directory).map_err(DecisionError::with_path(&log.directory))?;
     if let Some(last) = base_offsets.last() {
         let path = get_segment_path(&log.directory, *last);
-        sync_and_evict(&path).map_err(DecisionError::with_path(&path))?;
+        match sync_and_evict(&path) {
+            Err(error) if is_skipped_error(log, &error) => {}
+            result => result.map_err(DecisionError::with_path(&path))?,
+        }
     }
     let marked_end_offset = log.marker.lock().get_summary().end_offset;
-    let scans = map_in_parallel(base_offsets.clone(), |base_offset| {
-        scan_segment(&log.directory, base_offset, marked_end_offset, hasher)
+    let end_offsets = base_offsets.iter().skip(1).chain([&u64::MAX]);
+    let ranges = (base_offsets.iter().zip(end_offsets)).map(|(&start, &end)| start..end);
+    let scans = map_in_parallel(ranges.collect(), |offsets| {
+        scan_segment(log, offsets, marked_end_offset, hasher)
     })?;
 
     let mut summary = Summary::default();
@@ -115,23 +122,35 @@ fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
 /// clean, so they are also evicted: what is loaded must be what the disk holds.
 fn sync_and_evict(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
-    file.sync_all()?;
-    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+    let result = file.sync_all();
+    fadvise(&file, 0, None, Advice::DontNeed)?;
+    result
 }
 
+/// Reads the segment that starts at the first of `offsets`, which end where the next segment starts.
 fn scan_segment(
-    directory: &Path,
-    base_offset: u64,
+    log: &Log,
+    offsets: Range<u64>,
     marked_end_offset: u64,
     hasher: &KeyHasher,
 ) -> Result<(Segment, Integrity, BTreeMap<u64, BucketBuilder>), DecisionError> {
-    let path = get_segment_path(directory, base_offset);
-    let bytes = fs::read(&path).map_err(DecisionError::with_path(&path))?;
+    let base_offset = offsets.start;
+    let path = get_segment_path(&log.directory, base_offset);
+    let (mut bytes, has_unreadable_blocks) =
+        read_segment_file(log, &path).map_err(DecisionError::with_path(&path))?;
+    // Segments of two histories may overlap, as after a backup was copied over the directory.
+    let max_length = (offsets.end - base_offset).saturating_add(HEADER_BYTES as u64);
+    let mut excess = bytes.drain(max_length.min(bytes.len() as u64) as usize..);
+    let overlapping_bytes = excess
+        .rposition(|byte| byte != 0)
+        .map_or(0, |last| last + 1);
+    drop(excess);
     let mut segment = Segment {
         length: bytes.len().saturating_sub(HEADER_BYTES) as u64,
         ..Segment::default()
     };
     let (header, mut integrity) = (decode_header(&bytes), Integrity::default());
+    integrity.has_interior_damage = has_unreadable_blocks;
     match header {
         Some((1..=FORMAT_VERSION, marks)) => {
             segment.summary.marks = marks;
@@ -164,7 +183,9 @@ fn scan_segment(
             )?;
         }
     }
-    let dropped_bytes = parser.get_dropped_bytes();
+    // The next segment starts behind any torn tail, so only another history overlaps it.
+    integrity.has_interior_damage |= overlapping_bytes > 0;
+    let dropped_bytes = parser.get_dropped_bytes() + overlapping_bytes;
     if dropped_bytes > 0 {
         metrics::counter!("nilhaven_decision_dropped_bytes_total").increment(dropped_bytes as u64);
         tracing::warn!(path = %path.display(), dropped_bytes, "dropping torn or corrupt decision records; recovery restores them from peers");

@@ -109,6 +109,8 @@ impl LogState {
 
 pub(crate) struct Log {
     pub directory: PathBuf,
+    /// See [`crate::DiskOptions::skips_unreadable_blocks`].
+    pub skips_unreadable_blocks: bool,
     pub marker: Mutex<LogMarker>,
     /// Never held during I/O.
     pub state: Mutex<LogState>,

@@ -1,6 +1,5 @@
 //! Reads of proposals by query timestamp, from any thread.
 
-use std::fs;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +9,7 @@ use nilhaven_protocol::value::Proposal;
 use crate::DecisionError;
 use crate::format::{FrameParser, HEADER_BYTES, Location, Record, get_segment_path};
 use crate::log::{Log, RecordReader, Segment};
+use crate::segment_file::read_segment_file;
 
 /// A read-only handle on a [`crate::DiskStore`]. It never delays the store.
 #[derive(Clone)]
@@ -83,8 +83,8 @@ fn read_segment(
     range_ms: &Range<u64>,
 ) -> Result<Vec<Proposal>, DecisionError> {
     let path = get_segment_path(&log.directory, base_offset);
-    let mut bytes = match fs::read(&path) {
-        Ok(bytes) => bytes,
+    let mut bytes = match read_segment_file(log, &path) {
+        Ok((bytes, _)) => bytes,
         Err(_) if !log.state.lock().segments.contains_key(&base_offset) => return Ok(Vec::new()),
         Err(source) => return Err(DecisionError::Io { path, source }),
     };

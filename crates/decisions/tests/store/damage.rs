@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 
 use nilhaven_decisions::format::{FrameParser, HEADER_BYTES};
 use nilhaven_decisions::{DiskOptions, DiskStore};
-use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
+use nilhaven_protocol::decision_store::{DecisionStore, DiskState, Marks, MemoryStore};
 use proptest::prelude::*;
 
 use crate::support::{TestStore, assert_stores_equal, create_key, create_proposal, list_segments};
@@ -148,4 +148,71 @@ fn directory_cannot_be_opened_twice() {
     let _first = TestStore::open(directory.path(), SEGMENT_BYTES);
     let second = DiskStore::open(directory.path(), DiskOptions::default(), drop);
     assert_eq!(second.err().unwrap().kind(), ErrorKind::ResourceBusy);
+}
+
+#[test]
+fn segment_that_overlaps_its_successor_ends_where_that_starts() {
+    let [directory, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let keys = Vec::from_iter((0..200).map(|number| create_key(1000, number)));
+    let proposals = Vec::from_iter(keys.iter().map(|&key| create_proposal(1, [key])));
+    // The older backup has the first proposal, and the node then stores the last key in a new segment.
+    let later_proposal = create_proposal(2, [keys[199]]);
+    for proposal in [&proposals[0], &later_proposal] {
+        TestStore::open(directory.path(), SEGMENT_BYTES).append_synced(proposal);
+    }
+    let mut disk = TestStore::open(backup.path(), 1 << 20);
+    proposals
+        .iter()
+        .for_each(|proposal| drop(disk.store.append(proposal)));
+    drop(disk);
+    fs::copy(
+        &list_segments(backup.path())[0],
+        &list_segments(directory.path())[0],
+    )
+    .unwrap();
+
+    let mut disk = TestStore::open(directory.path(), SEGMENT_BYTES);
+    assert_eq!(disk.store.get_evidence().state, DiskState::Altered);
+    let mut reference = MemoryStore::default();
+    for (key, proposal) in keys.iter().zip(&proposals[..199]) {
+        if disk.store.get(key).unwrap().is_none() {
+            disk.append_synced(proposal);
+        }
+        reference.append(proposal).unwrap();
+    }
+    reference.append(&later_proposal).unwrap();
+    drop(disk);
+    let store = TestStore::open(directory.path(), SEGMENT_BYTES).store;
+    assert_stores_equal(&store, &reference, &keys);
+    assert!(
+        store
+            .create_reader()
+            .read_range(0..2000)
+            .all(|result| result.is_ok())
+    );
+}
+
+#[test]
+fn unreadable_segment_fails_the_opening_unless_its_blocks_are_skipped() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = [0, 1].map(|number| create_key(1000, number));
+    for key in keys {
+        TestStore::open(directory.path(), SEGMENT_BYTES).append_synced(&create_proposal(1, [key]));
+    }
+    // Address 0 of this process is not mapped, so a read at offset 0 gives EIO.
+    let path = list_segments(directory.path()).remove(0);
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+
+    assert!(DiskStore::open(directory.path(), DiskOptions::default(), drop).is_err());
+    let options = DiskOptions {
+        skips_unreadable_blocks: true,
+        ..DiskOptions::default()
+    };
+    let store = DiskStore::open(directory.path(), options, drop).unwrap();
+    assert_eq!(
+        keys.map(|key| store.get(&key).unwrap().is_some()),
+        [false, true]
+    );
+    assert_eq!(store.get_evidence().state, DiskState::Altered);
 }

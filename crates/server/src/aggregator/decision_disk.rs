@@ -14,11 +14,16 @@ use crate::clock::read_monotonic;
 /// The wait before the store is reopened after a disk error.
 const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
+/// After this many failures in a row, blocks that stay unreadable count as corrupt, and peers supply their values.
+const MAX_TRANSIENT_FAILURES: u32 = 3;
+
 /// The state of the decision store.
 #[derive(Default)]
 pub struct DecisionDisk {
     /// The cause of the last disk error, until the acceptor votes again.
     pub error: Option<String>,
+    /// The disk errors since the acceptor last voted.
+    pub failure_count: u32,
     /// Reads the open store.
     pub reader: Option<DecisionReader>,
     /// Passes the open store's sync results on. A later store must not get them.
@@ -30,6 +35,10 @@ impl Node {
     pub fn open_store(self: &Arc<Self>, delay: Duration) {
         let node = Arc::clone(self);
         let mut disk = self.disk.lock();
+        let options = DiskOptions {
+            skips_unreadable_blocks: disk.failure_count >= MAX_TRANSIENT_FAILURES,
+            ..DiskOptions::default()
+        };
         let task = tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             // The sync thread must not lock the state machine, which joins that thread when it drops the store.
@@ -49,7 +58,7 @@ impl Node {
                 DiskStore::open_with_marker(
                     &directory,
                     runtime_directory.as_deref(),
-                    DiskOptions::default(),
+                    options,
                     handle_sync,
                 )
             };
@@ -77,6 +86,7 @@ impl Node {
         metrics::counter!(DISK_ERRORS_METRIC).increment(1);
         let failed = DecisionDisk {
             error: Some(error.to_string()),
+            failure_count: self.disk.lock().failure_count.saturating_add(1),
             ..DecisionDisk::default()
         };
         if let Some(task) = std::mem::replace(&mut *self.disk.lock(), failed).sync_task {

@@ -171,7 +171,8 @@ impl Node {
                 metrics::gauge!("nilhaven_acceptor_watermark_ahead")
                     .set(u8::from(state.future_watermark_ms.is_some()));
                 if state.is_voting {
-                    self.disk.lock().error = None;
+                    let mut disk = self.disk.lock();
+                    (disk.error, disk.failure_count) = (None, 0);
                     tracing::info!(epoch = state.usable_epoch, "the acceptor votes");
                 } else if let Some(watermark_ms) = state.future_watermark_ms {
                     tracing::error!("{}", describe_future_watermark(watermark_ms));
