@@ -2,19 +2,46 @@
 //!
 //! The watermark can never fall, so it passes only IDs that are deleted. The clock drives the
 //! *horizon*, which is in memory and falls again when a clock is corrected.
+//!
+//! A wall clock that is ahead must not shorten the retention period. A bucket is therefore deleted only once
+//! the monotonic clock shows its age too: by the time since an earlier horizon, or since its first write.
+
+use std::collections::BTreeMap;
 
 use crate::decision_store::DecisionStore;
 
 /// The horizon rises at most this many times as fast as the monotonic clock.
 const MAX_HORIZON_SPEED: u64 = 2;
 
-#[derive(Default)]
 pub(super) struct Expiry {
-    /// Buckets that end by this time are deleted.
+    /// No bucket that ends after this time is deleted.
     horizon_ms: Option<u64>,
+    /// A horizon that rises only as fast as the monotonic clock, and so never makes up for a downtime.
+    verified_horizon_ms: Option<u64>,
+    /// When this run first wrote to each bucket. This and the following are on the monotonic clock.
+    first_writes_ms: BTreeMap<u64, u64>,
+    started_at_ms: u64,
+    advanced_at_ms: u64,
 }
 
 impl Expiry {
+    pub fn new(now_ms: u64) -> Self {
+        Self {
+            horizon_ms: None,
+            verified_horizon_ms: None,
+            first_writes_ms: BTreeMap::new(),
+            started_at_ms: now_ms,
+            advanced_at_ms: now_ms,
+        }
+    }
+
+    /// Records that `buckets` have been written to by `now_ms`.
+    pub fn observe_writes(&mut self, buckets: impl IntoIterator<Item = u64>, now_ms: u64) {
+        for bucket in buckets {
+            self.first_writes_ms.entry(bucket).or_insert(now_ms);
+        }
+    }
+
     /// Moves the horizon towards `unix_ms - retention_ms`, and returns the watermark that deletes
     /// the buckets of `store` before it, if there are any.
     pub fn advance_horizon(
@@ -22,15 +49,38 @@ impl Expiry {
         store: &impl DecisionStore,
         unix_ms: u64,
         retention_ms: u64,
-        elapsed_ms: u64,
+        now_ms: u64,
     ) -> Option<u64> {
-        let previous_ms = (self.horizon_ms).or_else(|| find_initial_horizon(store, retention_ms));
-        let limit_ms = previous_ms.map_or(u64::MAX, |previous_ms| {
-            previous_ms.saturating_add(MAX_HORIZON_SPEED * elapsed_ms)
-        });
-        let horizon_ms = unix_ms.saturating_sub(retention_ms).min(limit_ms);
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.advanced_at_ms, now_ms);
+        let (target_ms, watermark_ms) = (
+            unix_ms.saturating_sub(retention_ms),
+            store.get_marks().watermark_ms,
+        );
+        let advance = |horizon_ms: Option<u64>, speed: u64| {
+            let previous_ms = horizon_ms.or_else(|| find_initial_horizon(store, retention_ms))?;
+            Some(
+                target_ms.min(
+                    previous_ms
+                        .max(watermark_ms)
+                        .saturating_add(speed * elapsed_ms),
+                ),
+            )
+        };
+        let horizon_ms = advance(self.horizon_ms, MAX_HORIZON_SPEED).unwrap_or(target_ms);
         self.horizon_ms = Some(horizon_ms);
-        let bucket = store.find_last_bucket_before(horizon_ms / 1000)?;
+        self.verified_horizon_ms = advance(self.verified_horizon_ms, 1);
+
+        self.first_writes_ms = self.first_writes_ms.split_off(&(watermark_ms / 1000));
+        let is_recent = |time_ms: u64| now_ms < time_ms + retention_ms;
+        let retained_from_ms = if is_recent(self.started_at_ms) {
+            0
+        } else {
+            let mut writes = self.first_writes_ms.iter();
+            let recent = writes.find(|(_, written_at_ms)| is_recent(**written_at_ms));
+            recent.map_or(u64::MAX, |(bucket, _)| bucket * 1000)
+        };
+        let end_ms = horizon_ms.min(retained_from_ms.max(self.verified_horizon_ms?));
+        let bucket = store.find_last_bucket_before(end_ms / 1000)?;
         Some((bucket + 1) * 1000)
     }
 }
@@ -82,13 +132,16 @@ mod tests {
         store: &MemoryStore,
         clock_ms: std::ops::Range<u64>,
     ) -> Option<u64> {
-        let advance = |unix_ms| expiry.advance_horizon(store, unix_ms, HOUR_MS, 1000);
+        let advance = |unix_ms| {
+            let now_ms = expiry.advanced_at_ms + 1000;
+            expiry.advance_horizon(store, unix_ms, HOUR_MS, now_ms)
+        };
         clock_ms.step_by(1000).filter_map(advance).max()
     }
 
     #[test]
     fn value_is_deleted_after_the_retention_period() {
-        let (mut expiry, store) = (Expiry::default(), create_store(&[NOW_MS, NOW_MS + 9000]));
+        let (mut expiry, store) = (Expiry::new(0), create_store(&[NOW_MS, NOW_MS + 9000]));
         let due_ms = NOW_MS + HOUR_MS + 1000;
         assert_eq!(run_clock(&mut expiry, &store, NOW_MS..due_ms), None);
         assert_eq!(
@@ -101,7 +154,7 @@ mod tests {
     fn start_with_a_wrong_clock_deletes_nothing_for_half_the_retention_period() {
         let wrong_ms = NOW_MS + 8 * HOUR_MS;
         for store in [create_store(&[]), create_store(&[NOW_MS])] {
-            let mut expiry = Expiry::default();
+            let mut expiry = Expiry::new(0);
             assert_eq!(
                 run_clock(&mut expiry, &store, wrong_ms..wrong_ms + HOUR_MS / 2),
                 None
@@ -119,7 +172,7 @@ mod tests {
         let wrong_ms = NOW_MS + 2 * HOUR_MS;
         let store = create_store(&[NOW_MS, NOW_MS + 60_000, wrong_ms]);
         let clock_ms = wrong_ms..wrong_ms + HOUR_MS / 2;
-        assert_eq!(run_clock(&mut Expiry::default(), &store, clock_ms), None);
+        assert_eq!(run_clock(&mut Expiry::new(0), &store, clock_ms), None);
     }
 
     #[test]
@@ -133,18 +186,58 @@ mod tests {
             watermark_ms,
         };
         store.write_marks(marks).unwrap();
-        for (start_ms, expected_rise_ms) in [(NOW_MS, 9000), (wrong_ms, 20_000)] {
+        for (start_ms, expected_rise_ms) in [(NOW_MS, 9000), (wrong_ms, 10_000)] {
             assert_eq!(
-                run_clock(&mut Expiry::default(), &store, start_ms..start_ms + 10_000),
+                run_clock(&mut Expiry::new(0), &store, start_ms..start_ms + 10_000),
                 Some(watermark_ms + expected_rise_ms)
             );
         }
     }
 
     #[test]
+    fn clock_that_is_ahead_deletes_no_value_within_the_retention_period() {
+        let (mut expiry, mut store) = (Expiry::new(0), create_store(&[]));
+        let mut timestamps_ms = Vec::new();
+        for now_ms in (0..4 * HOUR_MS).step_by(60_000) {
+            timestamps_ms.push(NOW_MS + now_ms);
+            expiry.observe_writes([(NOW_MS + now_ms) / 1000], now_ms);
+            let marks = store.get_marks();
+            store = create_store(&timestamps_ms);
+            store.write_marks(marks).unwrap();
+            let unix_ms = NOW_MS + now_ms + if now_ms > HOUR_MS / 2 { 8 * HOUR_MS } else { 0 };
+            if let Some(watermark_ms) = expiry.advance_horizon(&store, unix_ms, HOUR_MS, now_ms) {
+                assert!(
+                    watermark_ms <= NOW_MS + now_ms - HOUR_MS + 1000,
+                    "at {now_ms} ms"
+                );
+                store
+                    .write_marks(Marks {
+                        watermark_ms,
+                        ..marks
+                    })
+                    .unwrap();
+            }
+        }
+        assert!(store.get_marks().watermark_ms > NOW_MS + 3 * HOUR_MS - 120_000);
+    }
+
+    #[test]
+    fn deletion_makes_up_for_a_downtime_and_for_time_without_a_quorum() {
+        let mut store = create_store(&[NOW_MS, NOW_MS + 2 * HOUR_MS - 1000]);
+        let marks = Marks {
+            epoch: 0,
+            watermark_ms: NOW_MS,
+        };
+        store.write_marks(marks).unwrap();
+        let watermark_ms =
+            Expiry::new(0).advance_horizon(&store, NOW_MS + 5 * HOUR_MS, HOUR_MS, HOUR_MS);
+        assert_eq!(watermark_ms, Some(NOW_MS + 2 * HOUR_MS));
+    }
+
+    #[test]
     fn long_clock_error_stops_the_watermark_at_the_newest_deleted_id() {
         let wrong_ms = NOW_MS + 8 * HOUR_MS;
-        let (mut expiry, store) = (Expiry::default(), create_store(&[NOW_MS, wrong_ms]));
+        let (mut expiry, store) = (Expiry::new(0), create_store(&[NOW_MS, wrong_ms]));
         assert_eq!(run_clock(&mut expiry, &store, NOW_MS..NOW_MS + 1000), None);
         assert_eq!(
             run_clock(&mut expiry, &store, wrong_ms..wrong_ms + 4 * HOUR_MS),

@@ -1,5 +1,6 @@
 //! The Paxos registers of one acceptor: promises in memory, accepted values in the store.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use foldhash::HashMap;
@@ -32,6 +33,8 @@ pub(super) struct Registers<S> {
     promises: HashMap<QueryKey, PromisedBallot>,
     /// A promise that holds for every register.
     floor: Ballot,
+    /// The buckets that have been written to since the owner last took them.
+    pub written_buckets: BTreeSet<u64>,
     /// The last write of any kind.
     pub last_sequence: Sequence,
     /// The last write of an epoch.
@@ -45,6 +48,7 @@ impl<S: DecisionStore> Registers<S> {
             store,
             promises: HashMap::default(),
             floor: Ballot::default(),
+            written_buckets: BTreeSet::new(),
             last_sequence: 0,
             epoch_sequence: 0,
         }
@@ -193,6 +197,9 @@ impl<S: DecisionStore> Registers<S> {
         if !is_selected.contains(&true) {
             return Ok(());
         }
+        let entries = proposal.entries.iter().zip(is_selected);
+        let new_entries = entries.filter(|(_, is_selected)| **is_selected);
+        (self.written_buckets).extend(new_entries.map(|(entry, _)| entry.key.get_bucket()));
         self.last_sequence = if is_selected.contains(&false) {
             let mut selected = proposal.clone();
             let mut is_selected = is_selected.iter();
