@@ -50,6 +50,8 @@ pub struct DiskOptions {
     pub segment_bytes: u64,
     /// A write fails if this much is waiting for the disk.
     pub max_queued_bytes: usize,
+    /// The disk counts as full with less free space than this.
+    pub min_free_bytes: u64,
     /// Whether blocks that give an I/O error count as corrupt. Otherwise they fail the opening.
     pub skips_unreadable_blocks: bool,
 }
@@ -59,6 +61,7 @@ impl Default for DiskOptions {
         Self {
             segment_bytes: 16 << 20,
             max_queued_bytes: 256 << 20,
+            min_free_bytes: 1 << 20,
             skips_unreadable_blocks: false,
         }
     }
@@ -115,6 +118,7 @@ impl DiskStore {
         let locked_directory = load::lock_directory(directory)?;
         let log = Arc::new(Log {
             directory: directory.to_owned(),
+            min_free_bytes: options.min_free_bytes,
             skips_unreadable_blocks: options.skips_unreadable_blocks,
             marker: Mutex::new(LogMarker::open(runtime_directory, directory)?),
             state: Mutex::default(),
@@ -275,6 +279,10 @@ impl DecisionStore for DiskStore {
         let expired_buckets = std::mem::replace(&mut self.buckets, live_buckets);
         self.log.state.lock().expired_buckets.push(expired_buckets);
         Ok(self.last_sequence)
+    }
+
+    fn is_full(&self) -> io::Result<bool> {
+        Ok(self.log.is_full()?)
     }
 
     fn get_evidence(&self) -> DiskEvidence {

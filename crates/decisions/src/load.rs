@@ -109,10 +109,20 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
     })
 }
 
+/// Returns the base offsets of the segments, and deletes the empty files among them.
 fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
     let mut base_offsets = Vec::new();
     for entry in fs::read_dir(directory)? {
-        base_offsets.extend(entry?.file_name().to_str().and_then(parse_segment_name));
+        let entry = entry?;
+        let Some(base_offset) = entry.file_name().to_str().and_then(parse_segment_name) else {
+            continue;
+        };
+        // A full disk leaves such files, and the newest segment must have a header to overwrite.
+        if entry.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            fs::remove_file(entry.path())?;
+        } else {
+            base_offsets.push(base_offset);
+        }
     }
     base_offsets.sort_unstable();
     Ok(base_offsets)

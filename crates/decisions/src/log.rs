@@ -109,6 +109,8 @@ impl LogState {
 
 pub(crate) struct Log {
     pub directory: PathBuf,
+    /// See [`crate::DiskOptions::min_free_bytes`].
+    pub min_free_bytes: u64,
     /// See [`crate::DiskOptions::skips_unreadable_blocks`].
     pub skips_unreadable_blocks: bool,
     pub marker: Mutex<LogMarker>,
@@ -119,6 +121,14 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    pub fn is_full(&self) -> Result<bool, DecisionError> {
+        let usage = rustix::fs::statvfs(&self.directory).map_err(std::io::Error::from);
+        let usage = usage.map_err(DecisionError::with_path(&self.directory))?;
+        // A file system without a size reports no blocks at all.
+        Ok(usage.f_blocks > 0
+            && usage.f_bavail.saturating_mul(usage.f_frsize) < self.min_free_bytes)
+    }
+
     /// Releases `state`, and wakes the sync thread if a commit is due.
     pub fn notify_writer(&self, state: MutexGuard<'_, LogState>) {
         if state.is_commit_due() {

@@ -3,6 +3,7 @@
 use std::io;
 
 use nilhaven_attestation::{DiskState, Marker};
+use nilhaven_protocol::decision_store::Marks;
 use serde::{Deserialize, Serialize};
 
 use crate::load::LoadedLog;
@@ -17,6 +18,8 @@ pub(crate) struct SyncedLog {
     /// The wrapping sum of the segments' digests.
     pub digest: u64,
     pub manifest_version: u32,
+    /// The marks that were last written into a header in place, which changes no digest.
+    pub marks: Marks,
 }
 
 /// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.
@@ -29,7 +32,10 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
             0 => loaded.integrity.has_interior_damage,
             _ => loaded.integrity.marked_digest != synced.digest,
         };
-        if is_altered {
+        let marks = loaded.summary.marks;
+        let lacks_marks = marks.epoch < synced.marks.epoch || marks.watermark_ms < synced.marks.watermark_ms;
+        synced.marks = marks;
+        if is_altered || lacks_marks {
             tracing::warn!("the decision log lacks data that this node had synced; recovery restores it from peers");
             *state = DiskState::Altered;
         }

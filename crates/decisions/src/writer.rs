@@ -50,6 +50,12 @@ impl Writer {
     /// Commits queued records until the store closes or a write fails.
     pub fn run(mut self, mut on_sync: impl FnMut(io::Result<Sequence>)) {
         let sync_seconds = metrics::histogram!("nilhaven_decision_sync_seconds");
+        // A full disk may hold expired segments. Those before the newest may still be the only ones with the marks.
+        let newest_marks = (self.log.state.lock().segments.values().next_back())
+            .map(|segment| segment.summary.marks);
+        if newest_marks == Some(self.synced.marks) {
+            self.delete_expired_data();
+        }
         while let Some(records) = self.wait_for_records() {
             let started_at = Instant::now();
             if let Err(error) = self.commit_records(&records) {
@@ -77,14 +83,58 @@ impl Writer {
     }
 
     fn commit_records(&mut self, records: &[Arc<QueuedRecord>]) -> Result<(), DecisionError> {
+        let mut summary = Summary::default();
+        records
+            .iter()
+            .for_each(|record| summary.merge(&record.summary));
+        let byte_count = records.iter().map(|record| record.frame.len()).sum();
+        let newest_offset = self.log.state.lock().segments.keys().next_back().copied();
+        match newest_offset {
+            Some(base_offset) if summary.timestamps_ms.is_none() && self.log.is_full()? => {
+                self.overwrite_header(base_offset, &summary)?
+            }
+            _ => self.append_records(records, &summary, byte_count)?,
+        }
+        self.synced.merge(&summary);
+        let mut state = self.log.state.lock();
+        state.queue.drain(..records.len());
+        state.queued_bytes -= byte_count;
+        Ok(())
+    }
+
+    /// Stores the marks of `summary` without free space, in the header of the newest segment at `base_offset`.
+    fn overwrite_header(
+        &mut self,
+        base_offset: u64,
+        summary: &Summary,
+    ) -> Result<(), DecisionError> {
+        // The marks' frames are not written, so later ones start a new segment.
+        self.active_segment = None;
+        let (path, marks) = (
+            get_segment_path(&self.log.directory, base_offset),
+            summary.marks,
+        );
+        let write_header = || {
+            let file = File::options().write(true).open(&path)?;
+            file.write_all_at(&encode_header(marks), 0)?;
+            file.sync_data()?;
+            self.update_marker(|synced| synced.marks = marks)
+        };
+        write_header().map_err(DecisionError::with_path(&path))
+    }
+
+    fn append_records(
+        &mut self,
+        records: &[Arc<QueuedRecord>],
+        summary: &Summary,
+        byte_count: usize,
+    ) -> Result<(), DecisionError> {
         let offset = records[0].offset;
         let mut segment = match self.active_segment.take() {
             Some(segment) if offset - segment.base_offset < self.options.segment_bytes => segment,
             _ => self.create_segment(offset)?,
         };
-        let byte_count = records.iter().map(|record| record.frame.len()).sum();
         let mut bytes = Vec::with_capacity(byte_count);
-        let mut summary = Summary::default();
         let mut digest = if offset == segment.base_offset {
             HEADER_DIGEST
         } else {
@@ -93,7 +143,6 @@ impl Writer {
         for record in records {
             digest = digest.wrapping_add(get_frame_digest(&record.frame));
             bytes.extend_from_slice(&record.frame);
-            summary.merge(&record.summary);
         }
         let position = HEADER_BYTES as u64 + offset - segment.base_offset;
         let end = position + byte_count as u64;
@@ -115,14 +164,11 @@ impl Writer {
         })
         .map_err(DecisionError::with_path(&self.log.directory))?;
 
-        self.synced.merge(&summary);
         let mut state = self.log.state.lock();
         let published = state.segments.entry(segment.base_offset).or_default();
         published.length += byte_count as u64;
         published.digest = published.digest.wrapping_add(digest);
-        published.summary.merge(&summary);
-        state.queue.drain(..records.len());
-        state.queued_bytes -= byte_count;
+        published.summary.merge(summary);
         self.active_segment = Some(segment);
         Ok(())
     }

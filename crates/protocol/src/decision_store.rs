@@ -83,6 +83,11 @@ pub trait DecisionStore {
     /// Replaces the marks. Neither number decreases.
     fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence>;
 
+    /// Returns whether the disk has no space for values. Marks can still be written, so that values expire.
+    fn is_full(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Returns the evidence last written, as far as it still holds. By default there is none.
     fn get_evidence(&self) -> DiskEvidence {
         DiskEvidence::default()
@@ -116,6 +121,8 @@ pub struct MemoryStore {
     buckets: BTreeMap<u64, BTreeMap<QueryKey, Accepted>>,
     marks: Marks,
     last_sequence: Sequence,
+    /// The store is full while it holds this many buckets.
+    pub max_bucket_count: Option<usize>,
 }
 
 impl MemoryStore {
@@ -157,6 +164,10 @@ impl DecisionStore for MemoryStore {
         self.marks = marks;
         self.buckets = self.buckets.split_off(&(marks.watermark_ms / 1000));
         Ok(self.take_sequence())
+    }
+
+    fn is_full(&self) -> io::Result<bool> {
+        Ok((self.max_bucket_count).is_some_and(|count| self.buckets.len() >= count))
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {

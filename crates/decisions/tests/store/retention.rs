@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
+use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks};
 
 use crate::support::{TestStore, create_key, create_proposal, list_segments};
@@ -93,4 +94,39 @@ fn snapshot_ignores_later_writes_and_is_empty_after_its_segments_expire() {
     drop(disk);
     assert!(!first_segment.exists());
     assert_eq!(read_late().unwrap(), []);
+}
+
+#[test]
+fn full_disk_takes_marks_without_growing_and_deletes_expired_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = [1000, 9000].map(|timestamp_ms| create_key(timestamp_ms, 0));
+    for key in keys {
+        TestStore::open(directory.path(), 1000).append_synced(&create_proposal(1, [key]));
+    }
+    let newest_segment = list_segments(directory.path()).remove(1);
+    let length = newest_segment.metadata().unwrap().len();
+    // A failed attempt to create a segment leaves this.
+    std::fs::write(directory.path().join("00000000001000000000.segment"), []).unwrap();
+
+    let options = DiskOptions {
+        min_free_bytes: u64::MAX,
+        ..DiskOptions::default()
+    };
+    let mut store = DiskStore::open(directory.path(), options, drop).unwrap();
+    assert!(store.is_full().unwrap());
+    let marks = Marks {
+        epoch: 4,
+        watermark_ms: 2000,
+    };
+    store.write_marks(marks).unwrap();
+    drop(store);
+    assert_eq!(newest_segment.metadata().unwrap().len(), length);
+    assert_eq!(list_segments(directory.path()), [newest_segment]);
+
+    let store = TestStore::open(directory.path(), 1000).store;
+    assert_eq!(store.get_marks(), marks);
+    assert_eq!(
+        keys.map(|key| store.get(&key).unwrap().is_some()),
+        [false, true]
+    );
 }

@@ -207,6 +207,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
                 state.is_in_handover,
                 state.future_watermark_ms,
                 state.is_superseded,
+                state.is_disk_full,
                 state.is_disk_stalled,
                 state.was_disk_attested,
                 state.usable_epoch > 0,

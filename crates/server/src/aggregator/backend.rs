@@ -25,6 +25,8 @@ use crate::attestation::describe_wait;
 /// The most records between the reading thread and the HTTP response.
 const EXPORT_QUEUE_CAPACITY: usize = 256;
 
+pub(super) const FULL_DISK_REASON: &str = "No space left on the device of the decision log, so the acceptor \
+    votes again only once decisions have expired or the disk has 1 MiB free";
 pub(super) const STALLED_DISK_REASON: &str =
     "the disk is stalled: a sync of the decision log takes over 2 s, so the acceptor does not vote";
 pub(super) const SUPERSEDED_REASON: &str = "another process may have voted as this node, so the acceptor \
@@ -94,7 +96,9 @@ impl Node {
             .lock_node()
             .get_coordinator()
             .get_acceptor_state();
-        if let Some(error) = &self.disk.lock().error {
+        if acceptor.is_disk_full {
+            reasons.push(FULL_DISK_REASON.to_owned());
+        } else if let Some(error) = &self.disk.lock().error {
             reasons.push(format!("the decision store failed: {error}"));
         } else if let Some(watermark_ms) = acceptor.future_watermark_ms {
             reasons.push(describe_future_watermark(watermark_ms));

@@ -13,7 +13,9 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
 
-use super::backend::{STALLED_DISK_REASON, SUPERSEDED_REASON, describe_future_watermark};
+use super::backend::{
+    FULL_DISK_REASON, STALLED_DISK_REASON, SUPERSEDED_REASON, describe_future_watermark,
+};
 use super::budget_file::load_budgets;
 use super::decision_disk::{DISK_ERRORS_METRIC, DecisionDisk};
 use super::key_share::load_key_share;
@@ -176,6 +178,9 @@ impl Node {
                     tracing::info!(epoch = state.usable_epoch, "the acceptor votes");
                 } else if let Some(watermark_ms) = state.future_watermark_ms {
                     tracing::error!("{}", describe_future_watermark(watermark_ms));
+                } else if state.is_disk_full {
+                    metrics::counter!(DISK_ERRORS_METRIC).increment(1);
+                    tracing::error!("{FULL_DISK_REASON}");
                 } else if state.is_disk_stalled {
                     tracing::error!("{STALLED_DISK_REASON}");
                 } else if state.is_superseded {

@@ -447,3 +447,26 @@ fn recovery_fetches_more_buckets_than_one_request_holds() {
         expected
     );
 }
+
+#[test]
+fn committee_with_full_disks_votes_again_once_its_values_have_expired() {
+    for is_restarted in [false, true] {
+        let mut committee = Committee::start(3);
+        committee.accept_value(&[0, 1, 2], create_key(START_MS), committee.create_ballot());
+        for index in 0..3 {
+            committee.acceptors[index].registers.store.max_bucket_count = Some(1);
+            if is_restarted {
+                committee.restart_node(index);
+            }
+        }
+        let retention_s = committee.acceptors[0]
+            .versions
+            .get_newest()
+            .manifest
+            .retention_s;
+        committee.run_for(Micros::from(retention_s - 2) * SECOND);
+        assert!((0..3).all(|index| !committee.is_voting(index)));
+        committee.run_for(6 * SECOND);
+        assert!((0..3).all(|index| committee.is_voting(index)));
+    }
+}

@@ -1,0 +1,14 @@
+# A full decision log was never deleted
+
+**Found by** an independent tester of the query path, a model. A peak filled the aggregators' disks. 45 s after every decision had expired, all
+queries were still refused, also after a restart.
+
+**Cause.** Deletion needed a synced watermark, which only a voting acceptor raised, after a recovery that needed a new segment.
+
+**Fix.** With under 1 MiB free, an acceptor neither votes nor recovers, and keeps raising its watermark. Marks then overwrite the newest segment's header,
+and the marker records them. An opening deletes empty segment files and expired segments. A reserve file was rejected on paper: a disk that is already
+full has none.
+
+**Cost.** One `statvfs` every 100 ms. A copy-on-write file system still needs a free block for the header.
+
+**Tests.** `committee_with_full_disks_votes_again_once_its_values_have_expired`, `full_disk_takes_marks_without_growing_and_deletes_expired_segments`.
