@@ -7,7 +7,8 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Uri};
-use nilhaven_api::{NodeRole, Scope};
+use nilhaven_api::{NodeRole, ProblemCode, Scope};
+use tokio::sync::Semaphore;
 
 use super::authorization::Access;
 use super::node::NodeRoutes;
@@ -20,10 +21,13 @@ const MAX_UNIX_MS: u64 = (1 << 48) - 1;
 /// Records that are serialized before other tasks get to run.
 const RECORDS_PER_FRAME: usize = 32;
 const MAX_BUFFERED_FRAMES: usize = 4;
+/// Each export holds a thread and a decoded segment of about 40 MiB until its client has read it.
+const MAX_EXPORTS: usize = 4;
 
 pub(crate) struct AggregatorRouter<B> {
     node: NodeRoutes<B>,
     backend: Arc<B>,
+    export_permits: Arc<Semaphore>,
 }
 
 impl<B: AggregatorBackend> AggregatorRouter<B> {
@@ -31,6 +35,7 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
         Self {
             node: NodeRoutes::new(backend.clone(), NodeRole::Aggregator, options),
             backend,
+            export_permits: Arc::new(Semaphore::new(MAX_EXPORTS)),
         }
     }
 
@@ -39,6 +44,14 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
         let from_ms = parse_integer("from_ms", from_ms, 0..=u64::MAX)?.unwrap_or(0);
         let to_ms = parse_integer("to_ms", to_ms, 0..=u64::MAX)?.unwrap_or(u64::MAX);
         let to_ms = to_ms.min(MAX_UNIX_MS + 1);
+        let permit = self
+            .export_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                let detail = format!("{MAX_EXPORTS} exports of decisions are in progress");
+                Rejection::new(ProblemCode::Overloaded, detail)
+            })?;
         let records = self.backend.export_decisions(from_ms.min(to_ms), to_ms);
         let frames = records
             .ready_chunks(RECORDS_PER_FRAME)
@@ -53,7 +66,10 @@ impl<B: AggregatorBackend> AggregatorRouter<B> {
             });
         // The response body is polled on the connection's thread, so a task of this runtime fills it.
         let (sender, receiver) = futures::channel::mpsc::channel(MAX_BUFFERED_FRAMES);
-        tokio::spawn(frames.map(Ok).forward(sender));
+        tokio::spawn(async move {
+            let _permit = permit;
+            frames.map(Ok).forward(sender).await
+        });
         let mut response = Response::new(Either::Right(StreamBody::new(receiver).boxed_unsync()));
         let content_type = HeaderValue::from_static("application/x-ndjson");
         response

@@ -4,6 +4,7 @@ use hyper::Version;
 use nilhaven_api::{Cover, DecisionRecord, Injection, MemberHealth, NodeRole, Status};
 use nilhaven_http::Unavailable;
 use serde_json::json;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use uuid::Uuid;
 
 use crate::client::{TOKEN, TestNode, build_request, send_on_stream};
@@ -217,6 +218,45 @@ async fn decisions_stream_as_lines_and_a_read_error_aborts_them() {
                 .is_err()
         );
     }
+}
+
+#[tokio::test]
+async fn exports_beyond_four_are_refused_until_a_client_disconnects() {
+    let node = TestNode::start_aggregator().await;
+    // Each export is far larger than the sockets' buffers.
+    let record = DecisionRecord {
+        ballot: [1, 2, 3],
+        manifest_version: 1,
+        digest: None,
+        answered: Vec::new(),
+        covered: Vec::new(),
+        queries: vec![(1, Uuid::nil()); 1_000],
+    };
+    *node.backend.decisions.lock() = vec![Ok(record); 2_000];
+    let request = format!(
+        "GET /v1/decisions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
+    );
+    let mut unread_exports = Vec::new();
+    for _ in 0..4 {
+        let mut stream = node.connect().await;
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_u8().await.unwrap();
+        unread_exports.push(stream);
+    }
+    node.backend.decisions.lock().clear();
+    let reply = node.send_request("GET /v1/decisions", "").await;
+    assert_eq!(reply.status, 503, "{}", reply.text);
+
+    unread_exports.pop();
+    let wait_for_export = async {
+        while node.send_request("GET /v1/decisions", "").await.status != 200 {
+            tokio::task::yield_now().await;
+        }
+    };
+    let timeout = std::time::Duration::from_secs(60);
+    tokio::time::timeout(timeout, wait_for_export)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
