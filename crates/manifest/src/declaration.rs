@@ -58,7 +58,7 @@ const DEFAULT_IMPORT_IDENTIFIERS: u64 = 250_000_000;
 /// Allows for retries, and for the extra element of each checked request.
 const BUDGET_FACTOR: u64 = 2;
 /// One canary every 5 s from each node.
-const CANARIES_PER_DAY: u64 = crate::MAX_MEMBER_NODES as u64 * 86_400 / 5;
+pub const CANARIES_PER_DAY: u64 = crate::MAX_MEMBER_NODES as u64 * 86_400 / 5;
 
 /// The most OPRF elements that one aggregator organization evaluates for a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,7 +23,7 @@ mod validation;
 mod weakening;
 
 pub use blob::Blob;
-pub use declaration::{Declaration, NamedHolders, OprfBudget};
+pub use declaration::{CANARIES_PER_DAY, Declaration, NamedHolders, OprfBudget};
 pub use enrolment::{Enrolment, OrganizationKeys, Role, SecretKeys};
 pub use error::{ManifestError, SuccessionError};
 pub use holders::{Holders, MAX_HOLDERS_PER_KIND};

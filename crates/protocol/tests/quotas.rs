@@ -66,6 +66,21 @@ fn each_committee_grants_its_share_of_the_rate() {
 }
 
 #[test]
+fn an_added_committee_takes_its_share_of_the_rate_only_from_its_start() {
+    let mut manifest = create_consortium(2).manifest;
+    let mut added = manifest.routing[0];
+    (added.from_ms, manifest.routing[0].committee_count) = (5_000, 1);
+    manifest.routing.push(added);
+    let consortium = Consortium::new(manifest);
+    for (unix_ms, expected) in [(4_999, 100), (5_000, 50)] {
+        let mut quotas = Quotas::default();
+        quotas.unix_ms = unix_ms;
+        let times = std::iter::repeat_n(0, 500);
+        assert_eq!(count_grants(&mut quotas, &consortium, times), expected);
+    }
+}
+
+#[test]
 fn accounts_are_separate_and_a_large_request_is_paid_off_over_time() {
     let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
     for (member, resource, unit_count, now, is_granted) in [

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use nilhaven_manifest::{MemberId, OprfBudget};
+use nilhaven_manifest::{CANARIES_PER_DAY, MemberId, OprfBudget};
 use serde::{Deserialize, Serialize};
 
 use crate::consortium::Consortium;
@@ -111,7 +111,12 @@ impl Budgets {
         now: Micros,
     ) -> Option<(BudgetUse, OprfBudget)> {
         let entry = &consortium.manifest.members[consortium.get_member_index(member)?];
-        let budget = entry.declaration.compute_oprf_budget();
+        let mut budget = entry.declaration.compute_oprf_budget();
+        // Every committee's node gets all canaries, and the declared budget holds those of one.
+        let added_count = u64::from(consortium.manifest.committee_count()) - 1;
+        budget.per_day = budget
+            .per_day
+            .saturating_add(added_count * CANARIES_PER_DAY);
         let Account {
             mut used,
             updated_at,
@@ -144,6 +149,25 @@ mod tests {
             granted_count += 1;
         }
         granted_count
+    }
+
+    #[test]
+    fn canaries_of_the_largest_member_use_none_of_its_declared_volume() {
+        let mut manifest = generate_consortium(2, 3, 2, 2, &mut rand::rng()).manifest;
+        manifest.members[0].declaration.identifiers_per_day = Some(1_000);
+        for aggregator in &mut manifest.aggregators {
+            aggregator.addresses.resize(4, "localhost:1".to_owned());
+        }
+        let (consortium, mut budgets) = (Consortium::new(manifest), Budgets::default());
+        let mut charge = |element_count, now| {
+            let used =
+                budgets.check_request(&consortium, MEMBER, Allowance::Live, element_count, now);
+            budgets.set_use(MEMBER, used.expect("the budget suffices"), now);
+        };
+        for now in (0..7 * DAY).step_by(5 * SECOND as usize) {
+            charge(nilhaven_manifest::MAX_MEMBER_NODES.into(), now);
+        }
+        charge(2 * 1_000 / 4, 7 * DAY);
     }
 
     #[test]

@@ -55,6 +55,8 @@ struct Account {
 pub struct Quotas {
     accounts: BTreeMap<(MemberId, Resource), Account>,
     pub(super) budgets: Budgets,
+    /// The committee's clock, which decides how many committees share the queries.
+    pub unix_ms: u64,
 }
 
 impl Quotas {
@@ -135,7 +137,7 @@ impl Quotas {
         // Each committee sees its share of a member's traffic, and grants that share of the rate.
         // A committee serves OPRF requests as soon as it has addresses, but queries only once routed.
         let committee_count = match resource {
-            Resource::Queries => consortium.manifest.get_committee_count_at(u64::MAX),
+            Resource::Queries => consortium.manifest.get_committee_count_at(self.unix_ms),
             Resource::Oprf | Resource::Import => consortium.manifest.committee_count(),
         };
         let units = unit_count as u64 * u64::from(committee_count);
