@@ -14,6 +14,12 @@ pub trait Authenticator: Send + Sync {
 
     /// Returns whether `signature` is one of `digest` by a node of `member`.
     fn verify_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool;
+
+    /// Like [`Self::verify_signature`], but also accepts the CAs that `member` has retired. Such a
+    /// signature may only restrict what a node does. By default no retired CA is known.
+    fn verify_past_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool {
+        self.verify_signature(member, digest, signature)
+    }
 }
 
 /// One node's period as an owner's publisher. A later session compares greater.
@@ -81,5 +87,12 @@ impl SignedMinimum {
         let digest = self.minimum.compute_digest(topology);
         topology.owners.contains_key(&self.minimum.owner)
             && authenticator.verify_signature(self.minimum.owner, &digest, &self.signature)
+    }
+
+    /// Like [`Self::is_authentic`], but the signer's CA may have been retired since.
+    pub fn was_authentic(&self, authenticator: &dyn Authenticator, topology: &Topology) -> bool {
+        let digest = self.minimum.compute_digest(topology);
+        topology.owners.contains_key(&self.minimum.owner)
+            && authenticator.verify_past_signature(self.minimum.owner, &digest, &self.signature)
     }
 }

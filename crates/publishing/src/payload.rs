@@ -54,10 +54,19 @@ pub(crate) struct Header {
     pub keys: KeyBlock,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyBlock {
     envelopes: Vec<(MemberId, Bytes)>,
     signature: Bytes,
+}
+
+impl Header {
+    /// Returns whether a node of the owner has signed the key block, under a current CA.
+    pub fn is_authentic(&self, authenticator: &dyn Authenticator, topology: &Topology) -> bool {
+        let context = format_envelope_context(&topology.consortium, self.owner);
+        let digest = hash_envelopes(&context, &self.keys.envelopes);
+        authenticator.verify_signature(self.owner, &digest, &self.keys.signature)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,18 +286,11 @@ impl Opener {
         authenticator: &dyn Authenticator,
         topology: &Topology,
     ) -> Option<OpenKeyBlock> {
-        let KeyBlock {
-            envelopes,
-            signature,
-        } = &header.keys;
-        let context = format_envelope_context(&topology.consortium, header.owner);
-        if !authenticator.verify_signature(
-            header.owner,
-            &hash_envelopes(&context, envelopes),
-            signature,
-        ) {
+        if !header.is_authentic(authenticator, topology) {
             return None;
         }
+        let envelopes = &header.keys.envelopes;
+        let context = format_envelope_context(&topology.consortium, header.owner);
         let envelope_index = (envelopes.iter()).position(|(holder, _)| *holder == self.member)?;
         let envelope = Envelope(envelopes[envelope_index].1.to_vec());
         let keys = decrypt(&self.secret_key, &context, &envelope).ok()?;

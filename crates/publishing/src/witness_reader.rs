@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use nilhaven_manifest::MemberId;
+
 use crate::coverage::Uncovered;
 use crate::member::Context;
 use crate::message::{MemberMessage, Status};
@@ -79,14 +81,40 @@ impl WitnessReader {
         }
     }
 
+    fn list_minimums(&self, owner: MemberId) -> impl Iterator<Item = &SignedMinimum> {
+        (self.relays.values())
+            .filter_map(|state| state.minimum.as_ref())
+            .filter(move |signed| signed.minimum.owner == owner)
+    }
+
+    /// Returns whether `signed` is this member's. The signer's CA may be retired, or missing from an
+    /// old manifest, so it suffices that a majority of the relays has a minimum of its session.
+    pub fn is_trusted(&self, signed: &SignedMinimum, context: &Context) -> bool {
+        let session = signed.minimum.stamp.session;
+        let copies = (self.list_minimums(context.member))
+            .filter(|other| other.minimum.stamp.session == session);
+        signed.minimum.owner == context.member
+            && (copies.count() >= context.topology.majority as usize
+                || signed.is_authentic(&*context.authenticator, &context.topology))
+    }
+
     /// Ends the read if a quorum has replied. A relay that has not recovered may have an old disk,
-    /// so it counts only together with all others.
+    /// so it counts only together with all others. A relay whose minimum is higher than every trusted
+    /// one does not count: either a quorum lacks that minimum, or it reaches a majority.
     pub fn poll_witness(&mut self, context: &Context) -> Option<Witness> {
         if !self.is_reading {
             return None;
         }
-        let replies = (self.relays.values())
-            .filter(|state| state.is_recovered.is_some() && !state.is_outdated);
+        let get_stamp = |signed: &SignedMinimum| signed.minimum.stamp;
+        let highest = (self.list_minimums(context.member))
+            .filter(|signed| self.is_trusted(signed, context))
+            .map(get_stamp)
+            .max();
+        let replies = self.relays.values().filter(|state| {
+            state.is_recovered.is_some()
+                && !state.is_outdated
+                && state.minimum.as_ref().map(get_stamp) <= highest
+        });
         let reliable_replies = (replies.clone()).filter(|state| state.is_recovered == Some(true));
         let (topology, majority) = (&context.topology, context.topology.majority as usize);
         if reliable_replies.count() < majority && replies.count() < topology.aggregator_count.into()
@@ -94,17 +122,7 @@ impl WitnessReader {
             return None;
         }
         self.is_reading = false;
-        let minimums = (self.relays.values())
-            .filter_map(|state| state.minimum.as_ref())
-            .filter(|signed| signed.minimum.owner == context.member);
-        // The signer's certificate may have expired, or be under a CA that an old manifest lacks.
-        let is_trusted = |signed: &&SignedMinimum| {
-            let session = signed.minimum.stamp.session;
-            let copies = (minimums.clone()).filter(|other| other.minimum.stamp.session == session);
-            signed.is_authentic(&*context.authenticator, topology) || copies.count() >= majority
-        };
-        let stamps = (minimums.clone().filter(is_trusted)).map(|signed| signed.minimum.stamp);
-        let witness = (stamps.max()).map(|stamp| context.witness_key.read_witness(stamp));
+        let witness = highest.map(|stamp| context.witness_key.read_witness(stamp));
         Some(witness.unwrap_or_default())
     }
 }

@@ -89,25 +89,36 @@ impl StandbyAggregator {
 
     /// Loads a result of [`Self::poll_sync`] from the disk, before any other call. It may be old.
     pub fn load_minimums(&mut self, contents: &[u8]) -> Result<(), FrameError> {
-        self.merge_minimums(decode_value(contents)?);
+        for signed in decode_value::<Vec<SignedMinimum>>(contents)? {
+            self.minimums.insert_minimum(signed, false);
+        }
+        (self.minimums).apply_topology(&*self.authenticator, &self.topology);
         Ok(())
     }
 
-    /// Returns false if one of `minimums` had to be left out because it is not authentic.
-    fn merge_minimums(&mut self, minimums: Vec<SignedMinimum>) -> bool {
+    /// Keeps each of `minimums` that is its owner's highest. Returns false if one had to be left out
+    /// because it is not authentic. With `accepts_retired_ca`, it suffices that it once was.
+    fn merge_minimums(&mut self, minimums: Vec<SignedMinimum>, accepts_retired_ca: bool) -> bool {
+        let (authenticator, topology) = (&*self.authenticator, &self.topology);
         let mut is_complete = true;
         for signed in minimums {
-            is_complete &= self.minimums.merge_minimum(signed, |signed| {
-                signed.is_authentic(&*self.authenticator, &self.topology)
-            });
+            if !self.minimums.is_higher(&signed) {
+                continue;
+            }
+            let is_verified = signed.is_authentic(authenticator, topology);
+            if is_verified || (accepts_retired_ca && signed.was_authentic(authenticator, topology))
+            {
+                self.minimums.insert_minimum(signed, is_verified);
+            } else {
+                is_complete = false;
+            }
         }
         is_complete
     }
 
     /// Applies a newer manifest version, which the authenticator must already use.
     pub fn set_topology(&mut self, topology: Arc<Topology>, now: Micros) {
-        (self.minimums)
-            .retain_minimums(|signed| signed.is_authentic(&*self.authenticator, &topology));
+        (self.minimums).apply_topology(&*self.authenticator, &topology);
         self.topology = topology;
         self.choose_versions(now);
     }
@@ -204,7 +215,7 @@ impl StandbyAggregator {
                 if signed.minimum.owner == sender.member =>
             {
                 if self.check_session(sender, signed.minimum.stamp.session)
-                    && self.merge_minimums(vec![signed])
+                    && self.merge_minimums(vec![signed], false)
                     && self.recovery.evidence.is_run_recorded
                 {
                     self.minimums.next_sync.requests.insert(sender, request_id);
@@ -313,9 +324,12 @@ impl StandbyAggregator {
     }
 
     fn handle_read_reply(&mut self, sender: NodeId, reply: ReadReply, now: Micros) {
+        // No read completes without a minimum that a majority stored. So while reads complete, an
+        // unknown one under a retired CA is not needed, and may have been signed after the retirement.
+        let accepts_retired_ca = !self.reads.has_recent_result(now);
         // A minimum that only a newer manifest can verify keeps the reply from being counted.
         if let Some(relay) = get_relay_index(sender)
-            && self.merge_minimums(reply.minimums)
+            && self.merge_minimums(reply.minimums, accepts_retired_ca)
             && let Some(started_at) = self.reads.count_reply(
                 reply.request_id,
                 (relay, reply.is_recovered),
@@ -340,7 +354,9 @@ impl StandbyAggregator {
         let uses_former_key_holders = self.is_relay() && self.version_1_relays.is_empty();
         let choices = self.topology.owners.keys().filter_map(|&owner| {
             let signed = self.minimums.get_minimum(owner);
-            if signed.is_some_and(|signed| !signed.minimum.allows_topology(&self.topology)) {
+            if !self.minimums.is_verified(owner)
+                || signed.is_some_and(|signed| !signed.minimum.allows_topology(&self.topology))
+            {
                 return None;
             }
             let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);

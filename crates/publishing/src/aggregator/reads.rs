@@ -75,6 +75,11 @@ impl Reads {
         self.0.iter().any(|read| read.result.is_some())
     }
 
+    /// Returns whether a read that started in the last [`QUORUM_TIMEOUT`] is complete.
+    pub fn has_recent_result(&self, now: Micros) -> bool {
+        (self.0.iter()).any(|read| read.result.is_some() && now < read.started_at + QUORUM_TIMEOUT)
+    }
+
     /// Returns the end of the lease of the latest read that allows `version` of `owner`.
     pub fn get_lease_end(&self, owner: MemberId, version: Stamp) -> Option<Micros> {
         self.0.iter().rev().find_map(|read| {

@@ -73,8 +73,17 @@ impl Holder {
 
     /// Discards the data of owners that this member no longer holds for. If only its kind changes,
     /// it keeps what it has until the owner, which may be absent, publishes for the new one.
+    ///
+    /// It also discards what a retired CA has signed. No restarted node could fetch that, and the
+    /// owner rebuilds the shards that its holders lack.
     pub fn apply_topology(&mut self, context: &Context) {
         self.opener.forget_key_blocks();
+        for state in self.owners.values_mut() {
+            (state.replica).retain_authentic(|header| {
+                header.is_authentic(&*context.authenticator, &context.topology)
+            });
+            state.held_bytes = state.replica.count_bytes();
+        }
         let get_kind = |owner| context.topology.get_kind(owner, context.member);
         self.owners.retain(|&owner, state| {
             get_kind(owner).is_some_and(|kind| kind == state.kind || state.held_bytes > 0)

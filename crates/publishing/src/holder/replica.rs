@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nilhaven_standby::{HeldVersion, HolderKind, Part, VersionId};
 
 use crate::minimum::Stamp;
-use crate::payload::{Metadata, OpenPayload, PayloadId, ShardReference, VersionMetadata};
+use crate::payload::{Header, Metadata, OpenPayload, PayloadId, ShardReference, VersionMetadata};
 use crate::store::BUCKET_COUNT;
 use crate::timing::HELD_VERSION_COUNT;
 
@@ -96,6 +96,22 @@ impl Replica {
         }
         self.evict_payloads();
         true
+    }
+
+    /// Removes the payloads that fail `is_authentic`, which is called once for each key block.
+    pub fn retain_authentic(&mut self, is_authentic: impl Fn(&Header) -> bool) {
+        let mut results = BTreeMap::new();
+        let mut verify_payload = |OpenPayload { header, .. }: &OpenPayload| {
+            *(results.entry(header.keys.clone())).or_insert_with(|| is_authentic(header))
+        };
+        self.shards.retain(|_, shard| verify_payload(shard));
+        (self.versions).retain(|_, version| verify_payload(&version.payload));
+        for version in self.versions.values_mut() {
+            if (version.list_shard_ids()).any(|id| !self.shards.contains_key(&id)) {
+                version.held = None;
+            }
+        }
+        self.evict_payloads();
     }
 
     fn list_referenced_shards(&self) -> impl Iterator<Item = PayloadId> {

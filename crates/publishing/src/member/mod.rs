@@ -251,10 +251,13 @@ impl StandbyMember {
                 self.context.relays.handle_assessment(relay, assessment);
             }
             RelayMessage::Superseded(signed) => {
-                self.update_publisher(now, |publisher, context| {
-                    publisher.handle_superseded(&signed, context)
-                });
-                self.witness_reader.handle_minimum(relay, signed);
+                self.witness_reader.handle_minimum(relay, signed.clone());
+                let session = signed.minimum.stamp.session;
+                if self.witness_reader.is_trusted(&signed, &self.context) {
+                    self.update_publisher(now, |publisher, context| {
+                        publisher.handle_superseded(session, context)
+                    });
+                }
             }
             RelayMessage::Payload {
                 receipt_node,

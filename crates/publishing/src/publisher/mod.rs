@@ -16,7 +16,7 @@ use rand::RngExt;
 use crate::coverage::Uncovered;
 use crate::member::Context;
 use crate::message::{MemberMessage, Receipt, encode_value};
-use crate::minimum::{Session, SignedMinimum, Stamp};
+use crate::minimum::{Session, Stamp};
 use crate::payload::{Metadata, PayloadId, Sealer, VersionMetadata};
 use crate::sizing::Layout;
 use crate::store::{Changes, LeaderTerm, LogPosition, StoreReply, StoreRequest};
@@ -119,13 +119,8 @@ impl Publisher {
         self.next_read_at = 0;
     }
 
-    pub fn handle_superseded(&mut self, signed: &SignedMinimum, context: &mut Context) {
-        let other = signed.minimum.stamp.session;
-        if other > self.session
-            && !self.is_advancing_epoch
-            && signed.minimum.owner == context.member
-            && signed.is_authentic(&*context.authenticator, &context.topology)
-        {
+    pub fn handle_superseded(&mut self, other: Session, context: &mut Context) {
+        if other > self.session && !self.is_advancing_epoch {
             self.is_advancing_epoch = true;
             (context.store_requests).push_back(StoreRequest::AdvanceEpoch(other.term));
         }

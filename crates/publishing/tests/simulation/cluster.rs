@@ -1,7 +1,8 @@
 //! A simulated consortium. Every plan is checked against the acknowledged writes of [`OWNER`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use nilhaven_crypto::Token;
@@ -56,6 +57,36 @@ pub fn list_all_nodes() -> Vec<NodeId> {
 
 pub fn are_siblings(first: NodeId, second: NodeId) -> bool {
     matches!(first, NodeId::Member { member, .. } if first != second && list_nodes(member).contains(&second))
+}
+
+/// The numbers of the owner's CAs that the newest manifest lists. Lower ones are retired.
+pub type CaNumbers = RangeInclusive<u8>;
+
+/// A [`HashAuthenticator`] whose signatures start with the number of the signer's CA.
+struct CaAuthenticator {
+    signer: HashAuthenticator,
+    ca_number: u8,
+    owner_cas: Mutex<CaNumbers>,
+}
+
+impl Authenticator for CaAuthenticator {
+    fn sign_digest(&self, digest: &[u8; 32]) -> Bytes {
+        [&[self.ca_number][..], &self.signer.sign_digest(digest)]
+            .concat()
+            .into()
+    }
+
+    fn verify_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool {
+        self.verify_past_signature(member, digest, signature)
+            && self.owner_cas.lock().unwrap().contains(&signature[0])
+    }
+
+    fn verify_past_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool {
+        signature[0] <= *self.owner_cas.lock().unwrap().end()
+            && self
+                .signer
+                .verify_signature(member, digest, &signature[1..])
+    }
 }
 
 /// `None` where the words are ambiguous, which they are for a few tokens in a million.
@@ -113,6 +144,9 @@ pub struct Cluster {
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
+    /// Part of the next manifest. A node that starts has a certificate of the last one.
+    pub owner_cas: CaNumbers,
+    authenticators: BTreeMap<NodeId, Arc<CaAuthenticator>>,
     topology: Arc<Topology>,
     processes: BTreeMap<NodeId, Process>,
     /// What the leader of each past term still reads.
@@ -145,6 +179,8 @@ impl Cluster {
             version_1_nodes: BTreeSet::new(),
             shard_build_count: 0,
             gap_count: 0,
+            owner_cas: 0..=0,
+            authenticators: BTreeMap::new(),
             processes: BTreeMap::new(),
             deposed_stores: BTreeMap::new(),
             paused_until: BTreeMap::new(),
@@ -216,14 +252,20 @@ impl Cluster {
         self.kill_nodes(nodes);
         for &node in nodes {
             let (topology, seed) = (self.topology.clone(), self.rng.random());
+            let authenticator = Arc::new(CaAuthenticator {
+                signer: HashAuthenticator(OWNER),
+                ca_number: *self.owner_cas.end(),
+                owner_cas: self.owner_cas.clone().into(),
+            });
+            self.authenticators.insert(node, authenticator.clone());
             let process = if let NodeId::Member { member, .. } = node {
                 let keys = &self.consortium.member_keys[usize::from(member.0)];
-                let (key, signer) = (keys.encryption.clone(), Arc::new(HashAuthenticator(member)));
-                let state = StandbyMember::new(member, key, signer, topology, SIZING, seed);
+                let key = keys.encryption.clone();
+                let state = StandbyMember::new(member, key, authenticator, topology, SIZING, seed);
                 Process::Member(state.into(), Holdings::default())
             } else {
-                let verifier = Arc::new(HashAuthenticator(MemberId(u16::MAX)));
-                let mut state = StandbyAggregator::new(node, verifier, topology, seed, self.now);
+                let mut state =
+                    StandbyAggregator::new(node, authenticator, topology, seed, self.now);
                 if let Some(contents) = self.disks.get(&node) {
                     state.load_minimums(contents).unwrap();
                 }
@@ -417,6 +459,9 @@ impl Cluster {
         let Some(mut process) = self.processes.remove(&node) else {
             return;
         };
+        if matches!(input, Input::Topology) {
+            *self.authenticators[&node].owner_cas.lock().unwrap() = self.owner_cas.clone();
+        }
         match &mut process {
             Process::Member(state, holdings) => self.drive_member(node, state, holdings, input),
             Process::Aggregator(state, plan) => self.drive_aggregator(node, state, plan, input),

@@ -1,6 +1,7 @@
 //! Publishers, holders and aggregators on a simulated network, with seeded faults.
 
 mod budgets;
+mod ca_rotation;
 mod cluster;
 mod faults;
 mod maintenance;

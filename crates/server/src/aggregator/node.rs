@@ -106,7 +106,7 @@ impl Node {
             runtime_directory.as_deref(),
             identity.tls.clone(),
             network.faults.clone(),
-            manifest,
+            &versions,
         )?;
         let node = Arc::new(Self {
             position,
@@ -136,7 +136,7 @@ impl Node {
                 follower.switch_key_share(&key_share_path, manifest);
             }
             follower.driver.network.apply_versions(&versions);
-            follower.standby.apply_manifest(manifest);
+            follower.standby.apply_versions(&versions);
             follower
                 .driver
                 .update_node(|state| state.set_versions(versions));

@@ -7,19 +7,43 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context as _;
 use nilhaven_attestation::DiskState;
 use nilhaven_config::{AggregatorConfig, TlsIdentity};
-use nilhaven_manifest::{Manifest, MemberId};
-use nilhaven_publishing::{Maintenance, StandbyAggregator};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
+use nilhaven_protocol::consortium::Versions;
+use nilhaven_publishing::{Maintenance, StandbyAggregator, Topology};
 use nilhaven_standby::CoverPlan;
-use nilhaven_transport::{Endpoint, Event, Faults};
+use nilhaven_transport::{Endpoint, Event, Faults, Trust};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::authenticator::collect_past_trust;
 use super::bandwidth::BandwidthMonitor;
 use super::links::{Links, set_relay_wake_interval};
 use super::minimum_files::MinimumFiles;
 use super::relay_attestation::RelayAttestation;
 use crate::clock::{convert_to_instant, read_monotonic};
+
+/// The newest manifest, and the trust in the members' CAs of all versions.
+struct ManifestUpdate {
+    manifest: Manifest,
+    past_trust: Trust,
+}
+
+impl ManifestUpdate {
+    fn new(versions: &Versions<AggregatorSecrets>) -> Self {
+        let newest = &versions.get_newest().manifest;
+        let chain = (1..=newest.version).filter_map(|number| versions.get(number));
+        Self {
+            manifest: newest.clone(),
+            past_trust: collect_past_trust(chain.map(|version| &version.consortium.manifest)),
+        }
+    }
+
+    fn apply_to(&self, links: &mut Links) -> Arc<Topology> {
+        links.authenticator.set_past_trust(self.past_trust.clone());
+        links.apply_manifest(&self.manifest)
+    }
+}
 
 /// The handle of an aggregator node's standby thread.
 pub struct AggregatorStandby {
@@ -30,7 +54,7 @@ pub struct AggregatorStandby {
     query_endpoint: Arc<OnceLock<Endpoint>>,
     /// The state of the relay's recovery.
     pub attestation: Arc<Mutex<RelayAttestation>>,
-    manifest: watch::Sender<Manifest>,
+    manifest: watch::Sender<ManifestUpdate>,
     maintenance: watch::Sender<BTreeMap<MemberId, Maintenance>>,
 }
 
@@ -48,7 +72,7 @@ impl AggregatorStandby {
         runtime_directory: Option<&Path>,
         identity: TlsIdentity,
         faults: Option<Faults>,
-        manifest: &Manifest,
+        versions: &Versions<AggregatorSecrets>,
     ) -> anyhow::Result<Self> {
         let (files, contents) = MinimumFiles::open(&config.data_dir).with_context(|| {
             format!("cannot open the minimums in {}", config.data_dir.display())
@@ -56,7 +80,7 @@ impl AggregatorStandby {
         let attestation = RelayAttestation::open(runtime_directory, &config.data_dir, &files)?;
         let attestation = Arc::new(Mutex::new(attestation));
         let shared_attestation = attestation.clone();
-        let (manifest, manifests) = watch::channel(manifest.clone());
+        let (manifest, manifests) = watch::channel(ManifestUpdate::new(versions));
         let (plan_sender, cover_plan) = watch::channel(CoverPlan::default());
         let (maintenance, maintenance_receiver) = watch::channel(BTreeMap::new());
         let local = config.node_id();
@@ -64,7 +88,7 @@ impl AggregatorStandby {
         let bandwidth =
             BandwidthMonitor::new(config.get_bandwidth_bytes_per_s(), query_endpoint.clone());
         let endpoint = Links::spawn_thread(local, identity, faults, move |mut links| {
-            let topology = links.apply_manifest(&manifests.borrow());
+            let topology = manifests.borrow().apply_to(&mut links);
             let authenticator = links.authenticator.clone();
             let (seed, now) = (rand::random(), read_monotonic());
             let mut state = StandbyAggregator::new(local, authenticator, topology, seed, now);
@@ -105,9 +129,9 @@ impl AggregatorStandby {
         self.query_endpoint.get_or_init(|| query_endpoint.clone());
     }
 
-    /// Switches to the newest `manifest`.
-    pub fn apply_manifest(&self, manifest: &Manifest) {
-        self.manifest.send_replace(manifest.clone());
+    /// Switches to the newest of `versions`.
+    pub fn apply_versions(&self, versions: &Versions<AggregatorSecrets>) {
+        self.manifest.send_replace(ManifestUpdate::new(versions));
     }
 }
 
@@ -118,7 +142,7 @@ async fn run_aggregator(
     files: MinimumFiles,
     attestation: Arc<Mutex<RelayAttestation>>,
     (mut manifests, mut maintenance): (
-        watch::Receiver<Manifest>,
+        watch::Receiver<ManifestUpdate>,
         watch::Receiver<BTreeMap<MemberId, Maintenance>>,
     ),
     cover_plan: watch::Sender<CoverPlan>,
@@ -142,7 +166,7 @@ async fn run_aggregator(
             },
             Some(result) = syncs.join_next() => state.handle_sync_result(result.unwrap_or(false)),
             Ok(()) = manifests.changed() => {
-                state.set_topology(links.apply_manifest(&manifests.borrow()), read_monotonic());
+                state.set_topology(manifests.borrow().apply_to(&mut links), read_monotonic());
             }
             Ok(()) = maintenance.changed() => state.set_maintenance(maintenance.borrow().clone()),
             () = tokio::time::sleep_until(next_timeout) => state.handle_timeout(read_monotonic()),

@@ -1,0 +1,107 @@
+//! An owner that replaces its CA.
+
+use nilhaven_publishing::timing::{MINIMUM_LEASE, SECOND};
+use nilhaven_standby::HolderKind;
+
+use crate::cluster::*;
+
+fn publish_cas(cluster: &mut Cluster, owner_cas: CaNumbers) {
+    cluster.owner_cas = owner_cas;
+    cluster.install_manifest();
+    cluster.run_for(SECOND);
+}
+
+/// Acknowledges a write, stops the owner, and returns the write's index.
+fn write_and_stop_owner(cluster: &mut Cluster) -> u64 {
+    cluster.write_level(0, 4, false);
+    cluster.run_until(3 * SECOND, Cluster::is_acknowledged);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.writes.last().unwrap().position.index
+}
+
+fn assert_uncovered(cluster: &Cluster) {
+    for aggregator in list_aggregators() {
+        assert_eq!(cluster.count_planned_nodes(aggregator).unwrap_or(0), 0);
+    }
+}
+
+#[test]
+fn witness_outlives_its_ca_and_every_disk_of_the_relays() {
+    let mut cluster = Cluster::start(1);
+    let index = write_and_stop_owner(&mut cluster);
+    publish_cas(&mut cluster, 1..=1);
+    assert_uncovered(&cluster);
+    cluster.restart_nodes(&list_aggregators());
+    for relay in (0..RELAY_COUNT).map(get_relay) {
+        cluster.run_for(4 * SECOND);
+        cluster.disks.remove(&relay);
+        cluster.restart_nodes(&[relay]);
+    }
+    cluster.restart_nodes(&list_nodes(OWNER));
+    assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
+
+    cluster.elect_leader(0);
+    cluster.run_until(10 * SECOND, Cluster::is_covered);
+}
+
+#[test]
+fn read_waits_for_a_retired_minimum_that_only_one_running_relay_has() {
+    let mut cluster = Cluster::start(2);
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    cluster.kill_nodes(&relays[3..]);
+    cluster.elect_leader(1);
+    let index = write_and_stop_owner(&mut cluster);
+    publish_cas(&mut cluster, 1..=1);
+    cluster.kill_nodes(&relays[..2]);
+    cluster.attested_relays.extend(&relays);
+    cluster.restart_nodes(&[&relays[3..], &list_nodes(OWNER)].concat());
+    assert!(cluster.read_witness(0, 10 * SECOND).unwrap().index >= index);
+}
+
+#[test]
+fn retired_ca_signs_nothing_new() {
+    let mut cluster = Cluster::start(3);
+    publish_cas(&mut cluster, 1..=1);
+    let witness = cluster.read_witness(1, SECOND);
+    cluster.write_level(0, 4, false);
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.is_acknowledged());
+    assert_uncovered(&cluster);
+    assert_eq!(cluster.read_witness(1, SECOND), witness);
+}
+
+#[test]
+fn restored_owner_supersedes_a_minimum_of_its_retired_ca() {
+    let mut cluster = Cluster::start(4);
+    let backup = cluster.store.clone();
+    (0..3).for_each(|_| cluster.elect_leader(0));
+    cluster.run_for(SECOND);
+    write_and_stop_owner(&mut cluster);
+    publish_cas(&mut cluster, 1..=1);
+    cluster.store = backup;
+    cluster.writes.clear();
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    cluster.run_until(10 * SECOND, Cluster::is_covered);
+}
+
+#[test]
+fn holders_can_restart_after_a_rotation() {
+    let mut cluster = Cluster::start(5);
+    publish_cas(&mut cluster, 0..=1);
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    publish_cas(&mut cluster, 1..=1);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_coverage().is_ok());
+    write_and_stop_owner(&mut cluster);
+    for node in cluster.list_holder_nodes(HolderKind::Table) {
+        cluster.restart_nodes(&[node]);
+        cluster.run_until(10 * SECOND, |cluster| {
+            let member = cluster.get_member(node);
+            member.has_caught_up() && member.count_held_owners(cluster.now) == 1
+        });
+    }
+    cluster.run_for(MINIMUM_LEASE);
+    assert!(cluster.is_covered());
+}
