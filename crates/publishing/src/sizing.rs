@@ -8,6 +8,9 @@ use crate::timing::{Micros, SECOND};
 /// At this capacity a shard of one bucket has 12 MB, which still fits in a frame.
 const MAX_CAPACITY: u64 = 1 << 33;
 
+/// The largest table of a shard. The rest of a frame is for the payload's header.
+pub(crate) const MAX_SHARD_BYTES: usize = 15 << 20;
+
 /// The parameters of an owner's tables. Only simulations and benchmarks change the defaults.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
@@ -97,6 +100,6 @@ mod tests {
     #[test]
     fn largest_shard_fits_in_a_frame() {
         let layout = Sizing::default().compute_layout(u64::MAX);
-        assert!(nilhaven_standby::compute_table_bytes(layout.shard_capacity) < 15 << 20);
+        assert!(nilhaven_standby::compute_table_bytes(layout.shard_capacity) < MAX_SHARD_BYTES);
     }
 }

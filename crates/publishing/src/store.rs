@@ -78,6 +78,8 @@ pub enum StoreRequest {
 pub enum StoreReply {
     /// The view.
     ReadChanges(Option<Changes>),
+    /// Replaces [`Self::ReadChanges`] while the store's scorer lacks an input.
+    UnknownLevels,
     /// The build's ID and result.
     BuildShard(PayloadId, Option<BuiltShard>),
     /// The build's ID, and whether it is committed.

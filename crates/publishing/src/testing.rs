@@ -35,6 +35,8 @@ fn get_bucket(token: TokenHash) -> u16 {
 /// The replicated state of one member's store. A clone is a backup, or a deposed leader's view.
 #[derive(Clone, Default)]
 pub struct MemoryStore {
+    /// Whether reads get [`StoreReply::UnknownLevels`].
+    pub are_levels_unknown: bool,
     position: LogPosition,
     levels: Levels,
     base_levels: Levels,
@@ -78,6 +80,9 @@ impl MemoryStore {
             StoreRequest::DiscardShard(id) => {
                 self.scans.remove(&id);
                 return None;
+            }
+            StoreRequest::ReadChanges { .. } if self.are_levels_unknown => {
+                StoreReply::UnknownLevels
             }
             StoreRequest::ReadChanges { limit } => {
                 StoreReply::ReadChanges(Some(self.read_changes(limit)))

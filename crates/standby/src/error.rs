@@ -16,6 +16,14 @@ pub enum BuildError {
         /// The requested capacity.
         capacity: usize,
     },
+    /// The table would not fit in a message.
+    #[error("a shard of {entry_count} entries exceeds the limit of {max_bytes} bytes")]
+    ShardTooLarge {
+        /// The number of entries to store.
+        entry_count: usize,
+        /// The size of the largest table that can be sent.
+        max_bytes: usize,
+    },
     /// Two entries have the same token.
     #[error("a token occurs in more than one entry of a table")]
     DuplicateToken,

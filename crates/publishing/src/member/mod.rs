@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub topology: Arc<Topology>,
     pub authenticator: Arc<dyn Authenticator>,
     pub witness_key: WitnessKey,
+    /// Whether this member is known to have signed a minimum. Before its first, there is nothing to withdraw.
+    pub has_minimum: bool,
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
@@ -102,6 +104,7 @@ impl StandbyMember {
             topology,
             authenticator,
             witness_key: WitnessKey::new(&secret_key),
+            has_minimum: false,
             sizing,
             rng: StdRng::from_seed(seed),
             siblings: Siblings::new(member),
@@ -251,6 +254,7 @@ impl StandbyMember {
                 self.context.relays.handle_assessment(relay, assessment);
             }
             RelayMessage::Superseded(signed) => {
+                self.context.has_minimum = true;
                 self.witness_reader.handle_minimum(relay, signed.clone());
                 let session = signed.minimum.stamp.session;
                 if self.witness_reader.is_trusted(&signed, &self.context) {

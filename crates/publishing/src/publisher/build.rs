@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nilhaven_crypto::TokenHash;
-use nilhaven_standby::{BuildError, build_shard};
+use nilhaven_standby::{BuildError, build_shard, compute_table_bytes};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use crate::message::{MemberMessage, decode_value, encode_value};
 use crate::payload::{Metadata, PayloadId, Sealer};
-use crate::sizing::round_capacity;
+use crate::sizing::{MAX_SHARD_BYTES, round_capacity};
 use crate::store::ShardLabel;
 
 /// The contents of a [`ShardLabel`].
@@ -60,6 +60,13 @@ impl ShardBuild {
             // The store has grown since the capacity was chosen.
             self.capacity = round_capacity(levels.len() as u64) as usize;
         }
+        if compute_table_bytes(self.capacity) > MAX_SHARD_BYTES {
+            // The next read gives a layout with more shards.
+            return Err(BuildError::ShardTooLarge {
+                entry_count: levels.len(),
+                max_bytes: MAX_SHARD_BYTES,
+            });
+        }
         let parts = build_shard(levels, self.capacity, &mut self.rng)?;
         let metadata = Metadata::Shard {
             first_bucket: self.buckets.start,
@@ -69,5 +76,39 @@ impl ShardBuild {
             key: (parts.key.to_bytes()[..].try_into()).expect("a table key has 16 bytes"),
             frame: encode_value(&MemberMessage::Publish(payload)),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::MemberId;
+    use nilhaven_manifest::testing::generate_consortium;
+    use nilhaven_standby::HolderKind;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::testing::HashAuthenticator;
+    use crate::{BUCKET_COUNT, Topology};
+
+    #[test]
+    fn shard_that_exceeds_a_frame_is_not_built() {
+        let (owner, mut rng) = (MemberId(0), StdRng::seed_from_u64(1));
+        let topology = Topology::new(&generate_consortium(3, 3, 2, 2, &mut rng).manifest);
+        let sealer = Sealer::new(
+            owner,
+            HolderKind::Table,
+            &topology,
+            &HashAuthenticator(owner),
+            &mut rng,
+        );
+        let build = ShardBuild {
+            id: PayloadId([0; 16]),
+            buckets: 0..BUCKET_COUNT,
+            capacity: 1 << 16,
+            sealer: sealer.into(),
+            rng,
+        };
+        let result = build.build_shard(&vec![(TokenHash([0; 12]), 0); 3_000_000]);
+        assert!(matches!(result, Err(BuildError::ShardTooLarge { .. })));
     }
 }

@@ -99,6 +99,11 @@ impl WriteGate {
         (self.latest.as_ref()).is_some_and(|latest| latest.version.is_none())
     }
 
+    /// Returns whether a majority has stored a withdrawal, and no later minimum names a version.
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.withdrawal_sent_at.is_some()
+    }
+
     pub(super) fn get_stored_sequence(&self) -> Option<u64> {
         self.stored_sequence
     }
@@ -112,7 +117,7 @@ impl WriteGate {
         &mut self,
         version: ConfirmedVersion,
         session: Session,
-        context: &Context,
+        context: &mut Context,
     ) {
         self.is_resuming = version.position < self.released;
         if !self.is_resuming {
@@ -120,12 +125,20 @@ impl WriteGate {
         }
     }
 
+    /// Signs a withdrawal, unless the latest minimum is one.
+    pub(super) fn sign_withdrawal(&mut self, session: Session, context: &mut Context) {
+        if !self.is_withdrawing() {
+            self.sign_minimum(None, session, context);
+        }
+    }
+
     fn sign_minimum(
         &mut self,
         version: Option<ConfirmedVersion>,
         session: Session,
-        context: &Context,
+        context: &mut Context,
     ) {
+        context.has_minimum = true;
         self.minimum_count += 1;
         self.may_be_withdrawn |= version.is_none();
         self.withdrawal_sent_at.take_if(|_| version.is_some());
@@ -180,14 +193,12 @@ impl WriteGate {
         let is_overdue = |&(_, withdraw_at): &_| now >= withdraw_at && !self.is_stopping;
         if self.unpublished_writes.iter().any(is_overdue) || !context.has_holders() {
             self.is_resuming = false;
-            if self.latest.is_none() || version.is_some() {
-                self.sign_minimum(None, session, context);
-            }
+            self.sign_withdrawal(session, context);
         }
         if (self.withdrawal_sent_at).is_some_and(|sent_at| now < sent_at + WITNESS_LAG) {
             self.witnessed_index = self.witnessed_index.max(self.write_index);
         }
-        let is_withdrawn = self.withdrawal_sent_at.is_some();
+        let is_withdrawn = self.is_withdrawn();
         if is_withdrawn && !self.is_resuming {
             let positions = self.unpublished_writes.drain(..).map(|write| write.0);
             self.released = positions.fold(self.released, Ord::max);

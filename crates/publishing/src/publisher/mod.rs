@@ -4,6 +4,7 @@ mod budget;
 mod build;
 mod delivery;
 mod gate;
+mod level_changes;
 mod shards;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -26,6 +27,7 @@ use budget::ChangeBudget;
 pub use build::{BuiltShard, ShardBuild};
 use delivery::Delivery;
 use gate::{ConfirmedVersion, WriteGate};
+use level_changes::LevelChanges;
 use shards::ShardScheduler;
 
 /// The newest versions whose receipts are counted.
@@ -45,6 +47,7 @@ pub(crate) struct Publisher {
     sealers: Parts<Arc<Sealer>>,
     shards: ShardScheduler,
     budget: ChangeBudget,
+    level_changes: LevelChanges,
     /// `None` before the first read.
     layout: Option<Layout>,
     sent_versions: VecDeque<SentVersion>,
@@ -85,6 +88,7 @@ impl Publisher {
             sealers: create_sealers(context),
             shards: ShardScheduler::default(),
             budget: ChangeBudget::default(),
+            level_changes: LevelChanges::default(),
             layout: None,
             sent_versions: VecDeque::new(),
             next_sequence: 0,
@@ -172,6 +176,10 @@ impl Publisher {
                     self.handle_changes(changes, context, now);
                 }
             }
+            StoreReply::UnknownLevels => {
+                self.is_reading = false;
+                (self.level_changes).handle_read(None, self.next_sequence, now);
+            }
             StoreReply::BuildShard(id, shard) => self.shards.handle_built(id, shard, context, now),
             StoreReply::CommitShard(id, is_committed) => {
                 self.shards.finish_job(id);
@@ -186,10 +194,14 @@ impl Publisher {
     }
 
     fn handle_changes(&mut self, view: Changes, context: &mut Context, now: Micros) {
+        (self.level_changes).handle_read(Some(&view), self.next_sequence, now);
         if !context.has_holders() {
             if view.shards.iter().any(|(_, label)| label.is_some()) {
                 context.store_requests.push_back(StoreRequest::ClearLabels);
             }
+            return;
+        }
+        if !self.can_publish(context, now) {
             return;
         }
         let capacity = (view.token_count).max(context.get_assignment().declared_capacity);
@@ -274,18 +286,32 @@ impl Publisher {
             || (self.gate.get_stored_sequence().is_none()
                 && context.relays.get_coverage(context.topology.majority, now)
                     == Err(Uncovered::Withdrawn));
-        (!is_withdrawn && (is_stored || now >= self.flush_deadline))
-            || !self.can_publish(context, now)
+        let is_published = !is_withdrawn && (is_stored || now >= self.flush_deadline);
+        (is_published || !self.can_publish(context, now))
+            && !self.may_leave_stale_cover(context, now)
+    }
+
+    /// Returns whether the relays may allow a version with outdated levels, and can still be told so.
+    fn may_leave_stale_cover(&self, context: &Context, now: Micros) -> bool {
+        let is_read_pending = self.is_reading || self.next_read_at == 0;
+        let coverage = context.relays.get_coverage(context.topology.majority, now);
+        (is_read_pending || self.level_changes.has_pending())
+            && context.has_minimum
+            && !self.gate.is_withdrawn()
+            && coverage != Err(Uncovered::AggregatorsUnavailable)
     }
 
     /// Does whatever the last event or the time has made due.
     pub fn advance_state(&mut self, context: &mut Context, now: Micros) {
         self.advance_versions(context, now);
+        if context.has_minimum && self.level_changes.is_overdue(now) {
+            self.gate.sign_withdrawal(self.session, context);
+        }
         self.gate.advance_state(self.session, context, now);
         self.shards.advance_deliveries(context, now);
         self.schedule_shards(context, now);
         let is_read_due = now >= self.next_read_at && !self.is_reading;
-        if is_read_due && (self.can_publish(context, now) || !context.has_holders()) {
+        if is_read_due && !self.is_importing(now) {
             self.start_read(context, now);
         }
         let versions = self.sent_versions.iter();
@@ -293,6 +319,7 @@ impl Publisher {
         self.next_timeout = (versions.filter_map(|version| version.delivery.get_deadline()))
             .chain(self.gate.list_deadlines())
             .chain(self.shards.list_deadlines())
+            .chain(self.level_changes.list_deadlines())
             .chain([self.next_read_at, self.flush_deadline])
             .chain(self.next_rotation_at)
             .chain(self.import_ends_at)
@@ -310,8 +337,11 @@ impl Publisher {
         {
             let (sequence, position) = (version.sequence, version.position);
             self.confirmed_sequence = Some(sequence);
-            let version = ConfirmedVersion { sequence, position };
-            self.gate.handle_confirmed(version, self.session, context);
+            self.level_changes.handle_confirmed(sequence);
+            if !self.level_changes.is_overdue(now) {
+                let version = ConfirmedVersion { sequence, position };
+                self.gate.handle_confirmed(version, self.session, context);
+            }
         }
     }
 
@@ -328,7 +358,9 @@ impl Publisher {
     }
 
     fn schedule_shards(&mut self, context: &mut Context, now: Micros) {
-        let Some(layout) = self.layout.filter(|_| self.can_publish(context, now)) else {
+        // Until the first read after an import, the layout is that of a store that may have been far smaller.
+        let can_build = self.can_publish(context, now) && self.import_ends_at.is_none();
+        let Some(layout) = self.layout.filter(|_| can_build) else {
             return;
         };
         let sealer = &self.sealers.table;

@@ -188,3 +188,21 @@ fn table_holder_that_becomes_a_key_holder_gets_only_keys_of_new_shards() {
         );
     }
 }
+
+#[test]
+fn rotation_that_is_due_after_an_import_waits_for_the_new_layout() {
+    let mut cluster = Cluster::start(8);
+    for index in 0..2_100 {
+        cluster.write_level(index, 2, true);
+        if index % 300 == 0 {
+            cluster.run_for(SECOND);
+        }
+    }
+    let first_bytes = measure_longest_frame(&mut cluster, 5 * SECOND);
+    assert!(cluster.is_covered());
+    let later_bytes = measure_longest_frame(&mut cluster, SIZING.rotation_period);
+    assert!(
+        first_bytes < later_bytes + 100,
+        "{first_bytes} and {later_bytes} bytes"
+    );
+}

@@ -79,7 +79,7 @@ impl StoreTasks {
             StoreRequest::ReadChanges { limit } => self.spawn_task(async move {
                 let changes = match store.read_changes(limit).await {
                     // This can last for hours, and the node's status names it.
-                    Err(StoreError::UnknownLevels) => None,
+                    Err(StoreError::UnknownLevels) => return StoreReply::UnknownLevels,
                     result => log_failure("read_changes", result),
                 };
                 StoreReply::ReadChanges(changes.map(convert_changes))
