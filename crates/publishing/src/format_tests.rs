@@ -14,6 +14,7 @@ use crate::minimum::{Minimum, Session, Stamp};
 use crate::outbox::Lane;
 use crate::outbox::link::{Chunk, LinkMessage};
 use crate::payload::*;
+use crate::relay_epochs::EpochAnnouncement;
 use crate::testing::HashAuthenticator;
 use crate::{HolderCounts, LeaderTerm, Topology, Uncovered};
 
@@ -221,5 +222,23 @@ fn standby_frames_match_the_version_2_fixture() {
     assert!(
         lines == include_str!("../tests/fixtures/v2-frames.hex"),
         "the frames differ from v2-frames.hex:\n{lines}"
+    );
+}
+
+#[test]
+fn standby_frames_match_the_version_3_fixture() {
+    let announcement = EpochAnnouncement {
+        own_epoch: 7,
+        highest_epochs: [(0, 5), (1, 7), (2, 300)].into(),
+    };
+    let lines = format!(
+        "{:x}\n{:x}\n",
+        encode_value(&RelayMessage::Epochs(announcement.clone())),
+        encode_value(&PeerMessage::Epochs(announcement))
+    );
+    assert_eq!(WIRE_PROTOCOL_3, "nilhaven-standby/3");
+    assert!(
+        lines == include_str!("../tests/fixtures/v3-frames.hex"),
+        "the frames differ from v3-frames.hex:\n{lines}"
     );
 }

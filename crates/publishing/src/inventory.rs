@@ -99,12 +99,14 @@ impl InventorySender {
         {
             let message = match outbox.get_wire_version(peer) {
                 WireVersion::V1 => MemberMessage::Inventory(inventory.clone()),
-                WireVersion::V2 => MemberMessage::InventoryChanges(InventoryChanges {
-                    sequence: *sequence,
-                    is_whole: previous.is_none(),
-                    linked_siblings,
-                    owners: compute_changes(&previous.take().unwrap_or_default(), inventory),
-                }),
+                WireVersion::V2 | WireVersion::V3 => {
+                    MemberMessage::InventoryChanges(InventoryChanges {
+                        sequence: *sequence,
+                        is_whole: previous.is_none(),
+                        linked_siblings,
+                        owners: compute_changes(&previous.take().unwrap_or_default(), inventory),
+                    })
+                }
             };
             outbox.push_message(peer, &message);
             (*sequence, *previous) = (*sequence + 1, Some(inventory.clone()));

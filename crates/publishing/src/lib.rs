@@ -17,6 +17,7 @@ mod minimum;
 mod outbox;
 mod payload;
 mod publisher;
+mod relay_epochs;
 mod relays;
 mod siblings;
 mod sizing;
@@ -32,7 +33,8 @@ pub use assessment::Maintenance;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use member::StandbyMember;
 pub use message::{
-    FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WireVersion,
+    FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WIRE_PROTOCOL_3,
+    WireVersion,
 };
 pub use minimum::Authenticator;
 pub use payload::PayloadId;

@@ -12,20 +12,25 @@ use crate::coverage::{Coverage, HolderCounts};
 use crate::inventory::{Inventory, InventoryChanges};
 use crate::minimum::{Session, SignedMinimum, Stamp};
 use crate::payload::{PayloadId, SealedPayload};
+use crate::relay_epochs::EpochAnnouncement;
 
 /// The ALPN name of [`WireVersion::V1`], which every node accepts.
 pub const WIRE_PROTOCOL: &str = "nilhaven-standby/1";
 /// The ALPN name of [`WireVersion::V2`].
 pub const WIRE_PROTOCOL_2: &str = "nilhaven-standby/2";
+/// The ALPN name of [`WireVersion::V3`].
+pub const WIRE_PROTOCOL_3: &str = "nilhaven-standby/3";
 
 /// The messages that a connection may carry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WireVersion {
     /// Those of release 0.3.0.
     #[default]
     V1,
     /// Also chunks, links between siblings, and the variants that are marked as version 2.
     V2,
+    /// Also the relays' epochs, and minimums under a retired CA in reads.
+    V3,
 }
 
 /// One node of a member.
@@ -136,6 +141,8 @@ pub(crate) enum RelayMessage {
     Queued(Vec<PayloadId>),
     /// Version 2. Precedes each [`Self::Status`], and is also sent when it changes.
     Assessment(Assessment),
+    /// Version 3. The first message of a connection, which is repeated when it changes.
+    Epochs(EpochAnnouncement),
 }
 
 /// Between the nodes of one member, in version 2.
@@ -163,6 +170,8 @@ pub(crate) enum PeerMessage {
         known: BTreeMap<MemberId, Stamp>,
     },
     ReadReply(ReadReply),
+    /// Version 3. Like [`RelayMessage::Epochs`].
+    Epochs(EpochAnnouncement),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

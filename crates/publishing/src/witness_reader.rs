@@ -110,12 +110,15 @@ impl WitnessReader {
             .filter(|signed| self.is_trusted(signed, context))
             .map(get_stamp)
             .max();
-        let replies = self.relays.values().filter(|state| {
+        let replies = self.relays.iter().filter(|(_, state)| {
             state.is_recovered.is_some()
                 && !state.is_outdated
                 && state.minimum.as_ref().map(get_stamp) <= highest
         });
-        let reliable_replies = (replies.clone()).filter(|state| state.is_recovered == Some(true));
+        let epochs = &context.relay_epochs;
+        let reliable_replies = replies.clone().filter(|&(&relay, state)| {
+            state.is_recovered == Some(true) && epochs.is_current(epochs.get_process(relay))
+        });
         let (topology, majority) = (&context.topology, context.topology.majority as usize);
         if reliable_replies.count() < majority && replies.count() < topology.aggregator_count.into()
         {

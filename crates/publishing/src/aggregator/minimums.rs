@@ -15,7 +15,8 @@ use crate::topology::Topology;
 pub(super) struct SyncWaiters {
     /// Each publisher's latest request ID.
     pub requests: BTreeMap<MemberNodeId, u64>,
-    pub completes_recovery: bool,
+    /// The start of the read with which the sync completes a recovery.
+    pub recovery_read_at: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -79,7 +80,8 @@ impl MinimumTable {
     }
 
     pub fn get_sync_time(&self) -> Option<Micros> {
-        let is_needed = !self.next_sync.requests.is_empty() || self.next_sync.completes_recovery;
+        let is_needed =
+            !self.next_sync.requests.is_empty() || self.next_sync.recovery_read_at.is_some();
         (is_needed && self.running_sync.is_none()).then_some(self.earliest_sync_at)
     }
 

@@ -3,6 +3,7 @@
 
 mod assessments;
 mod choice;
+mod epochs;
 mod inventories;
 mod minimums;
 mod reads;
@@ -22,11 +23,12 @@ use crate::coverage::{Coverage, HolderCounts, Uncovered};
 use crate::inventory::Inventory;
 use crate::message::{
     FrameError, MemberMessage, MemberNodeId, PeerMessage, ReadReply, RelayMessage, Status,
-    Transmit, decode_value, encode_value,
+    Transmit, WireVersion, decode_value, encode_value,
 };
 use crate::minimum::{Authenticator, Session, SignedMinimum};
 use crate::outbox::{Lane, Outbox};
 use crate::payload::PayloadId;
+use crate::relay_epochs::{EpochAnnouncement, RelayEpochs};
 use crate::timing::{HELD_VERSION_COUNT, Micros, READ_INTERVAL, STATUS_INTERVAL};
 use crate::topology::{Topology, get_relay_id, get_relay_index};
 use assessments::Assessments;
@@ -55,6 +57,10 @@ pub struct StandbyAggregator {
     reads: Reads,
     next_read_at: Micros,
     recovery: Recovery,
+    relay_epochs: RelayEpochs,
+    announcement: EpochAnnouncement,
+    /// When to repeat `announcement`, in case a full queue has dropped it.
+    next_announcement_at: Micros,
     choices: BTreeMap<MemberId, Choice>,
     has_new_choices: bool,
 }
@@ -82,6 +88,9 @@ impl StandbyAggregator {
             reads: Reads::default(),
             next_read_at: now,
             recovery: Recovery::new(now),
+            relay_epochs: RelayEpochs::default(),
+            announcement: EpochAnnouncement::default(),
+            next_announcement_at: now + STATUS_INTERVAL,
             choices: BTreeMap::new(),
             has_new_choices: false,
         }
@@ -130,12 +139,13 @@ impl StandbyAggregator {
 
     /// Returns whether this node covers members, and whether another relay may restart.
     pub fn get_readiness(&self, now: Micros) -> Readiness {
-        let is_recovered = self.recovery.is_complete || !self.is_relay();
+        let is_recovered =
+            (self.recovery.is_complete() && !self.is_superseded()) || !self.is_relay();
         match (is_recovered, self.reads.has_result()) {
             (true, true) => Readiness::Ready,
             (true, false) => Readiness::Isolated,
             (false, false) if self.recovery.uses_attestation(now) => {
-                let (relays, recovered_relays) = self.reads.get_replying_relays();
+                let (relays, recovered_relays) = self.reads.get_replying_relays(&self.relay_epochs);
                 Readiness::Waiting {
                     missing_relays: (((1 << self.topology.aggregator_count) - 1) & !relays) as u16,
                     unattested_relays: (relays & !recovered_relays) as u16,
@@ -308,10 +318,15 @@ impl StandbyAggregator {
         match message {
             PeerMessage::Read { .. } if !self.recovery.has_started(now) => {}
             PeerMessage::Read { request_id, known } => {
+                let mut minimums = self.minimums.list_higher(&known);
+                if self.outbox.get_wire_version(sender) < WireVersion::V3 {
+                    // An earlier release would never count a reply that has an unverified minimum.
+                    minimums.retain(|signed| self.minimums.is_verified(signed.minimum.owner));
+                }
                 let reply = PeerMessage::ReadReply(ReadReply {
                     request_id,
                     is_recovered: self.recovery.counts_in_reads(now),
-                    minimums: self.minimums.list_higher(&known),
+                    minimums,
                 });
                 if sender == self.local {
                     self.handle_peer_message(sender, reply, now);
@@ -320,6 +335,12 @@ impl StandbyAggregator {
                 }
             }
             PeerMessage::ReadReply(reply) => self.handle_read_reply(sender, reply, now),
+            PeerMessage::Epochs(announcement) => {
+                if let Some(relay) = get_relay_index(sender) {
+                    self.relay_epochs.handle_announcement(relay, announcement);
+                    self.update_announcement();
+                }
+            }
         }
     }
 
@@ -334,15 +355,16 @@ impl StandbyAggregator {
                 reply.request_id,
                 (relay, reply.is_recovered),
                 &self.minimums,
+                &self.relay_epochs,
                 &self.topology,
                 now,
             )
         {
             if self.is_relay()
-                && !self.recovery.is_complete
-                && self.recovery.has_started(started_at)
+                && !self.recovery.is_complete()
+                && self.recovery.accepts_read(started_at)
             {
-                self.minimums.next_sync.completes_recovery = true;
+                self.minimums.next_sync.recovery_read_at = Some(started_at);
             }
             self.choose_versions(now);
         }
@@ -379,6 +401,10 @@ impl StandbyAggregator {
             return;
         }
         self.next_read_at = now + READ_INTERVAL;
+        if now >= self.next_announcement_at {
+            self.next_announcement_at = now + STATUS_INTERVAL;
+            self.broadcast_announcement();
+        }
         let request_id = self.rng.random();
         self.reads.start_read(request_id, now);
         let minimums = self.minimums.list_minimums();
@@ -423,7 +449,8 @@ impl StandbyAggregator {
     pub fn handle_sync_result(&mut self, is_durable: bool) {
         let waiters = self.minimums.finish_sync();
         if is_durable {
-            self.recovery.is_complete |= waiters.completes_recovery;
+            self.recovery.synced_read_at =
+                self.recovery.synced_read_at.max(waiters.recovery_read_at);
             for (publisher, request_id) in waiters.requests {
                 (self.outbox).push_message(publisher, &RelayMessage::MinimumStored { request_id });
             }

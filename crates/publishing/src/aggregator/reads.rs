@@ -2,7 +2,8 @@
 //!
 //! A read is complete once a majority of recovered or attested relays, or else every relay, has
 //! replied. A stored minimum is on a majority of the disks, and fewer than a majority are bad, so
-//! either set includes every minimum that was stored before the read started.
+//! either set includes every minimum that was stored before the read started. A replaced process
+//! of a relay counts like a bad disk.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,15 +11,16 @@ use nilhaven_manifest::MemberId;
 
 use super::minimums::MinimumTable;
 use crate::minimum::{Minimum, Stamp};
+use crate::relay_epochs::{RelayEpochs, RelayProcess};
 use crate::timing::{MINIMUM_LEASE, Micros, QUORUM_TIMEOUT};
 use crate::topology::Topology;
 
 struct Read {
     request_id: u64,
     started_at: Micros,
-    /// Bitmaps of the relays that have replied.
+    /// A bitmap of the relays that have replied.
     relays: u32,
-    recovered_relays: u32,
+    recovered_processes: Vec<RelayProcess>,
     result: Option<BTreeMap<MemberId, Minimum>>,
 }
 
@@ -33,7 +35,7 @@ impl Reads {
             request_id,
             started_at: now,
             relays: 0,
-            recovered_relays: 0,
+            recovered_processes: Vec::new(),
             result: None,
         });
     }
@@ -45,6 +47,7 @@ impl Reads {
         request_id: u64,
         (relay, is_recovered): (u8, bool),
         table: &MinimumTable,
+        epochs: &RelayEpochs,
         topology: &Topology,
         now: Micros,
     ) -> Option<Micros> {
@@ -53,8 +56,11 @@ impl Reads {
             return None;
         }
         read.relays |= 1 << relay;
-        read.recovered_relays |= u32::from(is_recovered) << relay;
-        if read.recovered_relays.count_ones() < topology.majority
+        (read.recovered_processes).extend(is_recovered.then(|| epochs.get_process(relay)));
+        if epochs
+            .select_current(&read.recovered_processes)
+            .count_ones()
+            < topology.majority
             && read.relays.count_ones() < topology.aggregator_count.into()
         {
             return None;
@@ -65,9 +71,12 @@ impl Reads {
     }
 
     /// Returns bitmaps of the relays that have replied lately, and of the recovered ones.
-    pub fn get_replying_relays(&self) -> (u32, u32) {
+    pub fn get_replying_relays(&self, epochs: &RelayEpochs) -> (u32, u32) {
         self.0.iter().fold((0, 0), |(relays, recovered), read| {
-            (relays | read.relays, recovered | read.recovered_relays)
+            (
+                relays | read.relays,
+                recovered | epochs.select_current(&read.recovered_processes),
+            )
         })
     }
 

@@ -41,8 +41,11 @@ pub enum Readiness {
 pub(super) struct Recovery {
     starts_at: Micros,
     pub evidence: DiskEvidence,
-    /// Whether the disk has the result of a read that started after `starts_at`.
-    pub is_complete: bool,
+    /// The [epoch](crate::relay_epochs) of this process, and since when it is announced.
+    epoch: u32,
+    epoch_set_at: Micros,
+    /// When the last read started whose result a recovery has synced.
+    pub synced_read_at: Option<Micros>,
 }
 
 impl Recovery {
@@ -53,8 +56,28 @@ impl Recovery {
                 is_run_recorded: true,
                 is_attested: false,
             },
-            is_complete: false,
+            epoch: 0,
+            epoch_set_at: 0,
+            synced_read_at: None,
         }
+    }
+
+    pub fn get_epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    pub fn set_epoch(&mut self, epoch: u32, now: Micros) {
+        (self.epoch, self.epoch_set_at) = (epoch, now);
+    }
+
+    /// Returns whether a read that started at `time` has every minimum that this node has confirmed.
+    pub fn accepts_read(&self, time: Micros) -> bool {
+        self.has_started(time) && time > self.epoch_set_at
+    }
+
+    /// Returns whether the disk has the result of such a read.
+    pub fn is_complete(&self) -> bool {
+        (self.synced_read_at).is_some_and(|time| self.accepts_read(time))
     }
 
     pub fn has_started(&self, time: Micros) -> bool {
@@ -66,6 +89,6 @@ impl Recovery {
     }
 
     pub fn counts_in_reads(&self, now: Micros) -> bool {
-        self.is_complete || (self.evidence.is_attested && self.uses_attestation(now))
+        self.is_complete() || (self.evidence.is_attested && self.uses_attestation(now))
     }
 }

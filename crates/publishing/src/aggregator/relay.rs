@@ -42,6 +42,10 @@ impl StandbyAggregator {
         if wire_version == WireVersion::V1 {
             self.version_1_relays.extend(get_relay_index(peer));
         }
+        if let Some(relay) = get_relay_index(peer) {
+            self.relay_epochs.handle_connect(relay);
+        }
+        self.send_announcement(peer);
     }
 
     /// Limits payloads to what the node's `query_bytes_per_s` leave of `total_bytes_per_s`. Before the
@@ -79,7 +83,7 @@ impl StandbyAggregator {
     }
 
     pub(super) fn accepts_version_2(&self, node: MemberNodeId) -> bool {
-        self.outbox.get_wire_version(node) == WireVersion::V2
+        self.outbox.get_wire_version(node) >= WireVersion::V2
     }
 
     /// Tells `receiver` which of its siblings, other than the bitmap `linked`, would accept a link.

@@ -21,6 +21,7 @@ use crate::message::{
 use crate::minimum::{Authenticator, Session};
 use crate::outbox::Outbox;
 use crate::publisher::Publisher;
+use crate::relay_epochs::RelayEpochs;
 use crate::relays::Relays;
 use crate::siblings::Siblings;
 use crate::sizing::Sizing;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub sizing: Sizing,
     pub rng: StdRng,
     pub relays: Relays,
+    pub relay_epochs: RelayEpochs,
     pub siblings: Siblings,
     pub outbox: Outbox,
     pub store_requests: VecDeque<StoreRequest>,
@@ -105,6 +107,7 @@ impl StandbyMember {
             authenticator,
             witness_key: WitnessKey::new(&secret_key),
             has_minimum: false,
+            relay_epochs: RelayEpochs::default(),
             sizing,
             rng: StdRng::from_seed(seed),
             siblings: Siblings::new(member),
@@ -201,6 +204,7 @@ impl StandbyMember {
             return self.context.siblings.handle_connect(node);
         }
         if let Some(relay) = get_relay_index(peer) {
+            self.context.relay_epochs.handle_connect(relay);
             self.witness_reader.handle_connect(relay, &mut self.context);
         }
         self.send_whole_inventory(peer);
@@ -252,6 +256,9 @@ impl StandbyMember {
             }
             RelayMessage::Assessment(assessment) => {
                 self.context.relays.handle_assessment(relay, assessment);
+            }
+            RelayMessage::Epochs(announcement) => {
+                (self.context.relay_epochs).handle_announcement(relay, announcement);
             }
             RelayMessage::Superseded(signed) => {
                 self.context.has_minimum = true;

@@ -91,6 +91,10 @@ impl Outbox {
         (self.links.get(&peer.into())).map_or(WireVersion::V1, |link| link.wire_version)
     }
 
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        self.links.keys().copied().collect()
+    }
+
     pub fn set_rate(&mut self, bytes_per_s: u64, now: Micros) {
         self.advance_time(now);
         let rate = bytes_per_s.max(1) as f64;

@@ -11,6 +11,7 @@ use rand::RngExt;
 use crate::member::Context;
 use crate::message::MemberMessage;
 use crate::minimum::{Minimum, Session, SignedMinimum, Stamp};
+use crate::relay_epochs::RelayProcess;
 use crate::store::LogPosition;
 use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT, SECOND};
 use crate::witness::{MAX_MINIMUM_COUNT, Witness};
@@ -33,8 +34,8 @@ struct Request {
     stamp: Stamp,
     version: Option<ConfirmedVersion>,
     witness_index: u64,
-    /// A bitmap of the relays that have replied.
-    relays: u32,
+    /// The senders of the replies.
+    processes: Vec<RelayProcess>,
 }
 
 struct LatestMinimum {
@@ -164,8 +165,9 @@ impl WriteGate {
         else {
             return;
         };
-        request.relays |= 1 << relay;
-        if request.relays.count_ones() < context.topology.majority {
+        let epochs = &context.relay_epochs;
+        request.processes.push(epochs.get_process(relay));
+        if epochs.select_current(&request.processes).count_ones() < context.topology.majority {
             return;
         }
         if latest.signed.minimum.stamp == request.stamp {
@@ -230,7 +232,7 @@ impl WriteGate {
             stamp: latest.signed.minimum.stamp,
             version: latest.version,
             witness_index: latest.witness_index,
-            relays: 0,
+            processes: Vec::new(),
         });
         let signed = latest.signed.clone();
         context.broadcast_message(&MemberMessage::StoreMinimum { request_id, signed });

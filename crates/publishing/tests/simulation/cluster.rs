@@ -141,6 +141,8 @@ pub struct Cluster {
     pub link_bytes: BTreeMap<(NodeId, NodeId), usize>,
     /// The nodes whose next connections have wire version 1.
     pub version_1_nodes: BTreeSet<NodeId>,
+    /// The same for wire version 2.
+    pub version_2_nodes: BTreeSet<NodeId>,
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
@@ -155,6 +157,8 @@ pub struct Cluster {
     last_arrivals: BTreeMap<(NodeId, NodeId), Micros>,
     inputs: BTreeMap<(Micros, u64), (NodeId, Input)>,
     input_count: u64,
+    /// The epoch of the aggregator node that started last.
+    last_epoch: u32,
     decoded_versions: BTreeMap<VersionId, DecodedLevels>,
 }
 
@@ -177,6 +181,8 @@ impl Cluster {
             traffic: Vec::new(),
             link_bytes: BTreeMap::new(),
             version_1_nodes: BTreeSet::new(),
+            version_2_nodes: BTreeSet::new(),
+            last_epoch: 0,
             shard_build_count: 0,
             gap_count: 0,
             owner_cas: 0..=0,
@@ -212,17 +218,19 @@ impl Cluster {
         let is_member = |node: &NodeId| matches!(node, NodeId::Member { .. });
         let peers = self.processes.keys().copied();
         Vec::from_iter(peers.filter(|&peer| {
-            is_member(&peer) != is_member(&node)
+            (peer != node && !(is_member(&peer) && is_member(&node)))
                 || (are_siblings(node, peer)
-                    && self.get_wire_version(node, peer) == WireVersion::V2)
+                    && self.get_wire_version(node, peer) >= WireVersion::V2)
         }))
     }
 
     fn get_wire_version(&self, first: NodeId, second: NodeId) -> WireVersion {
         if self.version_1_nodes.contains(&first) || self.version_1_nodes.contains(&second) {
             WireVersion::V1
-        } else {
+        } else if self.version_2_nodes.contains(&first) || self.version_2_nodes.contains(&second) {
             WireVersion::V2
+        } else {
+            WireVersion::V3
         }
     }
 
@@ -269,17 +277,35 @@ impl Cluster {
                 if let Some(contents) = self.disks.get(&node) {
                     state.load_minimums(contents).unwrap();
                 }
+                self.last_epoch += 1;
+                state.set_epoch(self.last_epoch, self.now);
                 state.set_disk_evidence(DiskEvidence {
                     is_run_recorded: true,
                     is_attested: self.attested_relays.contains(&node),
                 });
                 Process::Aggregator(state.into(), CoverPlan::default())
             };
-            self.processes.insert(node, process);
-            for peer in self.list_peers(node) {
-                self.schedule_after_frames(node, peer, Input::Connect(node));
-                self.schedule_input(self.now, node, Input::Connect(peer));
-            }
+            self.start_process(node, process);
+        }
+    }
+
+    fn start_process(&mut self, node: NodeId, process: Process) {
+        self.processes.insert(node, process);
+        for peer in self.list_peers(node) {
+            self.schedule_after_frames(node, peer, Input::Connect(node));
+            self.schedule_input(self.now, node, Input::Connect(peer));
+        }
+    }
+
+    /// Replaces `node` by a process on an empty disk. Returns a function that ends that process, and
+    /// reconnects the previous one, which has noticed nothing.
+    pub fn replace_machine(&mut self, node: NodeId) -> impl FnOnce(&mut Self) + use<> {
+        let previous = self.processes.remove(&node).expect("the node is running");
+        self.disks.remove(&node);
+        self.restart_nodes(&[node]);
+        move |cluster| {
+            cluster.kill_nodes(&[node]);
+            cluster.start_process(node, previous);
         }
     }
 
@@ -579,6 +605,18 @@ impl Cluster {
                 6
             };
             assert!(frame[0] < variant_count, "{link:?} has wire version 1");
+        }
+        if self.get_wire_version(sender, destination) < WireVersion::V3 {
+            let epochs_tag = match (sender, destination) {
+                (NodeId::Member { .. }, _) => None,
+                (_, NodeId::Member { .. }) => Some(11),
+                _ => Some(2),
+            };
+            assert_ne!(
+                Some(frame[0]),
+                epochs_tag,
+                "{link:?} has wire version 1 or 2"
+            );
         }
         let divisor = if are_siblings(sender, destination) {
             20

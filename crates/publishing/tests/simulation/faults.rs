@@ -7,7 +7,7 @@ use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
 
-fn block_links(cluster: &mut Cluster, first_side: &[NodeId], second_side: &[NodeId]) {
+pub fn block_links(cluster: &mut Cluster, first_side: &[NodeId], second_side: &[NodeId]) {
     for &first in first_side {
         for &second in second_side {
             (cluster.blocked_links).extend([(first, second), (second, first)]);
@@ -16,7 +16,7 @@ fn block_links(cluster: &mut Cluster, first_side: &[NodeId], second_side: &[Node
 }
 
 /// Returns the nodes of one holder of each kind, and those of all other holders.
-fn split_holders(cluster: &Cluster) -> (Vec<NodeId>, Vec<NodeId>) {
+pub fn split_holders(cluster: &Cluster) -> (Vec<NodeId>, Vec<NodeId>) {
     let [table, key] =
         [HolderKind::Table, HolderKind::Key].map(|kind| cluster.list_holder_nodes(kind));
     let split = usize::from(NODE_COUNT);

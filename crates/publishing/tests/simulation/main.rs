@@ -8,5 +8,6 @@ mod level_changes;
 mod maintenance;
 mod random_faults;
 mod relay_recovery;
+mod replaced_relay;
 mod steady_state;
 mod witness;

@@ -9,7 +9,8 @@ use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
 use nilhaven_manifest::{Manifest, NodeId};
 use nilhaven_publishing::{
-    FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WireVersion,
+    FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2,
+    WIRE_PROTOCOL_3, WireVersion,
 };
 use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
@@ -87,7 +88,7 @@ impl Links {
         };
         let (endpoint, poller) = {
             let _context = runtime.enter();
-            Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_2])?
+            Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_3, WIRE_PROTOCOL_2])?
         };
         let links = Self {
             local,
@@ -146,6 +147,7 @@ impl Links {
     /// Returns the version of the current connection to `peer`.
     pub fn get_wire_version(&self, peer: NodeId) -> WireVersion {
         match self.endpoint.get_peer_protocol(peer) {
+            Some(WIRE_PROTOCOL_3) => WireVersion::V3,
             Some(WIRE_PROTOCOL_2) => WireVersion::V2,
             _ => WireVersion::V1,
         }

@@ -19,7 +19,8 @@ pub struct RelayAttestation {
     was_disk_empty: bool,
     is_attested_by_operator: bool,
     is_acceptor_attested: bool,
-    is_run_recorded: bool,
+    /// The highest `usable_epoch` of the acceptor in this process.
+    epoch: u32,
     readiness: Readiness,
 }
 
@@ -45,7 +46,7 @@ impl RelayAttestation {
             was_disk_empty: newest.is_none(),
             is_attested_by_operator: false,
             is_acceptor_attested: false,
-            is_run_recorded: false,
+            epoch: 0,
             readiness: Readiness::default(),
         })
     }
@@ -77,7 +78,7 @@ impl RelayAttestation {
     }
 
     pub fn handle_acceptor_state(&mut self, acceptor: &AcceptorState) {
-        self.is_run_recorded |= acceptor.usable_epoch > 0;
+        self.epoch = self.epoch.max(acceptor.usable_epoch);
         self.is_acceptor_attested = acceptor.was_disk_attested == Some(true);
         // The acceptor's recovery is about to erase the only sign that the marker is superseded.
         if acceptor.was_disk_attested == Some(false)
@@ -88,9 +89,13 @@ impl RelayAttestation {
         }
     }
 
+    pub fn get_epoch(&self) -> u32 {
+        self.epoch
+    }
+
     pub fn get_evidence(&self) -> DiskEvidence {
         DiskEvidence {
-            is_run_recorded: self.is_run_recorded,
+            is_run_recorded: self.epoch > 0,
             is_attested: self.is_attested_by_operator
                 || (self.is_acceptor_attested && self.marker.get_state() == DiskState::Intact),
         }

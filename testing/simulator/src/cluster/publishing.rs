@@ -233,7 +233,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
-            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V2),
+            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V3),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::LeaderTerm(term) => state.set_leader_term(Some(term), now),
@@ -302,7 +302,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
-            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V2),
+            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V3),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer, now),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::Synced(contents) => {
