@@ -16,7 +16,8 @@ struct RelayState {
 pub(crate) struct Relays {
     states: BTreeMap<u8, RelayState>,
     assessments: BTreeMap<u8, Assessment>,
-    /// Whether, at some time since the start, no relay has said that this node is catching up.
+    /// Whether, at some time since the start, a majority of the relays has known the minimums, and
+    /// no relay has said that this node is catching up.
     pub has_caught_up: bool,
     /// Wins ties, so that one connection's congestion window stays open.
     preferred: u8,
@@ -35,14 +36,18 @@ impl Relays {
         }
     }
 
-    pub fn handle_status(&mut self, relay: u8, status: &Status, now: Micros) {
+    pub fn handle_status(&mut self, relay: u8, status: &Status, majority: u32, now: Micros) {
         let state = RelayState {
             reachable: status.reachable,
             coverage: status.coverage,
             expires_at: now + STATUS_TIMEOUT,
         };
         self.states.insert(relay, state);
-        self.has_caught_up |= !(self.assessments.values()).any(|latest| latest.is_catching_up);
+        // A relay that has just restarted or is isolated offers nothing, whatever the siblings hold.
+        let informed_relays = (self.list_current(now))
+            .filter(|(_, state)| state.coverage != Err(Uncovered::AggregatorsUnavailable));
+        self.has_caught_up |= informed_relays.count() >= majority as usize
+            && !(self.assessments.values()).any(|latest| latest.is_catching_up);
     }
 
     pub fn handle_assessment(&mut self, relay: u8, assessment: Assessment) {

@@ -41,6 +41,10 @@ pub(crate) const FETCH_TIMEOUT: Micros = 2 * SECOND;
 pub(crate) const MAX_FETCH_TIMEOUT: Micros = 8 * SECOND;
 /// The least time for which a node that is short of memory declines an owner's table.
 pub(crate) const DECLINE_DURATION: Micros = 60 * SECOND;
+/// After this long it tries again even without room for the table's last size, which may have shrunk.
+pub(crate) const MAX_DECLINE_DURATION: Micros = 600 * SECOND;
+/// An owner that has sent a relay no minimum for this long counts as absent, even if a node of it is connected.
+pub(crate) const PUBLISHER_TIMEOUT: Micros = 2 * VERSION_INTERVAL;
 /// An offered version may be superseded, yet allowed until its lease ends. The offer of the newer
 /// version then follows within this time.
 pub(crate) const CATCH_UP_DELAY: Micros = MINIMUM_LEASE + 2 * INVENTORY_INTERVAL;

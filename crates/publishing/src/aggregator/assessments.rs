@@ -8,10 +8,13 @@ use super::StandbyAggregator;
 use crate::assessment::{Assessment, Maintenance};
 use crate::coverage::Uncovered;
 use crate::message::{MemberNodeId, RelayMessage, Status};
+use crate::timing::{Micros, PUBLISHER_TIMEOUT};
 
 #[derive(Default)]
 pub(super) struct Assessments {
     maintenance: BTreeMap<MemberId, Maintenance>,
+    /// When each owner last sent a minimum to store.
+    pub published_at: BTreeMap<MemberId, Micros>,
     pub sent: BTreeMap<MemberNodeId, Assessment>,
 }
 
@@ -28,7 +31,7 @@ impl StandbyAggregator {
     }
 
     /// Precedes `status`, so that the receiver never has one without the other.
-    pub(super) fn send_assessment(&mut self, receiver: MemberNodeId, status: &Status) {
+    pub(super) fn send_assessment(&mut self, receiver: MemberNodeId, status: &Status, now: Micros) {
         if !self.is_relay() || !self.accepts_version_2(receiver) {
             return;
         }
@@ -36,10 +39,16 @@ impl StandbyAggregator {
             let holders = self.choices.get(&owner).map(|choice| &choice.cover);
             holders.is_some_and(|cover| cover.get_kind(receiver.member).is_some())
         };
+        // The nodes of a store that has no quorum or is behind are connected, but cannot publish.
+        let is_publishing = |owner| {
+            let published_at = self.assessments.published_at.get(&owner);
+            self.inventories.has_member(owner)
+                && published_at.is_some_and(|&time| now < time + PUBLISHER_TIMEOUT)
+        };
         let assessment = Assessment {
             maintenance: self.assessments.maintenance.get(&receiver.member).copied(),
             is_catching_up: (status.offers.iter())
-                .any(|&(owner, _)| is_on_sibling(owner) && !self.inventories.has_member(owner)),
+                .any(|&(owner, _)| is_on_sibling(owner) && !is_publishing(owner)),
         };
         self.assessments.sent.insert(receiver, assessment);
         (self.outbox).push_message(receiver, &RelayMessage::Assessment(assessment));

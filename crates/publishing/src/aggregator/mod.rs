@@ -230,6 +230,7 @@ impl StandbyAggregator {
                 {
                     self.minimums.next_sync.requests.insert(sender, request_id);
                 }
+                self.assessments.published_at.insert(sender.member, now);
                 self.announce_withdrawal(sender.member);
             }
             MemberMessage::Publish(_) | MemberMessage::StoreMinimum { .. } => {
@@ -281,7 +282,7 @@ impl StandbyAggregator {
         let is_known = (self.sent_statuses.get(&sender))
             .is_some_and(|(sent, sent_at)| *sent == status && now < sent_at + STATUS_INTERVAL);
         if !is_known || !status.offers.is_empty() {
-            self.send_assessment(sender, &status);
+            self.send_assessment(sender, &status, now);
             self.sent_statuses.insert(sender, (status.clone(), now));
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
@@ -301,6 +302,13 @@ impl StandbyAggregator {
         offers.collect()
     }
 
+    /// Returns whether the manifest is weaker than `owner` has approved. Its chosen version is then
+    /// only offered to holders, who need it if a later manifest reverts the change.
+    fn is_suspended(&self, owner: MemberId) -> bool {
+        (self.minimums.get_minimum(owner))
+            .is_some_and(|signed| !signed.minimum.allows_topology(&self.topology))
+    }
+
     fn get_coverage(&self, owner: MemberId, reachable: HolderCounts) -> Coverage {
         if !self.reads.has_result() {
             Err(Uncovered::AggregatorsUnavailable)
@@ -309,7 +317,11 @@ impl StandbyAggregator {
         } else if self.minimums.is_withdrawn(owner) {
             Err(Uncovered::Withdrawn)
         } else {
-            let counts = self.choices.get(&owner).map(|choice| choice.holder_counts);
+            let choice = self
+                .choices
+                .get(&owner)
+                .filter(|_| !self.is_suspended(owner));
+            let counts = choice.map(|choice| choice.holder_counts);
             (counts.filter(|counts| counts.has_both_kinds())).ok_or(Uncovered::Publishing)
         }
     }
@@ -375,10 +387,7 @@ impl StandbyAggregator {
         // connections to all other nodes of its committee, and so knows their releases.
         let uses_former_key_holders = self.is_relay() && self.version_1_relays.is_empty();
         let choices = self.topology.owners.keys().filter_map(|&owner| {
-            let signed = self.minimums.get_minimum(owner);
-            if !self.minimums.is_verified(owner)
-                || signed.is_some_and(|signed| !signed.minimum.allows_topology(&self.topology))
-            {
+            if !self.minimums.is_verified(owner) {
                 return None;
             }
             let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
@@ -461,7 +470,9 @@ impl StandbyAggregator {
     pub fn poll_cover_plan(&mut self) -> Option<CoverPlan> {
         std::mem::take(&mut self.has_new_choices).then(|| CoverPlan {
             owners: (self.choices.iter())
-                .filter(|(_, choice)| choice.holder_counts.has_both_kinds())
+                .filter(|&(&owner, choice)| {
+                    choice.holder_counts.has_both_kinds() && !self.is_suspended(owner)
+                })
                 .map(|(&owner, choice)| (owner, choice.cover.clone()))
                 .collect(),
         })

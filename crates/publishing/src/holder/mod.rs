@@ -14,13 +14,13 @@ use crate::member::Context;
 use crate::message::Receipt;
 use crate::minimum::Session;
 use crate::payload::{Opener, PayloadId, SealedPayload};
-use crate::timing::{DECLINE_DURATION, Micros};
+use crate::timing::{DECLINE_DURATION, MAX_DECLINE_DURATION, Micros};
 use fetches::{Fetcher, Offer};
 use replica::Replica;
 
 /// When a node tries again to hold a table that it had no memory for.
 struct Decline {
-    retry_at: Micros,
+    declined_at: Micros,
     required_bytes: usize,
 }
 
@@ -106,7 +106,13 @@ impl Holder {
             let is_key_holder =
                 context.topology.get_kind(owner, context.member) == Some(HolderKind::Key);
             let can_retry = |decline: &mut Decline| {
-                now >= decline.retry_at && (is_key_holder || decline.required_bytes <= free_bytes)
+                let has_room = is_key_holder || decline.required_bytes <= free_bytes;
+                let duration = if has_room {
+                    DECLINE_DURATION
+                } else {
+                    MAX_DECLINE_DURATION
+                };
+                now >= decline.declined_at + duration
             };
             if let Some(decline) = state.decline.take_if(can_retry) {
                 free_bytes = free_bytes.saturating_sub(decline.required_bytes);
@@ -127,11 +133,12 @@ impl Holder {
             }) else {
                 return;
             };
+            let table_bytes = state.replica.count_table_bytes();
             *state = OwnerState {
                 decline: Some(Decline {
-                    retry_at: now + DECLINE_DURATION,
+                    declined_at: now,
                     // With the margin, a table that only just fits is not fetched again and again.
-                    required_bytes: state.held_bytes + state.held_bytes / 4,
+                    required_bytes: table_bytes + table_bytes / 4,
                 }),
                 ..OwnerState::new(state.kind)
             };

@@ -166,6 +166,29 @@ impl Replica {
         (self.versions.iter()).filter_map(|(&stamp, version)| Some((stamp, version.held.as_ref()?)))
     }
 
+    /// Like [`Self::count_bytes`], but for one set of shards. During a rebuild the replica has two: the
+    /// newest version's, and those that no version refers to yet.
+    pub fn count_table_bytes(&self) -> usize {
+        let get_size = |id| self.shards.get(&id).map_or(0, OpenPayload::count_bytes);
+        let newest = self.versions.values().next_back();
+        let shard_ids = newest.into_iter().flat_map(Version::list_shard_ids);
+        let current_bytes: usize = BTreeSet::from_iter(shard_ids)
+            .into_iter()
+            .map(get_size)
+            .sum();
+        let next_bytes = self
+            .unreferenced_shards
+            .values()
+            .copied()
+            .map(get_size)
+            .sum();
+        let versions = self.versions.values();
+        current_bytes.max(next_bytes)
+            + versions
+                .map(|version| version.payload.count_bytes())
+                .sum::<usize>()
+    }
+
     pub fn count_bytes(&self) -> usize {
         let versions = self.versions.values().map(|version| &version.payload);
         let payloads = versions.chain(self.shards.values());

@@ -247,7 +247,10 @@ impl StandbyMember {
         };
         match message {
             RelayMessage::Status(status) => {
-                self.context.relays.handle_status(relay, &status, now);
+                let majority = self.context.topology.majority;
+                self.context
+                    .relays
+                    .handle_status(relay, &status, majority, now);
                 self.witness_reader.handle_status(relay, &status);
                 for offer in status.offers {
                     (self.holder).handle_offer(relay, offer, &mut self.context, now);
@@ -361,8 +364,12 @@ impl StandbyMember {
     }
 
     /// Returns whether the version of [`Self::start_flush`] is the stored minimum, or cannot be.
+    /// A follower waits while its member is withdrawn, because the leader needs a quorum to rebuild shards.
     pub fn is_flushed(&self, now: Micros) -> bool {
-        (self.publisher.as_ref()).is_none_or(|publisher| publisher.is_flushed(&self.context, now))
+        match &self.publisher {
+            Some(publisher) => publisher.is_flushed(&self.context, now),
+            None => self.get_coverage(now) != Err(Uncovered::Withdrawn),
+        }
     }
 
     /// Does the work that is due at [`Self::get_next_timeout`].

@@ -126,3 +126,28 @@ fn shards_that_wait_for_the_budget_are_uploaded_once() {
     cluster.set_bandwidth(1_000_000, 10_000);
     cluster.run_until(3 * SECOND, Cluster::is_covered);
 }
+
+#[test]
+fn table_that_fits_once_is_accepted_again_after_a_rebuild() {
+    // The second limit leaves less than the margin for an early retry.
+    for (limit_percent, timeout) in [(130, 70 * SECOND), (105, 610 * SECOND)] {
+        let mut cluster = Cluster::start(6);
+        cluster.run_for(4 * SECOND);
+        let nodes = cluster.list_holder_nodes(HolderKind::Table);
+        let limit_bytes = cluster.get_member(nodes[0]).count_held_bytes() * limit_percent / 100;
+        let deadline = cluster.now + timeout;
+        (0..100).for_each(|index| cluster.write_level(index, 1, true));
+        let mut has_declined = false;
+        while !has_declined || !cluster.is_covered() {
+            assert!(
+                cluster.now < deadline,
+                "{limit_percent}%, has_declined {has_declined}"
+            );
+            nodes
+                .iter()
+                .for_each(|&node| cluster.set_memory_limit(node, limit_bytes));
+            cluster.run_for(SECOND);
+            has_declined |= cluster.get_coverage() == Err(Uncovered::HoldersUnreachable);
+        }
+    }
+}

@@ -76,10 +76,8 @@ fn maintenance_is_safe_only_if_a_majority_of_relays_says_so() {
     }
 }
 
-#[test]
-fn rolling_restart_of_all_holders_at_once_keeps_an_absent_owner_covered() {
-    let mut cluster = Cluster::start(4);
-    cluster.kill_nodes(&list_nodes(OWNER));
+/// Restarts one node of every holder at a time, and waits for their readiness.
+fn restart_holders_in_turn(cluster: &mut Cluster) {
     cluster.run_for(2 * MINIMUM_LEASE);
     let holders = [HolderKind::Table, HolderKind::Key].map(|kind| cluster.list_holder_nodes(kind));
     for number in 0..usize::from(NODE_COUNT) {
@@ -98,7 +96,67 @@ fn rolling_restart_of_all_holders_at_once_keeps_an_absent_owner_covered() {
         });
     }
     cluster.run_for(MINIMUM_LEASE);
+}
+
+#[test]
+fn rolling_restart_of_all_holders_at_once_keeps_an_absent_owner_covered() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    restart_holders_in_turn(&mut cluster);
     assert!(cluster.is_covered());
+}
+
+#[test]
+fn rolling_restart_keeps_an_owner_covered_that_is_connected_but_has_no_leader() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER)[..1]);
+    restart_holders_in_turn(&mut cluster);
+    assert!(cluster.is_covered());
+}
+
+#[test]
+fn rolling_restart_keeps_the_tables_of_an_owner_that_a_weaker_manifest_suspends() {
+    let mut cluster = Cluster::start(4);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.consortium.manifest.min_responders -= 1;
+    cluster.install_manifest();
+    restart_holders_in_turn(&mut cluster);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(0));
+    cluster.consortium.manifest.min_responders += 1;
+    cluster.install_manifest();
+    cluster.run_until(2 * SECOND, Cluster::is_covered);
+}
+
+#[test]
+fn status_of_a_restarted_relay_does_not_end_the_catch_up() {
+    let mut cluster = Cluster::start(7);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.run_for(2 * MINIMUM_LEASE);
+    let node = cluster.list_holder_nodes(HolderKind::Table)[0];
+    let links = (1..RELAY_COUNT).map(|relay| ((get_relay(relay), node), 200 * MILLISECOND));
+    cluster.link_delays.extend(links);
+    cluster.restart_nodes(&[get_relay(0), node]);
+    cluster.run_until(10 * SECOND, |cluster| {
+        cluster.get_member(node).has_caught_up()
+    });
+    assert!(cluster.get_member(node).count_held_bytes() > 0);
+}
+
+#[test]
+fn follower_keeps_its_store_running_until_a_withdrawal_ends() {
+    let mut cluster = Cluster::start(8);
+    let is_flushed = |cluster: &Cluster| {
+        cluster
+            .get_member(list_nodes(OWNER)[1])
+            .is_flushed(cluster.now)
+    };
+    cluster.run_for(SECOND);
+    assert!(is_flushed(&cluster));
+    (0..400).for_each(|index| cluster.write_level(index, 2, true));
+    cluster.run_until(SECOND, Cluster::is_acknowledged);
+    cluster.start_flush();
+    cluster.run_until(8 * SECOND, is_flushed);
+    assert!(cluster.store.has_labels());
 }
 
 #[test]
