@@ -23,6 +23,7 @@ Only a record outside the disks can show this. The relays already keep one for e
 A withdrawn member stored no further minimum, so its witness would have stood still. Holding every write until its witness is stored
 failed two existing tests, which expect a withdrawn member and an import to be acknowledged without a round trip to the relays. So a write is
 released at once within a second of a stored withdrawal, and the next withdrawal follows it. A write after a pause waits for its own.
+That lost writes, and was [removed later](bug-witness-lag.md).
 
 ## Reading it
 
@@ -71,4 +72,3 @@ a compaction deletes only a quarantine of the same one. A diverged store with re
 
 - A node of 0.3.0 does not check, and as leader it publishes. Its minimums also lack the index.
 - A member that has never stored a minimum has no record. It has then acknowledged no write either, unless it ran 0.2.0 (`bug-first-start-after-0-2-0.md`).
-- A copy is missed if all that it lacks was acknowledged in the last second before the nodes died, while the member was withdrawn.

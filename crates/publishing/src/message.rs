@@ -141,7 +141,7 @@ pub(crate) enum RelayMessage {
     Queued(Vec<PayloadId>),
     /// Version 2. Precedes each [`Self::Status`], and is also sent when it changes.
     Assessment(Assessment),
-    /// Version 3. The first message of a connection, which is repeated when it changes.
+    /// Version 3. The first message of a connection, repeated after a change and before each reply.
     Epochs(EpochAnnouncement),
 }
 

@@ -36,16 +36,13 @@ impl StandbyAggregator {
         if announcement != self.announcement {
             (self.relay_epochs).handle_announcement(local, announcement.clone());
             self.announcement = announcement;
-            self.broadcast_announcement();
+            for peer in self.outbox.list_peers() {
+                self.send_announcement(peer);
+            }
         }
     }
 
-    pub(super) fn broadcast_announcement(&mut self) {
-        for peer in self.outbox.list_peers() {
-            self.send_announcement(peer);
-        }
-    }
-
+    /// Call this also before each reply that counts in a majority, because a full queue drops frames.
     pub(super) fn send_announcement(&mut self, peer: NodeId) {
         if !self.is_relay() || self.outbox.get_wire_version(peer) < WireVersion::V3 {
             return;

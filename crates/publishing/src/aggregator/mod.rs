@@ -59,8 +59,6 @@ pub struct StandbyAggregator {
     recovery: Recovery,
     relay_epochs: RelayEpochs,
     announcement: EpochAnnouncement,
-    /// When to repeat `announcement`, in case a full queue has dropped it.
-    next_announcement_at: Micros,
     choices: BTreeMap<MemberId, Choice>,
     has_new_choices: bool,
 }
@@ -90,7 +88,6 @@ impl StandbyAggregator {
             recovery: Recovery::new(now),
             relay_epochs: RelayEpochs::default(),
             announcement: EpochAnnouncement::default(),
-            next_announcement_at: now + STATUS_INTERVAL,
             choices: BTreeMap::new(),
             has_new_choices: false,
         }
@@ -254,10 +251,12 @@ impl StandbyAggregator {
     fn check_session(&mut self, publisher: MemberNodeId, session: Session) -> bool {
         let highest = self.minimums.get_minimum(publisher.member);
         let superseding = highest.filter(|signed| signed.minimum.stamp.session > session);
-        if let Some(signed) = superseding {
-            (self.outbox).push_message(publisher, &RelayMessage::Superseded(signed.clone()));
-        }
-        superseding.is_none()
+        let Some(signed) = superseding.cloned() else {
+            return true;
+        };
+        self.send_announcement(publisher.into());
+        (self.outbox).push_message(publisher, &RelayMessage::Superseded(signed));
+        false
     }
 
     fn handle_inventory(
@@ -343,6 +342,7 @@ impl StandbyAggregator {
                 if sender == self.local {
                     self.handle_peer_message(sender, reply, now);
                 } else {
+                    self.send_announcement(sender);
                     self.outbox.push_message(sender, &reply);
                 }
             }
@@ -410,10 +410,6 @@ impl StandbyAggregator {
             return;
         }
         self.next_read_at = now + READ_INTERVAL;
-        if now >= self.next_announcement_at {
-            self.next_announcement_at = now + STATUS_INTERVAL;
-            self.broadcast_announcement();
-        }
         let request_id = self.rng.random();
         self.reads.start_read(request_id, now);
         let minimums = self.minimums.list_minimums();
@@ -461,6 +457,7 @@ impl StandbyAggregator {
             self.recovery.synced_read_at =
                 self.recovery.synced_read_at.max(waiters.recovery_read_at);
             for (publisher, request_id) in waiters.requests {
+                self.send_announcement(publisher.into());
                 (self.outbox).push_message(publisher, &RelayMessage::MinimumStored { request_id });
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: when a write is released, a majority has synced a minimum that allows no version
 //! without the write, and no later minimum allows such a version either. The minimum's
-//! [`Witness`] is at or after the write, unless it is a withdrawal of the last [`WITNESS_LAG`].
+//! [`Witness`] is at or after the write.
 
 use std::collections::VecDeque;
 
@@ -13,12 +13,8 @@ use crate::message::MemberMessage;
 use crate::minimum::{Minimum, Session, SignedMinimum, Stamp};
 use crate::relay_epochs::RelayProcess;
 use crate::store::LogPosition;
-use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT, SECOND};
+use crate::timing::{MINIMUM_RETRY_INTERVAL, Micros, QUORUM_TIMEOUT};
 use crate::witness::{MAX_MINIMUM_COUNT, Witness};
-
-/// For this long after it sent a withdrawal, an owner releases writes ahead of their witness. An
-/// import then waits for no disk of a relay.
-const WITNESS_LAG: Micros = SECOND;
 
 /// A version that holders of both kinds have.
 #[derive(Clone, Copy)]
@@ -56,8 +52,8 @@ pub(crate) struct WriteGate {
     witnessed_index: u64,
     /// The index of the newest write.
     write_index: u64,
-    /// When the newest stored withdrawal was sent. `None` if a later minimum names a version.
-    withdrawal_sent_at: Option<Micros>,
+    /// Whether a majority has stored a withdrawal, and no later minimum names a version.
+    pub is_withdrawn: bool,
     latest: Option<LatestMinimum>,
     requests: VecDeque<Request>,
     /// The writes that the latest minimum excludes, each with the time at which to withdraw for it.
@@ -100,11 +96,6 @@ impl WriteGate {
         (self.latest.as_ref()).is_some_and(|latest| latest.version.is_none())
     }
 
-    /// Returns whether a majority has stored a withdrawal, and no later minimum names a version.
-    pub(super) fn is_withdrawn(&self) -> bool {
-        self.withdrawal_sent_at.is_some()
-    }
-
     pub(super) fn get_stored_sequence(&self) -> Option<u64> {
         self.stored_sequence
     }
@@ -142,7 +133,7 @@ impl WriteGate {
         context.has_minimum = true;
         self.minimum_count += 1;
         self.may_be_withdrawn |= version.is_none();
-        self.withdrawal_sent_at.take_if(|_| version.is_some());
+        self.is_withdrawn &= version.is_none();
         let minimum = Minimum {
             owner: context.member,
             stamp: (context.witness_key).create_stamp(session, self.minimum_count, self.witness),
@@ -173,8 +164,7 @@ impl WriteGate {
         if latest.signed.minimum.stamp == request.stamp {
             latest.retry_at = None;
             self.may_be_withdrawn = latest.version.is_none();
-            let sent_at = request.deadline - QUORUM_TIMEOUT;
-            self.withdrawal_sent_at = latest.version.is_none().then_some(sent_at);
+            self.is_withdrawn = latest.version.is_none();
         }
         self.witnessed_index = self.witnessed_index.max(request.witness_index);
         if let Some(version) = request.version {
@@ -197,17 +187,13 @@ impl WriteGate {
             self.is_resuming = false;
             self.sign_withdrawal(session, context);
         }
-        if (self.withdrawal_sent_at).is_some_and(|sent_at| now < sent_at + WITNESS_LAG) {
-            self.witnessed_index = self.witnessed_index.max(self.write_index);
-        }
-        let is_withdrawn = self.is_withdrawn();
-        if is_withdrawn && !self.is_resuming {
+        if self.is_withdrawn && !self.is_resuming {
             let positions = self.unpublished_writes.drain(..).map(|write| write.0);
             self.released = positions.fold(self.released, Ord::max);
         }
         // A withdrawn owner has no periodic minimum that would carry the witness of its writes.
         let is_witness_due = signed_index < self.write_index.min(self.witness.index);
-        if is_withdrawn && is_witness_due && self.get_retry_time().is_none() {
+        if self.is_withdrawn && is_witness_due && self.get_retry_time().is_none() {
             self.sign_minimum(None, session, context);
         }
         if self.get_retry_time().is_some_and(|time| now >= time) {

@@ -297,7 +297,7 @@ impl Publisher {
         let coverage = context.relays.get_coverage(context.topology.majority, now);
         (is_read_pending || self.level_changes.has_pending())
             && context.has_minimum
-            && !self.gate.is_withdrawn()
+            && !self.gate.is_withdrawn
             && coverage != Err(Uncovered::AggregatorsUnavailable)
     }
 

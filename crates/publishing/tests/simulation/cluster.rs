@@ -27,6 +27,8 @@ pub const OTHER_COMMITTEE: NodeId = NodeId::Aggregator {
     aggregator: 0,
     committee: 1,
 };
+/// The longest that a relay takes to confirm a minimum: the interval of its syncs, one sync and a round trip.
+pub const WITNESS_SYNC_TIME: Micros = (125 + 20 + 44) * MILLISECOND;
 pub const SIZING: Sizing = Sizing {
     min_capacity: 256,
     max_shard_capacity: 64,
@@ -143,6 +145,8 @@ pub struct Cluster {
     pub version_1_nodes: BTreeSet<NodeId>,
     /// The same for wire version 2.
     pub version_2_nodes: BTreeSet<NodeId>,
+    /// Whether a restarted relay keeps its epoch, so that only timing protects against its previous process.
+    pub reuses_epochs: bool,
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
@@ -157,8 +161,7 @@ pub struct Cluster {
     last_arrivals: BTreeMap<(NodeId, NodeId), Micros>,
     inputs: BTreeMap<(Micros, u64), (NodeId, Input)>,
     input_count: u64,
-    /// The epoch of the aggregator node that started last.
-    last_epoch: u32,
+    epochs: BTreeMap<NodeId, u32>,
     decoded_versions: BTreeMap<VersionId, DecodedLevels>,
 }
 
@@ -182,7 +185,8 @@ impl Cluster {
             link_bytes: BTreeMap::new(),
             version_1_nodes: BTreeSet::new(),
             version_2_nodes: BTreeSet::new(),
-            last_epoch: 0,
+            epochs: BTreeMap::new(),
+            reuses_epochs: false,
             shard_build_count: 0,
             gap_count: 0,
             owner_cas: 0..=0,
@@ -277,8 +281,9 @@ impl Cluster {
                 if let Some(contents) = self.disks.get(&node) {
                     state.load_minimums(contents).unwrap();
                 }
-                self.last_epoch += 1;
-                state.set_epoch(self.last_epoch, self.now);
+                let epoch = self.epochs.entry(node).or_default();
+                *epoch += u32::from(!self.reuses_epochs);
+                state.set_epoch(*epoch, self.now);
                 state.set_disk_evidence(DiskEvidence {
                     is_run_recorded: true,
                     is_attested: self.attested_relays.contains(&node),

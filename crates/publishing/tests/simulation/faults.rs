@@ -101,7 +101,7 @@ fn writes_continue_while_all_holders_of_one_kind_are_down() {
         cluster.write_level(0, 1, false);
         cluster.run_until(2_300 * MILLISECOND, Cluster::is_acknowledged);
         cluster.write_level(0, 2, false);
-        cluster.run_until(MILLISECOND, Cluster::is_acknowledged);
+        cluster.run_until(WITNESS_SYNC_TIME, Cluster::is_acknowledged);
         assert_eq!(cluster.get_coverage(), Err(Uncovered::HoldersUnreachable));
 
         cluster.restart_nodes(&cluster.list_holder_nodes(kind));
@@ -168,6 +168,7 @@ fn three_old_disks_revive_a_stale_version() {
 fn confirmation_from_before_a_recovery_does_not_count() {
     for delay in [1_100 * MILLISECOND, 4 * SECOND] {
         let mut cluster = Cluster::start(7);
+        cluster.reuses_epochs = true;
         let (owner, relays) = (list_nodes(OWNER), list_aggregators());
         block_links(&mut cluster, &owner, &relays[3..]);
         for &relay in &relays[1..3] {

@@ -116,14 +116,18 @@ fn holder_frees_the_shards_that_the_rotation_replaced() {
 }
 
 #[test]
-fn import_is_acknowledged_without_delay_and_covered_afterwards() {
+fn import_waits_only_for_its_witness_and_is_covered_afterwards() {
     let mut cluster = Cluster::start(5);
     cluster.write_level(0, 1, true);
     cluster.run_until(300 * MILLISECOND, Cluster::is_acknowledged);
     for index in 1..400 {
         cluster.write_level(index, 2, true);
         cluster.run_for(10 * MILLISECOND);
-        assert!(cluster.is_acknowledged());
+    }
+    // A write waits for the minimum in transit, and then for its own.
+    cluster.run_until(2 * WITNESS_SYNC_TIME, Cluster::is_acknowledged);
+    for write in &cluster.writes {
+        assert!(write.acknowledged_at.unwrap() - write.started_at < 2 * WITNESS_SYNC_TIME);
     }
     assert_eq!(cluster.get_coverage(), Err(Uncovered::Withdrawn));
     assert!(!cluster.is_covered());

@@ -111,3 +111,24 @@ fn owner_that_never_published_reads_no_witness() {
     cluster.restart_nodes(&list_nodes(OWNER));
     assert_eq!(cluster.read_witness(0, 100 * MILLISECOND), expected);
 }
+
+#[test]
+fn withdrawn_owner_acknowledges_no_write_before_its_witness_is_stored() {
+    for is_import in [false, true] {
+        let mut cluster = Cluster::start(7);
+        cluster.write_level(0, 1, true);
+        cluster.run_until(SECOND, Cluster::is_acknowledged);
+        let links = list_aggregators()
+            .into_iter()
+            .map(|relay| (list_nodes(OWNER)[0], relay));
+        cluster.blocked_links.extend(links);
+        cluster.write_level(1, 1, is_import);
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.is_acknowledged());
+
+        cluster.blocked_links.clear();
+        cluster.run_until(SECOND, Cluster::is_acknowledged);
+        let witness = cluster.read_witness(1, 100 * MILLISECOND).unwrap();
+        assert!(witness.index >= cluster.writes[1].position.index);
+    }
+}
