@@ -61,7 +61,7 @@ fn payload_opens_only_unaltered_and_for_holders_of_its_kind() {
         let key = consortium.member_keys[usize::from(member.0)]
             .encryption
             .clone();
-        Opener::new(member, key).open_payload(payload, &HashAuthenticator(member), &topology)
+        Opener::new(member, key).open_payload(payload, false, &HashAuthenticator(member), &topology)
     };
     let frame = encode_value(&payload);
     assert!(!frame.windows(16).any(|window| window == DELTA_KEY));

@@ -15,8 +15,8 @@ pub trait Authenticator: Send + Sync {
     /// Returns whether `signature` is one of `digest` by a node of `member`.
     fn verify_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool;
 
-    /// Like [`Self::verify_signature`], but also accepts the CAs that `member` has retired. Such a
-    /// signature may only restrict what a node does. By default no retired CA is known.
+    /// Like [`Self::verify_signature`], but also accepts the CAs that `member` has retired. It is for
+    /// what another relay has stored, never for what an owner sends. By default no retired CA is known.
     fn verify_past_signature(&self, member: MemberId, digest: &[u8; 32], signature: &[u8]) -> bool {
         self.verify_signature(member, digest, signature)
     }

@@ -196,6 +196,8 @@ pub(crate) struct OpenPayload {
     pub header: Header,
     /// A table shares its memory with `plaintext`.
     pub part: Part,
+    /// Whether a current CA vouches for the signer.
+    pub is_authentic: bool,
     plaintext: Bytes,
     macs: Vec<[u8; 32]>,
     content_key: ContentKey,
@@ -216,9 +218,11 @@ impl OpenPayload {
     }
 }
 
-/// A verified key block, and the contents of this member's envelope.
+/// A key block, and the contents of this member's envelope.
 struct OpenKeyBlock {
     block: KeyBlock,
+    /// Whether a current CA vouches for the signer.
+    is_authentic: bool,
     envelope_index: usize,
     content_key: ContentKey,
     mac_key: MacKey,
@@ -247,9 +251,11 @@ impl Opener {
     }
 
     /// Returns `None` unless `payload` is from its owner, well formed, and for this member.
+    /// With `was_verified`, a sibling has verified its signature, perhaps under a CA that is now retired.
     pub fn open_payload(
         &mut self,
         payload: SealedPayload,
+        was_verified: bool,
         authenticator: &dyn Authenticator,
         topology: &Topology,
     ) -> Option<(Metadata, OpenPayload)> {
@@ -263,6 +269,9 @@ impl Opener {
             self.key_blocks.insert(header.owner, keys);
         }
         let keys = &self.key_blocks[&header.owner];
+        if !keys.is_authentic && !was_verified {
+            return None;
+        }
         let expected_mac = blake3::keyed_hash(&keys.mac_key, &hash_payload(&header, &ciphertext));
         // `blake3::Hash` compares in constant time.
         if expected_mac != *macs.get(keys.envelope_index)? {
@@ -272,6 +281,7 @@ impl Opener {
         let (metadata, part) = postcard::take_from_bytes(&plaintext).ok()?;
         let opened = OpenPayload {
             part: Part::from_bytes(header.kind, plaintext.slice_ref(part)).ok()?,
+            is_authentic: keys.is_authentic,
             header,
             plaintext,
             macs,
@@ -286,9 +296,6 @@ impl Opener {
         authenticator: &dyn Authenticator,
         topology: &Topology,
     ) -> Option<OpenKeyBlock> {
-        if !header.is_authentic(authenticator, topology) {
-            return None;
-        }
         let envelopes = &header.keys.envelopes;
         let context = format_envelope_context(&topology.consortium, header.owner);
         let envelope_index = (envelopes.iter()).position(|(holder, _)| *holder == self.member)?;
@@ -297,6 +304,7 @@ impl Opener {
         let (content_key, mac_key) = keys.split_first_chunk()?;
         Some(OpenKeyBlock {
             block: header.keys.clone(),
+            is_authentic: header.is_authentic(authenticator, topology),
             envelope_index,
             content_key: ContentKey(*content_key),
             mac_key: mac_key.try_into().ok()?,

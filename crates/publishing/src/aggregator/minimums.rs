@@ -23,7 +23,7 @@ pub(super) struct SyncWaiters {
 pub(super) struct MinimumTable {
     entries: BTreeMap<MemberId, SignedMinimum>,
     /// The owners whose entry fails verification under the current manifest, as after the retirement
-    /// of a CA. Such an entry allows no version, but it is still the only witness of the owner's store.
+    /// of a CA. Such an entry stays in force, and is the only witness of the owner's store.
     unverified_owners: BTreeSet<MemberId>,
     pub next_sync: SyncWaiters,
     running_sync: Option<SyncWaiters>,

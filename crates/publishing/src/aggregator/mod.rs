@@ -387,9 +387,6 @@ impl StandbyAggregator {
         // connections to all other nodes of its committee, and so knows their releases.
         let uses_former_key_holders = self.is_relay() && self.version_1_relays.is_empty();
         let choices = self.topology.owners.keys().filter_map(|&owner| {
-            if !self.minimums.is_verified(owner) {
-                return None;
-            }
             let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
             nodes.retain_mut(|node| {
                 let assigned_kind = std::mem::replace(&mut node.kind, node.held_kind);

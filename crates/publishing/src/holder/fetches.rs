@@ -46,6 +46,10 @@ impl Fetcher {
         (self.offer).is_some_and(|offer| now < offer.received_at + CATCH_UP_DELAY)
     }
 
+    pub fn is_requested(&self, id: PayloadId) -> bool {
+        self.fetches.contains_key(&id)
+    }
+
     /// Returns whether payload `id` was requested.
     pub fn handle_payload(&mut self, id: PayloadId) -> bool {
         let is_requested = self.fetches.remove(&id).is_some();

@@ -13,7 +13,7 @@ use crate::inventory::{Inventory, VersionList};
 use crate::member::Context;
 use crate::message::Receipt;
 use crate::minimum::Session;
-use crate::payload::{Opener, PayloadId, SealedPayload};
+use crate::payload::{Metadata, Opener, PayloadId, SealedPayload};
 use crate::timing::{DECLINE_DURATION, MAX_DECLINE_DURATION, Micros};
 use fetches::{Fetcher, Offer};
 use replica::Replica;
@@ -73,16 +73,12 @@ impl Holder {
 
     /// Discards the data of owners that this member no longer holds for. If only its kind changes,
     /// it keeps what it has until the owner, which may be absent, publishes for the new one.
-    ///
-    /// It also discards what a retired CA has signed. No restarted node could fetch that, and the
-    /// owner rebuilds the shards that its holders lack.
     pub fn apply_topology(&mut self, context: &Context) {
         self.opener.forget_key_blocks();
         for state in self.owners.values_mut() {
-            (state.replica).retain_authentic(|header| {
+            (state.replica).verify_payloads(|header| {
                 header.is_authentic(&*context.authenticator, &context.topology)
             });
-            state.held_bytes = state.replica.count_bytes();
         }
         let get_kind = |owner| context.topology.get_kind(owner, context.member);
         self.owners.retain(|&owner, state| {
@@ -155,9 +151,13 @@ impl Holder {
     }
 
     /// Stores `payload`. Returns `None` if it is not authentic, not for this member, or declined.
+    ///
+    /// What a CA signed before its retirement keeps covering an absent owner, but only a sibling can vouch
+    /// for it. So it is discarded once the owner publishes again, which makes the owner rebuild those shards.
     pub fn handle_payload(
         &mut self,
         payload: SealedPayload,
+        is_from_sibling: bool,
         context: &mut Context,
         now: Micros,
     ) -> Option<Receipt> {
@@ -170,11 +170,20 @@ impl Holder {
             accepts_kind && state.decline.is_none()
         })?;
         if state.kind != kind || state.replica.find_payload(id).is_none() {
-            let (metadata, opened) =
-                (self.opener).open_payload(payload, &*context.authenticator, &context.topology)?;
+            let is_requested = state.fetcher.is_requested(id);
+            let was_verified = is_from_sibling && is_requested;
+            let (metadata, opened) = (self.opener).open_payload(
+                payload,
+                was_verified,
+                &*context.authenticator,
+                &context.topology,
+            )?;
             if state.kind != kind {
                 (state.kind, state.replica, state.held_bytes) = (kind, Replica::default(), 0);
                 self.has_changed = true;
+            }
+            if !is_requested && matches!(metadata, Metadata::Version(_)) {
+                state.replica.remove_retired();
             }
             if !state.replica.insert_payload(metadata, opened) {
                 return None;

@@ -98,14 +98,28 @@ impl Replica {
         true
     }
 
-    /// Removes the payloads that fail `is_authentic`, which is called once for each key block.
-    pub fn retain_authentic(&mut self, is_authentic: impl Fn(&Header) -> bool) {
+    /// Updates [`OpenPayload::is_authentic`]. Calls `is_authentic` once for each key block.
+    pub fn verify_payloads(&mut self, is_authentic: impl Fn(&Header) -> bool) {
         let mut results = BTreeMap::new();
-        let mut verify_payload = |OpenPayload { header, .. }: &OpenPayload| {
-            *(results.entry(header.keys.clone())).or_insert_with(|| is_authentic(header))
-        };
-        self.shards.retain(|_, shard| verify_payload(shard));
-        (self.versions).retain(|_, version| verify_payload(&version.payload));
+        let versions = self
+            .versions
+            .values_mut()
+            .map(|version| &mut version.payload);
+        for payload in versions.chain(self.shards.values_mut()) {
+            let result = results.entry(payload.header.keys.clone());
+            payload.is_authentic = *result.or_insert_with(|| is_authentic(&payload.header));
+        }
+    }
+
+    /// Removes the payloads that a retired CA has signed.
+    pub fn remove_retired(&mut self) {
+        let payload_count = self.shards.len() + self.versions.len();
+        self.shards.retain(|_, shard| shard.is_authentic);
+        self.versions
+            .retain(|_, version| version.payload.is_authentic);
+        if self.shards.len() + self.versions.len() == payload_count {
+            return;
+        }
         for version in self.versions.values_mut() {
             if (version.list_shard_ids()).any(|id| !self.shards.contains_key(&id)) {
                 version.held = None;

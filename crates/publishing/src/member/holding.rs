@@ -61,7 +61,10 @@ impl StandbyMember {
     ) -> bool {
         let member = payload.header.owner;
         let previous_session = self.holder.get_session(member);
-        let receipt = self.holder.handle_payload(payload, &mut self.context, now);
+        let is_from_sibling = self.find_sibling(sender).is_some();
+        let receipt = self
+            .holder
+            .handle_payload(payload, is_from_sibling, &mut self.context, now);
         let is_stored = receipt.is_some();
         if let Some((receipt, node)) = receipt.zip(receipt_node) {
             let publisher = MemberNodeId { member, node };

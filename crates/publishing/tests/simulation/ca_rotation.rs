@@ -19,10 +19,16 @@ fn write_and_stop_owner(cluster: &mut Cluster) -> u64 {
     cluster.writes.last().unwrap().position.index
 }
 
-fn assert_uncovered(cluster: &Cluster) {
-    for aggregator in list_aggregators() {
-        assert_eq!(cluster.count_planned_nodes(aggregator).unwrap_or(0), 0);
+/// Restarts one node of a table holder at a time, and waits until it has the owner's table.
+fn restart_table_holders(cluster: &mut Cluster) {
+    for node in cluster.list_holder_nodes(HolderKind::Table) {
+        cluster.restart_nodes(&[node]);
+        cluster.run_until(10 * SECOND, |cluster| {
+            let member = cluster.get_member(node);
+            member.has_caught_up() && member.count_held_owners(cluster.now) == 1
+        });
     }
+    cluster.run_for(MINIMUM_LEASE);
 }
 
 #[test]
@@ -30,7 +36,6 @@ fn witness_outlives_its_ca_and_every_disk_of_the_relays() {
     let mut cluster = Cluster::start(1);
     let index = write_and_stop_owner(&mut cluster);
     publish_cas(&mut cluster, 1..=1);
-    assert_uncovered(&cluster);
     cluster.restart_nodes(&list_aggregators());
     for relay in (0..RELAY_COUNT).map(get_relay) {
         cluster.run_for(4 * SECOND);
@@ -39,8 +44,12 @@ fn witness_outlives_its_ca_and_every_disk_of_the_relays() {
     }
     cluster.restart_nodes(&list_nodes(OWNER));
     assert!(cluster.read_witness(0, 5 * SECOND).unwrap().index >= index);
+    cluster.run_until(5 * SECOND, Cluster::is_covered);
 
     cluster.elect_leader(0);
+    cluster.write_level(0, 1, false);
+    cluster.run_until(5 * SECOND, Cluster::is_acknowledged);
+    cluster.run_for(MINIMUM_LEASE);
     cluster.run_until(10 * SECOND, Cluster::is_covered);
 }
 
@@ -66,8 +75,15 @@ fn retired_ca_signs_nothing_new() {
     cluster.write_level(0, 4, false);
     cluster.run_for(10 * SECOND);
     assert!(!cluster.is_acknowledged());
-    assert_uncovered(&cluster);
     assert_eq!(cluster.read_witness(1, SECOND), witness);
+
+    // A relay delivers neither the owner's new payloads to this holder, nor other holders' old ones.
+    let nodes = &cluster.list_holder_nodes(HolderKind::Key)[..NODE_COUNT.into()];
+    cluster.restart_nodes(nodes);
+    cluster.run_for(10 * SECOND);
+    for &node in nodes {
+        assert_eq!(cluster.get_member(node).count_held_bytes(), 0);
+    }
 }
 
 #[test]
@@ -95,13 +111,18 @@ fn holders_can_restart_after_a_rotation() {
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_coverage().is_ok());
     write_and_stop_owner(&mut cluster);
-    for node in cluster.list_holder_nodes(HolderKind::Table) {
-        cluster.restart_nodes(&[node]);
-        cluster.run_until(10 * SECOND, |cluster| {
-            let member = cluster.get_member(node);
-            member.has_caught_up() && member.count_held_owners(cluster.now) == 1
-        });
-    }
-    cluster.run_for(MINIMUM_LEASE);
-    assert!(cluster.is_covered());
+    restart_table_holders(&mut cluster);
+    // With both of its nodes restarted, a holder needs shards that a current CA has signed.
+    cluster.restart_nodes(&cluster.list_holder_nodes(HolderKind::Table)[..NODE_COUNT.into()]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+}
+
+#[test]
+fn owner_that_is_down_stays_covered_when_its_ca_is_retired() {
+    let mut cluster = Cluster::start(6);
+    write_and_stop_owner(&mut cluster);
+    publish_cas(&mut cluster, 1..=1);
+    restart_table_holders(&mut cluster);
+    assert_eq!(cluster.gap_count, 0);
 }
