@@ -15,6 +15,9 @@ first read counts as a difference. A flush ends only once its own read is publis
 
 Withdrawing after any 2 s without a confirmed version would be simpler, but would uncover an idle member whenever it is paused or slow.
 
+A mass change often outlasts the discard, so the rebuilt shards began with deltas of up to 1.5 MB a second. On a slow relay those kept the member uncovered for
+minutes. A discard now resets the change budget, and the shards are rebuilt once more if that costs less than 32 such deltas.
+
 **Cost.** A rebuild for new holders withdraws the owner if it takes over 2 s, and so does a new leader that gets no version confirmed in 2 s.
 A leader that crashes within a second of such a change, before its next read, still leaves the previous levels.
 

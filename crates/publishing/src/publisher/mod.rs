@@ -32,6 +32,9 @@ use shards::ShardScheduler;
 
 /// The newest versions whose receipts are counted.
 const MAX_SENT_VERSIONS: usize = 3;
+/// The changes that accumulate while discarded shards are rebuilt cause one more rebuild, if that
+/// costs less than this many deltas with them.
+const MAX_REBUILD_COST_IN_DELTAS: usize = 32;
 
 struct SentVersion {
     id: PayloadId,
@@ -61,6 +64,8 @@ pub(crate) struct Publisher {
     next_rotation_at: Option<Micros>,
     /// When the import counts as finished. It stays set until the first read after that.
     import_ends_at: Option<Micros>,
+    /// Whether the store has lacked a shard since the last read without stale buckets.
+    follows_discard: bool,
     next_timeout: Micros,
 }
 
@@ -99,6 +104,7 @@ impl Publisher {
             next_read_at: 0,
             next_rotation_at: None,
             import_ends_at: None,
+            follows_discard: false,
             next_timeout: 0,
         }
     }
@@ -209,12 +215,23 @@ impl Publisher {
         self.shards.set_labels(&view.shards, context);
         self.invalidate_lost_shards(|_| true);
         let follows_import = self.import_ends_at.take().is_some();
+        if view.shards.iter().any(|(_, label)| label.is_none()) {
+            (self.follows_discard, self.budget) = (true, ChangeBudget::default());
+        }
         if self.shards.has_stale_buckets() {
             return;
         }
-        // An import says nothing about the rate of later changes, so it must not grow the budget.
-        let changes = (view.changes)
-            .filter(|changes| !follows_import || changes.len() <= layout.delta_capacity);
+        // Neither an import nor a mass change says anything about the rate of later changes, so they
+        // should not grow the budget.
+        let table_capacity = usize::from(layout.shard_count) * layout.shard_capacity;
+        let max_change_count = match (follows_import, std::mem::take(&mut self.follows_discard)) {
+            (true, _) => layout.delta_capacity,
+            (false, true) => {
+                (layout.delta_capacity).max(table_capacity / MAX_REBUILD_COST_IN_DELTAS)
+            }
+            (false, false) => usize::MAX,
+        };
+        let changes = (view.changes).filter(|changes| changes.len() <= max_change_count);
         let delta = changes.and_then(|changes| {
             let capacity = (self.budget).fit_changes(changes.len(), layout, &context.sizing, now);
             build_delta(&changes, capacity, &mut context.fork_rng()).ok()

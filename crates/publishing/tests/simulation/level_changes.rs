@@ -111,3 +111,15 @@ fn owner_that_has_never_published_does_not_withdraw() {
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_coverage(), Err(Uncovered::Publishing));
 }
+
+#[test]
+fn mass_change_that_outlasts_a_rebuild_leaves_no_large_delta() {
+    let mut cluster = Cluster::start(5);
+    discard_shards(&mut cluster);
+    cluster.shard_build_count = 0;
+    cluster.run_until(2 * SECOND, |cluster| cluster.shard_build_count >= 4);
+    change_levels(&mut cluster, 200);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.is_covered());
+    assert_eq!(cluster.store.count_level_changes(), 0);
+}
