@@ -1,24 +1,54 @@
 //! A relay's announcements of [epochs](crate::relay_epochs).
 
 use nilhaven_manifest::NodeId;
+use rand::RngExt;
 
 use super::StandbyAggregator;
 use crate::message::{PeerMessage, RelayMessage, WireVersion};
+use crate::relay_epochs::EpochAnnouncement;
 use crate::timing::Micros;
 use crate::topology::get_relay_index;
 
 impl StandbyAggregator {
-    /// Sets the epoch of the local acceptor's latest recovery. After a change the relay recovers
-    /// again, because another process may have confirmed minimums as this node until then.
-    pub fn set_epoch(&mut self, epoch: u32, now: Micros) {
-        if epoch > self.recovery.get_epoch() {
+    /// Sets the epoch of the local acceptor's latest recovery, which a majority has on disk. After a change
+    /// the relay recovers again, because another process may have confirmed minimums as this node.
+    pub fn set_acceptor_epoch(&mut self, epoch: u32, now: Micros) {
+        if epoch > self.recovery.acceptor_epoch {
+            (self.recovery.acceptor_epoch, self.recovery.was_superseded) = (epoch, false);
+            self.raise_epoch(now);
+        }
+    }
+
+    pub(super) fn handle_announcement(
+        &mut self,
+        relay: u8,
+        announcement: EpochAnnouncement,
+        now: Micros,
+    ) {
+        self.relay_epochs.handle_announcement(relay, announcement);
+        if self.is_superseded() && self.recovery.acceptor_epoch > 0 {
+            self.recovery.was_superseded |= self.recovery.has_started(now);
+            self.raise_epoch(now);
+        }
+        self.update_announcement();
+    }
+
+    /// Takes an epoch above the known ones of this node. Its low bits are random, in case two processes do so at once.
+    fn raise_epoch(&mut self, now: Micros) {
+        let local = get_relay_index(self.local);
+        let highest = local.map_or(0, |local| self.relay_epochs.get_highest_epoch(local));
+        let count = ((highest >> u16::BITS) as u32)
+            .saturating_add(1)
+            .max(self.recovery.acceptor_epoch);
+        let epoch = u64::from(count) << u16::BITS | u64::from(self.rng.random::<u16>());
+        if epoch > highest {
             self.recovery.set_epoch(epoch, now);
             self.update_announcement();
         }
     }
 
     /// Merges what this relay knows into its announcement, and sends that if it has changed.
-    pub(super) fn update_announcement(&mut self) {
+    fn update_announcement(&mut self) {
         let Some(local) = get_relay_index(self.local) else {
             return;
         };

@@ -155,6 +155,9 @@ impl StandbyAggregator {
     /// Handles the end of the connection to `peer`.
     pub fn handle_disconnect(&mut self, peer: NodeId, now: Micros) {
         self.outbox.handle_disconnect(peer);
+        if let Some(relay) = get_relay_index(peer) {
+            self.relay_epochs.reset_connection(relay);
+        }
         (self.version_1_relays).retain(|&relay| get_relay_id(relay) != peer);
         if let NodeId::Member { member, node } = peer {
             self.assessments.sent.remove(&MemberNodeId { member, node });
@@ -223,7 +226,7 @@ impl StandbyAggregator {
             {
                 if self.check_session(sender, signed.minimum.stamp.session)
                     && self.merge_minimums(vec![signed], false)
-                    && self.recovery.evidence.is_run_recorded
+                    && self.recovery.may_confirm()
                 {
                     self.minimums.next_sync.requests.insert(sender, request_id);
                 }
@@ -349,8 +352,7 @@ impl StandbyAggregator {
             PeerMessage::ReadReply(reply) => self.handle_read_reply(sender, reply, now),
             PeerMessage::Epochs(announcement) => {
                 if let Some(relay) = get_relay_index(sender) {
-                    self.relay_epochs.handle_announcement(relay, announcement);
-                    self.update_announcement();
+                    self.handle_announcement(relay, announcement, now);
                 }
             }
         }
@@ -421,6 +423,7 @@ impl StandbyAggregator {
         self.handle_peer_message(self.local, read, now);
         self.report_queued_shards(now);
         self.inventories.remove_expired(now);
+        self.relay_epochs.remove_expired(now);
         self.choose_versions(now);
     }
 

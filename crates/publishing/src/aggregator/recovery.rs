@@ -42,8 +42,11 @@ pub(super) struct Recovery {
     starts_at: Micros,
     pub evidence: DiskEvidence,
     /// The [epoch](crate::relay_epochs) of this process, and since when it is announced.
-    epoch: u32,
+    epoch: u64,
     epoch_set_at: Micros,
+    pub acceptor_epoch: u32,
+    /// Whether another process has run as this node since the acceptor's recovery, which voids `evidence`.
+    pub was_superseded: bool,
     /// When the last read started whose result a recovery has synced.
     pub synced_read_at: Option<Micros>,
 }
@@ -58,15 +61,17 @@ impl Recovery {
             },
             epoch: 0,
             epoch_set_at: 0,
+            acceptor_epoch: 0,
+            was_superseded: false,
             synced_read_at: None,
         }
     }
 
-    pub fn get_epoch(&self) -> u32 {
+    pub fn get_epoch(&self) -> u64 {
         self.epoch
     }
 
-    pub fn set_epoch(&mut self, epoch: u32, now: Micros) {
+    pub fn set_epoch(&mut self, epoch: u64, now: Micros) {
         (self.epoch, self.epoch_set_at) = (epoch, now);
     }
 
@@ -84,11 +89,17 @@ impl Recovery {
         time >= self.starts_at
     }
 
+    /// Returns whether a majority knows of this process, so that no other one hides what it confirms.
+    pub fn may_confirm(&self) -> bool {
+        self.evidence.is_run_recorded && (!self.was_superseded || self.is_complete())
+    }
+
     pub fn uses_attestation(&self, now: Micros) -> bool {
         now >= self.starts_at + ATTESTATION_DELAY
     }
 
     pub fn counts_in_reads(&self, now: Micros) -> bool {
-        self.is_complete() || (self.evidence.is_attested && self.uses_attestation(now))
+        self.is_complete()
+            || (self.evidence.is_attested && !self.was_superseded && self.uses_attestation(now))
     }
 }

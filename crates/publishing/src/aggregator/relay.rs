@@ -43,7 +43,7 @@ impl StandbyAggregator {
             self.version_1_relays.extend(get_relay_index(peer));
         }
         if let Some(relay) = get_relay_index(peer) {
-            self.relay_epochs.handle_connect(relay);
+            self.relay_epochs.reset_connection(relay);
         }
         self.send_announcement(peer);
     }

@@ -204,7 +204,7 @@ impl StandbyMember {
             return self.context.siblings.handle_connect(node);
         }
         if let Some(relay) = get_relay_index(peer) {
-            self.context.relay_epochs.handle_connect(relay);
+            self.context.relay_epochs.reset_connection(relay);
             self.witness_reader.handle_connect(relay, &mut self.context);
         }
         self.send_whole_inventory(peer);
@@ -219,6 +219,7 @@ impl StandbyMember {
         }
         if let Some(relay) = get_relay_index(peer) {
             self.context.relays.handle_disconnect(relay);
+            self.context.relay_epochs.reset_connection(relay);
             self.witness_reader.handle_disconnect(relay);
         }
     }
@@ -383,6 +384,7 @@ impl StandbyMember {
     }
 
     fn run_periodic_work(&mut self, now: Micros) {
+        self.context.relay_epochs.remove_expired(now);
         self.witness_reader.send_checks(&mut self.context);
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.send_inventory(None);

@@ -145,8 +145,6 @@ pub struct Cluster {
     pub version_1_nodes: BTreeSet<NodeId>,
     /// The same for wire version 2.
     pub version_2_nodes: BTreeSet<NodeId>,
-    /// Whether a restarted relay keeps its epoch, so that only timing protects against its previous process.
-    pub reuses_epochs: bool,
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
@@ -161,7 +159,7 @@ pub struct Cluster {
     last_arrivals: BTreeMap<(NodeId, NodeId), Micros>,
     inputs: BTreeMap<(Micros, u64), (NodeId, Input)>,
     input_count: u64,
-    epochs: BTreeMap<NodeId, u32>,
+    pub epochs: BTreeMap<NodeId, u32>,
     decoded_versions: BTreeMap<VersionId, DecodedLevels>,
 }
 
@@ -186,7 +184,6 @@ impl Cluster {
             version_1_nodes: BTreeSet::new(),
             version_2_nodes: BTreeSet::new(),
             epochs: BTreeMap::new(),
-            reuses_epochs: false,
             shard_build_count: 0,
             gap_count: 0,
             owner_cas: 0..=0,
@@ -282,8 +279,8 @@ impl Cluster {
                     state.load_minimums(contents).unwrap();
                 }
                 let epoch = self.epochs.entry(node).or_default();
-                *epoch += u32::from(!self.reuses_epochs);
-                state.set_epoch(*epoch, self.now);
+                *epoch += 1;
+                state.set_acceptor_epoch(*epoch, self.now);
                 state.set_disk_evidence(DiskEvidence {
                     is_run_recorded: true,
                     is_attested: self.attested_relays.contains(&node),

@@ -51,23 +51,50 @@ fn old_process_revives_a_stale_version_without_epochs() {
 }
 
 #[test]
-fn old_process_confirms_no_write_until_it_has_a_new_epoch() {
+fn old_process_confirms_no_write_until_it_has_recovered_again() {
     let mut cluster = Cluster::start(2);
     let relay = get_relay(0);
     let restore_machine = cluster.replace_machine(relay);
     cluster.run_for(4 * SECOND);
     restore_machine(&mut cluster);
-    block_links(&mut cluster, &[1, 2].map(get_relay), &list_nodes(OWNER));
+    let others = [list_nodes(OWNER), vec![relay]].concat();
+    block_links(&mut cluster, &[1, 2].map(get_relay), &others);
     cluster.run_for(SECOND);
     cluster.write_level(0, 4, false);
     cluster.run_for(10 * SECOND);
     assert!(!cluster.is_acknowledged());
-    assert_eq!(cluster.get_readiness(relay), Some(Readiness::Recovering));
+    assert_ne!(cluster.get_readiness(relay), Some(Readiness::Ready));
 
-    let now = cluster.now;
-    cluster.get_aggregator(relay).set_epoch(100, now);
-    assert_eq!(cluster.get_readiness(relay), Some(Readiness::Recovering));
-    cluster.run_until(5 * SECOND, |cluster| {
+    cluster
+        .blocked_links
+        .retain(|link| link.0 != relay && link.1 != relay);
+    cluster.run_until(10 * SECOND, |cluster| {
         cluster.is_acknowledged() && cluster.get_readiness(relay) == Some(Readiness::Ready)
     });
+}
+
+#[test]
+fn relays_recover_after_their_acceptors_have_lost_their_epochs() {
+    let mut cluster = Cluster::start(3);
+    for _ in 0..3 {
+        cluster.restart_nodes(&list_aggregators());
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.epochs.clear();
+    // Each new process learns the old epochs from the others.
+    for relay in (0..RELAY_COUNT).map(get_relay) {
+        cluster.restart_nodes(&[relay]);
+        cluster.run_for(100 * MILLISECOND);
+    }
+    cluster.write_level(0, 4, false);
+    cluster.run_until(10 * SECOND, |cluster| {
+        cluster.is_acknowledged() && cluster.is_covered()
+    });
+
+    // Now only the owner has them, in the last announcement of a relay that it no longer reaches.
+    cluster.epochs.clear();
+    block_links(&mut cluster, &[get_relay(4)], &list_nodes(OWNER));
+    cluster.restart_nodes(&list_aggregators());
+    cluster.write_level(0, 3, false);
+    cluster.run_until(10 * SECOND, Cluster::is_acknowledged);
 }

@@ -151,7 +151,7 @@ async fn run_aggregator(
     loop {
         {
             let mut attestation = attestation.lock();
-            state.set_epoch(attestation.get_epoch(), read_monotonic());
+            state.set_acceptor_epoch(attestation.get_epoch(), read_monotonic());
             attestation.set_readiness(state.get_readiness(read_monotonic()));
             state.set_disk_evidence(attestation.get_evidence());
         }
