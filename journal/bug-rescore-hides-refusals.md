@@ -9,6 +9,8 @@ After a sweep with refusals, the next follows in 5 s, and that time doubles.
 
 An unscored row for each refused identifier would survive restarts. It needs a new operation in the log, which earlier releases cannot decode, so it could not be used while any node is absent.
 
+The command also succeeded at once while a switch to a service still waited for an absent node. A node whose own service is not in use now refuses it.
+
 **Cost and limit.** An identifier that is always refused causes up to 14 more sweeps after each start. The counts are in memory: if the sweeping node restarts during a sweep, those before the restart are not reported.
 
-**Test.** `every_node_names_the_refusals_of_a_sweep_which_is_soon_repeated`.
+**Tests.** `every_node_names_the_refusals_of_a_sweep_which_is_soon_repeated` and `rescoring_fails_at_a_node_whose_service_is_not_in_use`.

@@ -31,6 +31,11 @@ pub enum StoreError {
         "the remaining reports have expired only by wall clocks, in a period that none of the member's nodes has observed; if the clocks are right, run `nilhaven confirm-time` and purge again"
     )]
     UnprovenExpiry,
+    /// A rescoring was requested from a node whose scoring service is not the member's scorer.
+    #[error(
+        "the member does not use this node's scoring service yet: a majority of its nodes must be configured with one, and all of them must be running"
+    )]
+    UnusedService,
     /// This node's state gives no levels yet.
     #[error("the member's levels are not known yet")]
     UnknownLevels,

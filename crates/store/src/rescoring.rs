@@ -20,7 +20,7 @@ use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::refusals::RetrySchedule;
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
-use crate::storage::schema::Progress;
+use crate::storage::schema::{PROGRESS_KEY, Progress};
 use crate::storage::service_levels::{ScoringBatch, ServiceReply};
 use crate::storage::state::State;
 use crate::store::Store;
@@ -97,9 +97,23 @@ impl Store {
     /// is complete once [`crate::StoreStatus::rescored_index`] reaches the result.
     pub async fn request_rescoring(&self) -> Result<u64, StoreError> {
         match self.write_operation(Operation::RequestSweep).await? {
+            Outcome::RequestSweep { .. } if self.has_unused_service().await? => {
+                Err(StoreError::UnusedService)
+            }
             Outcome::RequestSweep { log_index } => Ok(log_index),
             _ => Err(Unavailability::InvalidMessage.into()),
         }
+    }
+
+    /// Returns whether this node has a scoring service, and the member's scorer is a built-in one.
+    async fn has_unused_service(&self) -> Result<bool, StoreError> {
+        if self.inner.node.scoring_service.is_none() {
+            return Ok(false);
+        }
+        let progress = self.read_records(|state| state.read_value::<Progress>(PROGRESS_KEY));
+        Ok(!progress
+            .await?
+            .is_some_and(|progress| progress.uses_service()))
     }
 }
 

@@ -135,7 +135,7 @@ impl DataDirectory {
     /// Switches to the current format. `incoming` holds the converted log and state, durably.
     pub(super) fn commit_migration(&self, incoming: TempDir) -> io::Result<()> {
         let migrated = self.path.join("migrated");
-        if migrated.exists() {
+        if migrated.try_exists()? {
             fs::remove_dir_all(&migrated)?;
         }
         self.publish(incoming, &migrated)?;
@@ -145,14 +145,14 @@ impl DataDirectory {
     /// Replaces the log and the state by those of a committed migration, if there is one.
     pub(super) fn finish_migration(&self) -> io::Result<()> {
         let migrated = self.path.join("migrated");
-        if !migrated.exists() {
+        if !migrated.try_exists()? {
             return Ok(());
         }
-        if migrated.join("state").exists() {
+        if migrated.join("state").try_exists()? {
             fs::rename(migrated.join("state"), self.get_next_state_path()?)?;
         }
-        if migrated.join("log").exists() {
-            if self.get_log_path().exists() {
+        if migrated.join("log").try_exists()? {
+            if self.get_log_path().try_exists()? {
                 fs::remove_dir_all(self.get_log_path())?;
             }
             fs::rename(migrated.join("log"), self.get_log_path())?;

@@ -48,12 +48,13 @@ impl Transaction<'_> {
                     self.pending_rows.insert(key, None);
                 }
                 self.write_record(report_id, record, ReportState::Retracted)?;
-                self.record_erasure();
                 RetractOutcome::Retracted
             }
             Some(record) if record.is_erased => return Ok(RetractOutcome::AlreadyRetracted),
             _ => RetractOutcome::Unknown,
         };
+        // For an unknown ID too: a log's files may hold a save that was never committed.
+        self.record_erasure();
         let tombstone = Record::create_tombstone(outcome == RetractOutcome::Retracted);
         self.pending_rows
             .insert(create_report_key(report_id), Some(encode(&tombstone)));

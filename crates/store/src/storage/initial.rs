@@ -88,7 +88,7 @@ pub fn build_initial_state(
     for path in data_directories {
         let create_replica = || {
             let directory = DataDirectory::open(path)?;
-            if directory.find_state()?.is_some() || directory.get_log_path().exists() {
+            if directory.find_state()?.is_some() || directory.get_log_path().try_exists()? {
                 return Err(io::Error::new(
                     io::ErrorKind::AlreadyExists,
                     "it already holds a store",

@@ -70,7 +70,7 @@ pub(super) fn migrate_directory(directory: &DataDirectory) -> io::Result<()> {
         tracing::info!("converting the data directory from format 1 to format 2");
         let incoming = directory.create_incoming()?;
         let log_path = directory.get_log_path();
-        if log_path.exists() {
+        if log_path.try_exists()? {
             let destination = incoming.path().join("log");
             convert_database(&log_path, &destination, &[("log", convert_log_row)])?;
         }

@@ -53,10 +53,11 @@ impl DataDirectory {
     /// Moves the log and the state to `quarantine/`, so that the node starts as if its disk were
     /// empty. What it fetches before it has caught up once is only a copy, and is not kept.
     pub(crate) fn quarantine(&self) -> io::Result<()> {
-        let (quarantine, was_damaged) = (self.path.join(QUARANTINE), self.is_damaged());
+        let quarantine = self.path.join(QUARANTINE);
+        let was_damaged = self.path.join(DAMAGED_FILE).try_exists()?;
         if !was_damaged {
             self.delete_redundant_quarantines()?;
-            if quarantine.exists() {
+            if quarantine.try_exists()? {
                 let mut paths =
                     (1..).map(|number| self.path.join(format!("{QUARANTINE}-{number}")));
                 let unused = paths.find(|path| !path.exists());
@@ -71,7 +72,7 @@ impl DataDirectory {
         for prefix in ["log", STATE_PREFIX, HISTORY_FILE] {
             for (_, path) in self.list_entries(prefix)? {
                 let destination = quarantine.join(path.file_name().unwrap_or_default());
-                if destination.exists() {
+                if destination.try_exists()? {
                     fs::remove_dir_all(path)?
                 } else {
                     fs::rename(path, destination)?
@@ -111,8 +112,9 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// A directory that cannot be read counts as damaged.
     pub(crate) fn is_damaged(&self) -> bool {
-        self.path.join(DAMAGED_FILE).exists()
+        self.path.join(DAMAGED_FILE).try_exists().unwrap_or(true)
     }
 
     pub(crate) fn clear_damage(&self) -> io::Result<()> {
@@ -121,7 +123,7 @@ impl DataDirectory {
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        if path.exists() {
+        if path.try_exists()? {
             fs::remove_file(path)?;
         }
         Ok(())

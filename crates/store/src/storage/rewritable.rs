@@ -116,15 +116,12 @@ impl RewritableDatabase {
         keyspace_names: &[&str],
         cache_bytes: u64,
     ) -> io::Result<Arc<Self>> {
-        let numbers = list_versions(&base_path)?.into_iter();
-        let number = numbers
-            .filter(|&number| {
-                get_version_path(&base_path, number)
-                    .join(COMPLETE_FILE)
-                    .exists()
-            })
-            .max()
-            .unwrap_or(0);
+        let mut number = 0;
+        for version in list_versions(&base_path)? {
+            if (get_version_path(&base_path, version).join(COMPLETE_FILE)).try_exists()? {
+                number = number.max(version);
+            }
+        }
         let database = open_database(&get_version_path(&base_path, number), cache_bytes)?;
         let keyspaces = keyspace_names
             .iter()

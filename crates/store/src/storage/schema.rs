@@ -16,7 +16,7 @@
 //! | `s`, hash of an identifier, report ID | empty |
 //! | `t`, token | the tally of a token with several live reports |
 //! | `x` | which erasures await a compaction |
-//! | 255, batch number | not replicated; see [`super::batch_sequence`] |
+//! | 255, random bytes | not replicated; see [`super::batch_sequence`] |
 
 use std::borrow::Cow;
 use std::io;
@@ -37,7 +37,7 @@ pub(super) const API_TOKENS_KEY: &[u8] = b"a";
 pub(super) const EXPIRY_PREFIX: u8 = b'e';
 pub(crate) const NORMALIZATION_KEY: &[u8] = b"n";
 pub(super) const RETOKENIZATION_KEY: &[u8] = b"o";
-pub(super) const PROGRESS_KEY: &[u8] = b"p";
+pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const UNSCORED_PREFIX: u8 = b'q';
 pub(super) const REPORT_PREFIX: u8 = b'r';
 pub(super) const SEARCH_PREFIX: u8 = b's';

@@ -391,3 +391,16 @@ async fn every_node_names_the_refusals_of_a_sweep_which_is_soon_repeated() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn rescoring_fails_at_a_node_whose_service_is_not_in_use() {
+    let service = start_constant_service(&Arc::new(AtomicU32::new(3)));
+    let mut group = Group::new(3);
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let result = group.get_store(0).request_rescoring().await;
+    assert!(
+        matches!(result, Err(nilhaven_store::StoreError::UnusedService)),
+        "{result:?}"
+    );
+}

@@ -105,6 +105,45 @@ async fn gap_before_the_last_batch_is_corrupt() {
 }
 
 #[tokio::test]
+async fn earlier_journal_of_another_database_is_corrupt() {
+    for database in DATABASES {
+        let [directory, other] = [create_directory(0).await, create_directory(0).await];
+        let mut foreign_batches = Vec::new();
+        edit_journal(&other.path().join(database), |batches| {
+            foreign_batches = batches[..3].to_vec();
+        });
+        edit_journal(&directory.path().join(database), |batches| {
+            batches.splice(..3, foreign_batches);
+        });
+        assert_corrupt(directory.path(), database).await;
+    }
+}
+
+#[tokio::test]
+async fn version_whose_completion_cannot_be_read_is_not_deleted() {
+    let directory = create_directory(0).await;
+    let version_path = directory.path().join("log.1");
+    fs::create_dir(&version_path).unwrap();
+    // A loop of links makes `stat` fail with another error than a missing file does.
+    std::os::unix::fs::symlink("COMPLETE", version_path.join("COMPLETE")).unwrap();
+    let result = open_storage(directory.path(), &StoreOptions::default()).await;
+    assert!(result.is_err() && version_path.exists());
+}
+
+#[tokio::test]
+async fn retraction_of_an_unknown_id_schedules_a_compaction() {
+    let directory = create_directory(0).await;
+    let mut storage = open_default_storage(&directory).await;
+    let report_id = "never-committed".to_owned();
+    let entry = create_entry(5, Some(7), vec![Operation::Retract { report_id }]);
+    apply_entries(&mut storage.machine, vec![entry])
+        .await
+        .unwrap();
+    let erasure = *storage.machine.get_current().state.erasure.lock();
+    assert_eq!(erasure.pending_since_ms, Some(7));
+}
+
+#[tokio::test]
 async fn lost_vote_before_later_entries_is_corrupt() {
     use openraft::storage::RaftLogStorage;
 
