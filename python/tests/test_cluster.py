@@ -168,7 +168,9 @@ def test_the_async_client_finds_and_purges_reports(cluster):
 
 def test_a_token_is_created_with_scopes_and_revoked(cluster):
     admin = connect(cluster, 1)
-    payments = connect(cluster, 1, admin.create_token("payments", ["query"]))
+    secret = admin.create_token("payments", ["query"])
+    assert admin.create_token("payments", ["query"], secret) == secret
+    payments = connect(cluster, 1, secret)
     payments.query([Identifier("device", "d-5")])
     assert_problem("forbidden", payments.retract_report, "case-1")
     admin.revoke_token("payments")

@@ -500,3 +500,52 @@ def test_late_member_is_named_at_the_member_and_the_aggregator(cluster, page):
     finally:
         for node in late_nodes:
             node.send_request("PUT", "/v1/injection", {})
+
+
+def test_double_click_removes_one_identifier(cluster, page):
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    for index, value in enumerate(["d-1", "d-2", "d-3"]):
+        if index > 0:
+            form.locator(".add-identifier").click()
+        fill_identifier(form, "device", value, index)
+    form.locator(".identifier button").nth(1).dblclick()
+    values = [field.input_value() for field in form.get_by_label("Identifier value").all()]
+    assert values == ["d-1", "d-3"]
+
+
+def test_search_prefers_the_exact_report_id(cluster, page):
+    node = cluster.members[2][0]
+    save_report(node, "pad ", "padded@mail.net")
+    save_report(node, "pad", "plain@mail.net")
+    sign_in(page, node)
+    form = page.locator("#search-form")
+    fill_identifier(form, "report_id", "pad ")
+    submit_until(form, "live")
+    expect(form.locator(".result")).to_contain_text("padded@mail.net", timeout=1000)
+
+
+def test_saving_a_report_clears_the_search_result(cluster, page):
+    sign_in(page, cluster.members[2][0])
+    search_form, report_form = page.locator("#search-form"), page.locator("#report-form")
+    fill_identifier(search_form, "email", "fresh@mail.net")
+    submit_until(search_form, "has 0 reports")
+    fill_identifier(report_form, "email", "fresh@mail.net")
+    report_form.get_by_label("Report ID").fill("fresh")
+    submit_until(report_form, "[Ss]aved.*counts in verdicts")
+    assert search_form.locator(".result").inner_text() == ""
+
+
+def test_missing_replica_and_omitted_cohort_mates_are_named(cluster, page):
+    def add_absences(route):
+        status = route.fetch().json()
+        status["store"]["connected_nodes"] = 2
+        status["coverage"] |= {"covered": True, "maintenance": "others_not_covered"}
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", add_absences)
+    sign_in(page, cluster.members[0][0])
+    expect(page.locator("#banner")).to_contain_text("no report can be saved")
+    expect(page.locator("#readiness")).to_have_text("degraded")
+    expect(page.locator("#coverage")).to_contain_text("its cohort mates")
+    page.unroute_all(behavior="ignoreErrors")

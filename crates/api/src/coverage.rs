@@ -52,8 +52,10 @@ impl fmt::Display for Maintenance {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Safe => "no verdict would change",
-            Self::NotCovered => "some verdicts would omit it",
-            Self::OthersNotCovered => "some verdicts would omit another member that is absent",
+            Self::NotCovered => "some verdicts would omit it and its cohort mates",
+            Self::OthersNotCovered => {
+                "some verdicts would omit another member that is absent, and its cohort mates"
+            }
             Self::QueriesRefused => "other members' queries would be refused",
             Self::Unknown => "no majority of the aggregators assesses the effect",
         })

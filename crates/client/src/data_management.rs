@@ -73,10 +73,21 @@ impl Client {
         name: &str,
         scopes: &[Scope],
     ) -> Result<CreatedToken, ClientError> {
+        (self.create_token_with_secret(name, scopes, TokenSecret::generate())).await
+    }
+
+    /// Like [`Self::create_token`]. After a transient error, which leaves it open whether the token
+    /// exists, the call can be repeated with the same `secret`.
+    pub async fn create_token_with_secret(
+        &self,
+        name: &str,
+        scopes: &[Scope],
+        secret: TokenSecret,
+    ) -> Result<CreatedToken, ClientError> {
         let token = TokenRequest {
             name: name.to_owned(),
             scopes: scopes.to_vec(),
-            token: Some(TokenSecret::generate()),
+            token: Some(secret),
         };
         self.execute(Request::new(Method::POST, "v1/tokens").with_json(&token))
             .await

@@ -3,8 +3,8 @@
 import { createBadge, createElement, formatCount, setChildren } from "./dom.js";
 
 const MAINTENANCE_RISKS = {
-  not_covered: "If all your nodes stopped, some verdicts would omit your reports: covering every query needs 2 running holders of each kind.",
-  others_not_covered: "If all your nodes stopped, some verdicts would omit another member, which is absent.",
+  not_covered: "If all your nodes stopped, some verdicts would omit your reports and your cohort mates': covering every query needs 2 running holders of each kind.",
+  others_not_covered: "If all your nodes stopped, some verdicts would omit another member, which is absent, and its cohort mates, even if they run.",
   queries_refused: "If all your nodes stopped, other members' queries would be refused, because too few members would count.",
   unknown: "No majority of the aggregators says whether others depend on your nodes. Ask an aggregator's operator if a member is absent.",
 };
@@ -19,7 +19,7 @@ const UNCOVERED_REASONS = {
 function describeCoverage(status) {
   const { covered, reason, maintenance, table_holders: tableHolders, key_holders: keyHolders } = status.coverage;
   if (!covered) {
-    const text = `Verdicts would omit your organization's reports if all of its nodes stopped. ${UNCOVERED_REASONS[reason]}`;
+    const text = `Verdicts would omit your organization's reports, and its cohort mates', if all of its nodes stopped. ${UNCOVERED_REASONS[reason]}`;
     return ["warning", "not covered", "Postpone maintenance.", text];
   }
   const holders = `${formatCount(tableHolders, "table holder")} and ${formatCount(keyHolders, "key holder")}`;

@@ -32,7 +32,9 @@ export function initializeIdentifiers(form, types, maxCount = 1) {
     type.append(...createOptions(types));
     type.addEventListener("change", () => showInputsOfType(row));
     showInputsOfType(row);
-    row.querySelector("button").addEventListener("click", () => {
+    row.querySelector("button").addEventListener("click", (event) => {
+      // A later click of a double-click was aimed at the row that the first one removed.
+      if (event.detail > 1) return;
       const adjacentRow = row.nextElementSibling ?? row.previousElementSibling;
       row.remove();
       handleRowChange(adjacentRow);

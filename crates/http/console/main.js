@@ -10,6 +10,8 @@ import { initializeReportForms } from "./reports.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 3000;
+/** A report is acknowledged once this many nodes, or all of a smaller group, have stored it. */
+const DURABLE_COPY_COUNT = 3;
 const signInForm = document.getElementById("sign-in");
 
 const formatMebibytes = (bytes) => `${formatNumber(bytes / 2 ** 20, 1)} MiB`;
@@ -21,9 +23,13 @@ function createLinkBadge(link) {
   return link.voting ? createBadge("success", "voting") : createBadge("warning", "recovering");
 }
 
+const canSaveReports = (store) => store.connected_nodes >= Math.min(DURABLE_COPY_COUNT, store.node_count);
+
 function listStoreFaults(store) {
   const pending = `identifiers with a provisional level: ${formatNumber(store.unscored_count)}`;
+  const absence = `no report can be saved or retracted while ${store.connected_nodes} of ${store.node_count} replicas are connected`;
   return [
+    ...(canSaveReports(store) ? [] : [absence]),
     ...(store.scoring_error ? [store.scoring_error, pending] : []),
     ...(store.clock_error ? [store.clock_error] : []),
   ];
@@ -65,7 +71,8 @@ function renderNode(status, service) {
   document.title = `${status.name} · Nilhaven`;
   setChildren("node-name", status.name);
   setChildren("node-summary", `${status.role} node, version ${status.version}`);
-  const isDegraded = status.faults.length > 0 && service.tone !== "danger";
+  const hasFault = status.faults.length > 0 || (status.store && !canSaveReports(status.store));
+  const isDegraded = hasFault && service.tone !== "danger";
   const { tone, label } = isDegraded ? { tone: "warning", label: "degraded" } : service;
   setChildren("readiness", status.ready ? createBadge(tone, label) : createBadge("danger", "not ready"));
   const faults = listFaults(status).concat((status.ready && service.fault) || []);

@@ -65,7 +65,9 @@ async function submitReport(form) {
   const identifiers = readIdentifiers(form);
   const normalized = await normalizeIdentifiers(identifiers);
   const report = { report_id: reportId, identifiers, category: fields.category.value, ...amount };
-  const { outcome, confirmed_at } = await saveReport(report, fields.confirmed_at.value);
+  // The other form's result may lack this report, which even a failed request can have saved.
+  const saving = saveReport(report, fields.confirmed_at.value).finally(() => clearResult(searchForm));
+  const { outcome, confirmed_at } = await saving;
   if (outcome === "retracted") {
     throw new FieldError("report_id", "this ID was retracted, so the report is not saved; use a new ID");
   }
@@ -126,6 +128,7 @@ async function searchByIdentifier(previousPage = { reports: [] }) {
   return [createElement("p", "", `Your organization has ${count} on this identifier.`), ...createReportList(page)];
 }
 
+/** An ID that was saved through the API may have padding, so `reportId` is trimmed only if it is unknown. */
 async function searchById(reportId) {
   try {
     return createReportList({ reports: [await callApi("GET", getReportPath(reportId))] });
@@ -134,6 +137,7 @@ async function searchById(reportId) {
       return [createOutcome("neutral", "Retracted", reportId, "was retracted, and its content is erased.")];
     }
     if (error.code === "report_not_found") {
+      if (reportId !== reportId.trim()) return searchById(reportId.trim());
       return [createOutcome("neutral", "Not found", reportId, "is not one of your organization's report IDs.")];
     }
     throw error;
@@ -141,7 +145,9 @@ async function searchById(reportId) {
 }
 
 function submitSearch({ elements }) {
-  return elements.type.value === "report_id" ? searchById(parseReportId(elements.value)) : searchByIdentifier();
+  if (elements.type.value !== "report_id") return searchByIdentifier();
+  parseReportId(elements.value);
+  return searchById(elements.value.value);
 }
 
 export function initializeReportForms(schemas) {

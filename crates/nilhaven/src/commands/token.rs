@@ -1,7 +1,7 @@
 //! `nilhaven token`: creates, lists and revokes a member's API tokens.
 
 use anyhow::Context;
-use nilhaven_client::api::{Scope, TokenInfo};
+use nilhaven_client::api::{CreatedToken, Scope, TokenInfo, TokenSecret};
 
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::print_result;
@@ -46,8 +46,26 @@ pub fn run_token(args: TokenArgs) -> anyhow::Result<()> {
     block_on(async {
         match args.action {
             Action::Create { name, scope } => {
-                let created = client.create_token(&name, &scope).await?;
-                print_result(args.json, &created, created.token.as_str())
+                let token = TokenSecret::generate();
+                match client
+                    .create_token_with_secret(&name, &scope, token.clone())
+                    .await
+                {
+                    Ok(created) => print_result(args.json, &created, created.token.as_str()),
+                    Err(error) if error.is_transient() => {
+                        let hint = format!(
+                            "the token {name} may have been created; if `nilhaven token list` shows it, its secret is on standard output"
+                        );
+                        let pending = CreatedToken {
+                            name,
+                            scopes: scope,
+                            token,
+                        };
+                        print_result(args.json, &pending, pending.token.as_str())?;
+                        Err(error).context(hint)
+                    }
+                    Err(error) => Err(error.into()),
+                }
             }
             Action::List => {
                 let list = client.list_tokens().await?;

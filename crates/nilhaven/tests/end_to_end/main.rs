@@ -27,6 +27,7 @@ mod retokenization;
 mod scoring_service;
 mod status;
 mod store_growth;
+mod token_secret;
 mod unconfirmed_tokens;
 mod upgrade;
 mod verdicts;
