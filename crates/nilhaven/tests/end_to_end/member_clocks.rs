@@ -281,6 +281,10 @@ fn member_that_cannot_tell_the_time_after_a_reboot_does_not_count_until_a_confir
     let response = cluster.send_until_available(NODE, "POST", "/v1/report-purges", &purge);
     assert_eq!(response.json["purged"], 1, "{response:?}");
     assert_eq!(get_report_state(&cluster, "expires-tomorrow"), "live");
+    wait_until("the member's withdrawal", || {
+        let status = cluster.send(NODE, "GET", "/v1/status", "").text;
+        status.contains("withdrawn").then_some(()).ok_or(status)
+    });
 
     confirm_time(&cluster);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
