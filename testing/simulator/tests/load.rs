@@ -1,10 +1,33 @@
 //! What failures and slow networks cost, in virtual time. `examples/load.rs` runs more seeds.
 
+use std::sync::LazyLock;
+
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::time::MILLISECOND;
-use nilhaven_simulator::{Cores, Failure, Load, LoadResult, Summary, run_load, run_seeds};
+use nilhaven_simulator::{Cores, Failure, Load, LoadResult, run_load, run_seeds};
 
 const SEED_COUNT: u64 = 3;
+
+/// Most topologies lose nothing and a few lose over 20 queries, so the mean needs many seeds.
+static TWO_SILENT_COORDINATORS: LazyLock<Vec<LoadResult>> = LazyLock::new(|| {
+    let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
+    run_seeds(&load, 0..192).unwrap()
+});
+
+static PARTIAL_PARTITION: LazyLock<Vec<LoadResult>> =
+    LazyLock::new(|| run_seeds(&create_load(Failure::PartitionAggregators(2, 27)), 0..16).unwrap());
+
+/// Four cores serve 5,500 queries/s.
+static TWICE_THE_CAPACITY: LazyLock<LoadResult> = LazyLock::new(|| {
+    let mut load = Load::default().with_rate(11_000.0);
+    load.warm_up.clear();
+    load.hardware.cores = Cores::Shared(4);
+    run_load(&load, 0).unwrap()
+});
+
+fn get_mean_loss_count(results: &[LoadResult]) -> f64 {
+    results.iter().flat_map(LoadResult::list_losses).count() as f64 / results.len() as f64
+}
 
 fn create_load(failure: Failure) -> Load {
     let mut load = Load {
@@ -26,33 +49,59 @@ fn count_lost_queries(load: &Load) -> f64 {
     measure_mean(load, |result| result.list_losses().count() as f64)
 }
 
-/// Most topologies lose nothing and a few lose over 20 queries, so the mean needs many seeds.
 #[test]
 fn successors_finish_the_queries_of_two_silent_coordinators_on_many_topologies() {
-    let load = create_load(Failure::PauseAggregators(2, 5_000 * MILLISECOND));
-    let lost_count = Summary::new(&load, &run_seeds(&load, 0..96).unwrap()).lost_count;
+    let lost_count = get_mean_loss_count(&TWO_SILENT_COORDINATORS[..96]);
     assert!(lost_count <= 2.0, "{lost_count}");
 }
 
 #[test]
-fn a_partial_partition_causes_no_final_refusal() {
-    let result = run_load(&create_load(Failure::PartitionAggregators(2, 27)), 0).unwrap();
-    let losses = Vec::from_iter(result.list_losses());
-    assert!(losses.len() <= 20, "{}", losses.len());
+#[should_panic(expected = "more than the 0.86 of release 0.3.0")]
+fn known_issue_two_silent_coordinators_lose_more_queries_than_in_release_0_3_0() {
+    let lost_count = get_mean_loss_count(&TWO_SILENT_COORDINATORS);
     assert!(
-        losses
-            .iter()
-            .all(|loss| matches!(loss.response, Some((_, Outcome::Rejected(_)))))
+        lost_count <= 0.86,
+        "{lost_count} lost queries are more than the 0.86 of release 0.3.0"
+    );
+}
+
+#[test]
+fn a_partial_partition_causes_no_final_refusal() {
+    for (seed, result) in PARTIAL_PARTITION.iter().enumerate() {
+        let lost_count = result.list_losses().count();
+        assert!(lost_count <= 20, "seed {seed}: {lost_count}");
+    }
+    let mut losses = PARTIAL_PARTITION.iter().flat_map(LoadResult::list_losses);
+    assert!(losses.all(|loss| matches!(loss.response, Some((_, Outcome::Rejected(_))))));
+}
+
+#[test]
+#[should_panic(expected = "verdicts omit a member")]
+fn known_issue_verdicts_omit_running_members_during_a_partial_partition() {
+    let queries = PARTIAL_PARTITION.iter().flat_map(|result| &result.queries);
+    let incomplete_count = (queries.filter_map(|query| query.get_verdict()))
+        .filter(|(_, counts)| counts.counted < Load::default().member_count)
+        .count();
+    assert!(
+        incomplete_count == 0,
+        "{incomplete_count} verdicts omit a member"
+    );
+}
+
+#[test]
+#[should_panic(expected = "queries have no response within the deadline")]
+fn known_issue_responses_are_late_at_twice_the_capacity() {
+    let queries = TWICE_THE_CAPACITY.queries.iter();
+    let late_count = queries.filter(|query| query.response.is_none()).count();
+    assert!(
+        late_count == 0,
+        "{late_count} queries have no response within the deadline"
     );
 }
 
 #[test]
 fn twice_the_capacity_is_refused_instead_of_queued() {
-    // Four cores serve 5,500 queries/s.
-    let mut load = Load::default().with_rate(11_000.0);
-    load.warm_up.clear();
-    load.hardware.cores = Cores::Shared(4);
-    let result = run_load(&load, 0).unwrap();
+    let result = &*TWICE_THE_CAPACITY;
     let verdict_count = result.queries.len() - result.list_losses().count();
     assert!(verdict_count >= 3_500, "{verdict_count}");
 }

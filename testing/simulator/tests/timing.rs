@@ -1,7 +1,8 @@
 //! The query path on separate, noisy machines, in virtual time. The query protocol of release 0.3.0 fails every
-//! test except `an_overload_from_the_first_second_leaves_most_verdicts`.
+//! test of a limit except `an_overload_from_the_first_second_leaves_most_verdicts`.
 //!
-//! A limit is the product's target where the simulated machines meet that. These are regression limits:
+//! A limit is the product's target where the simulated machines meet that. These are regression limits, and a
+//! `known_issue_` test, which is expected to fail, checks each target on the same runs:
 //!
 //! | test | target | limit |
 //! |---|---|---|
@@ -30,6 +31,15 @@ static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| {
 /// The committee's best verdict rate. It is reached a little above the rate at which the committee saturates.
 static BEST_VERDICT_RATE: LazyLock<f64> =
     LazyLock::new(|| measure_verdict_rate(get_load("near-capacity", SCALE), 80_000.0));
+
+static NOISY: LazyLock<Summary> = LazyLock::new(|| measure_named_load("noisy"));
+static COORDINATOR_ISOLATED: LazyLock<Summary> =
+    LazyLock::new(|| measure_named_load("coordinator-isolated"));
+static PACKET_LOSS: LazyLock<Summary> = LazyLock::new(|| measure_named_load("packet-loss"));
+
+fn measure_named_load(name: &str) -> Summary {
+    measure_load(&get_load(name, SCALE), SEED_COUNT)
+}
 
 fn get_load(name: &str, scale: f64) -> Load {
     let mut loads = list_named_loads(scale).into_iter();
@@ -119,16 +129,16 @@ fn a_high_load_does_not_congest_the_network() {
 
 #[test]
 fn noisy_machines_cause_no_harmful_takeover_at_the_peak() {
-    let summary = measure_load(&get_load("noisy", SCALE), SEED_COUNT);
+    let summary = &*NOISY;
     // Nothing fails here. A rejected accept puts its query at risk, and pauses may cost one query in 1,000.
     let is_harmless = summary.rejected_accept_fraction <= 0.001;
     check_summary(
-        &summary,
+        summary,
         is_harmless,
         "at most 0.001 rejected accepts per query",
     );
-    check_service(&summary, 0.9999, 0.998);
-    check_overloaded_refusals(&summary);
+    check_service(summary, 0.9999, 0.998);
+    check_overloaded_refusals(summary);
 }
 
 #[test]
@@ -145,9 +155,9 @@ fn short_pauses_of_noisy_coordinators_lose_few_queries() {
 /// The two tests above would pass without any takeover.
 #[test]
 fn the_isolation_of_the_busiest_coordinator_loses_under_250_queries() {
-    let summary = measure_load(&get_load("coordinator-isolated", SCALE), SEED_COUNT);
+    let summary = &*COORDINATOR_ISOLATED;
     check_summary(
-        &summary,
+        summary,
         summary.lost_count < 250.0,
         "under 250 lost queries",
     );
@@ -155,9 +165,8 @@ fn the_isolation_of_the_busiest_coordinator_loses_under_250_queries() {
 
 #[test]
 fn packet_loss_loses_few_queries() {
-    let summary = measure_load(&get_load("packet-loss", SCALE), SEED_COUNT);
-    check_service(&summary, 0.9995, 0.998);
-    check_overloaded_refusals(&summary);
+    check_service(&PACKET_LOSS, 0.9995, 0.998);
+    check_overloaded_refusals(&PACKET_LOSS);
 }
 
 #[test]
@@ -190,4 +199,44 @@ fn slow_members_and_slow_disks_cause_no_overloaded_refusal() {
     for name in ["maintenance", "slow-disks"] {
         check_overloaded_refusals(&measure_load(&get_load(name, SCALE), OVERLOAD_SEED_COUNT));
     }
+}
+
+#[test]
+#[should_panic(expected = "expected a verdict fraction of 0.999 and a recall of 0.995")]
+fn known_issue_a_high_load_misses_its_target() {
+    check_service(&NEAR_CAPACITY, 0.999, 0.995);
+}
+
+#[test]
+#[should_panic(expected = "expected under 100 lost queries")]
+fn known_issue_the_isolation_of_the_busiest_coordinator_loses_100_queries() {
+    let summary = &*COORDINATOR_ISOLATED;
+    check_summary(
+        summary,
+        summary.lost_count < 100.0,
+        "under 100 lost queries",
+    );
+}
+
+#[test]
+#[should_panic(expected = "expected a verdict fraction of 0.9999 and")]
+fn known_issue_packet_loss_misses_its_target() {
+    check_service(&PACKET_LOSS, 0.9999, 0.998);
+}
+
+#[test]
+#[should_panic(expected = "expected only complete verdicts")]
+fn known_issue_verdicts_omit_running_members_at_the_peak() {
+    let is_complete = NOISY.complete_fraction == 1.0;
+    check_summary(&NOISY, is_complete, "only complete verdicts");
+}
+
+/// A gateway with the default of one worker thread.
+#[test]
+#[should_panic(expected = "expected under 0.001 late, and 90%")]
+fn known_issue_a_small_gateway_collapses_at_eight_times_its_capacity() {
+    let mut load = get_load("gateway-overload", SCALE);
+    load.hardware.has_large_gateways = false;
+    let best_rate = measure_verdict_rate(load.clone(), load.measured.rate / 8.0);
+    check_overload(&load, best_rate);
 }

@@ -170,3 +170,25 @@ fn hits_and_misses_both_fail_rarely() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "decoding fails only for a hit")]
+fn known_issue_a_table_holder_makes_only_hits_undecodable() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let [is_hit_decoded, is_miss_decoded] = [Some(1), None].map(|code| {
+        let [table, key] = generate_outputs([code, None], 1, &mut rng);
+        let batch_key = rng.random();
+        let mut words = encode_outputs(HolderKind::Table, batch_key, &table).words;
+        // The holder's own output matches itself, so the slot that then decodes is the hit slot.
+        let own_words = encode_outputs(HolderKind::Key, batch_key, &table).words;
+        let [shard, _] = list_views(&words, &own_words).next().unwrap();
+        let (hit_index, ..) = find_slot(&shard).unwrap();
+        rng.fill(&mut words[hit_index * super::SLOT_BYTES..][..super::SLOT_BYTES - 1]);
+        let key_words = encode_outputs(HolderKind::Key, batch_key, &key).words;
+        decode_words(&words, &key_words)[0].is_some()
+    });
+    assert!(
+        is_hit_decoded || !is_miss_decoded,
+        "decoding fails only for a hit"
+    );
+}

@@ -13,7 +13,7 @@ use nilhaven_simulator::DiskFault::Replaced;
 
 use crate::*;
 
-const OWNER: MemberId = MemberId(0);
+pub const OWNER: MemberId = MemberId(0);
 const COVERED: MemberCounts = MemberCounts {
     live: 6,
     counted: 7,
@@ -34,7 +34,7 @@ pub fn start_system(seed: u64) -> Cluster {
     cluster
 }
 
-fn kill_member(cluster: &mut Cluster, member: MemberId) {
+pub fn kill_member(cluster: &mut Cluster, member: MemberId) {
     cluster
         .list_member_nodes(member)
         .into_iter()
@@ -42,17 +42,17 @@ fn kill_member(cluster: &mut Cluster, member: MemberId) {
     cluster.run_for(BALLOT_TIME);
 }
 
-fn get_holders(cluster: &Cluster) -> Holders {
+pub fn get_holders(cluster: &Cluster) -> Holders {
     cluster.fixture.manifests[0]
         .assign_holders()
         .swap_remove(OWNER.0.into())
 }
 
-fn is_node_of(node: NodeId, member_indices: &[usize]) -> bool {
+pub fn is_node_of(node: NodeId, member_indices: &[usize]) -> bool {
     matches!(node, NodeId::Member { member, .. } if member_indices.contains(&member.0.into()))
 }
 
-fn run_request(cluster: &mut Cluster, request: Request) -> Outcome {
+pub fn run_request(cluster: &mut Cluster, request: Request) -> Outcome {
     cluster.submit_request(request, 0);
     cluster.run_for(QUERY_DEADLINE);
     cluster.answers.pop().unwrap().outcome
@@ -69,7 +69,7 @@ fn run_query(cluster: &mut Cluster, querier_index: usize) -> Outcome {
 }
 
 #[track_caller]
-fn get_sums(outcome: Outcome) -> (MemberCounts, Vec<Tally>) {
+pub fn get_sums(outcome: Outcome) -> (MemberCounts, Vec<Tally>) {
     let Outcome::Verdict {
         identifiers,
         counts,
@@ -161,7 +161,7 @@ fn a_relay_with_an_empty_disk_does_not_revive_a_withdrawn_version() {
     }
 }
 
-fn is_standby_reply(frame: &Frame, holder_indices: &[usize]) -> bool {
+pub fn is_standby_reply(frame: &Frame, holder_indices: &[usize]) -> bool {
     is_node_of(frame.sender, holder_indices)
         && matches!(
             frame.message,

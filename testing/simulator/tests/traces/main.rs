@@ -4,6 +4,7 @@ mod attestation;
 mod covering;
 mod gateway;
 mod handover;
+mod known_issues;
 mod recovery;
 mod voting;
 

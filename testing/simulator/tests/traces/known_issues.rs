@@ -1,0 +1,278 @@
+//! Open bugs, most of which need an organization that deviates from the protocol. Each test asserts
+//! the promise, and is expected to fail at that assertion alone.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use nilhaven_crypto::sharing::FieldElement;
+use nilhaven_protocol::member::Outcome;
+use nilhaven_protocol::message::{
+    AggregatorMessage, BatchReply, MemberMessage, Ping, Prepare, PrepareKind, StandbyReply,
+};
+use nilhaven_protocol::tally::Tally;
+use nilhaven_protocol::value::Ballot;
+
+use crate::covering::*;
+use crate::*;
+
+const QUERIER: u16 = 3;
+
+/// Runs a query on one reported identifier.
+fn run_query(cluster: &mut Cluster) -> Outcome {
+    run_request(cluster, Request::new(QUERIER, cluster.get_unix_ms(), 0))
+}
+
+/// Returns the tally of a query whose verdict must be complete and have a flag.
+fn query_tally(cluster: &mut Cluster) -> Tally {
+    let (counts, tallies) = get_sums(run_query(cluster));
+    assert!(counts.counted == 7 && tallies[0].flagged_by > 1);
+    tallies[0]
+}
+
+fn encode_tally(tally: Tally) -> FieldElement {
+    FieldElement::new(tally.flagged_by << 16 | tally.score_sum)
+}
+
+/// A refusal or an incomplete verdict keeps the promise too.
+#[track_caller]
+fn assert_no_wrong_verdict(outcome: Outcome, expected: Tally) {
+    if matches!(outcome, Outcome::Verdict { .. }) {
+        let (counts, tallies) = get_sums(outcome);
+        assert!(
+            counts.counted < 7 || tallies[0] == expected,
+            "a complete verdict has {tallies:?}, expected {expected:?}"
+        );
+    }
+}
+
+#[track_caller]
+fn assert_verdicts_resume(cluster: &mut Cluster) {
+    let has_verdict = (0..20).any(|_| {
+        cluster.run_for(SECOND);
+        matches!(run_query(cluster), Outcome::Verdict { .. })
+    });
+    assert!(has_verdict, "no query gets a verdict in 20 s");
+}
+
+/// Has member 0 subtract `offset` from each of its masked values.
+fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
+    cluster.alter_frames(move |frame| {
+        if is_node_of(frame.sender, &[0])
+            && let Message::Member(MemberMessage::BatchReply {
+                reply: BatchReply::Scores(scores),
+                ..
+            }) = &mut frame.message
+        {
+            scores.values.iter_mut().for_each(|value| *value -= offset);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
+fn known_issue_a_member_cancels_the_flags_of_others() {
+    let mut cluster = start_system(1);
+    let expected = query_tally(&mut cluster);
+    alter_scores(&mut cluster, encode_tally(expected));
+    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
+fn known_issue_a_coordinator_replaces_a_token() {
+    let mut cluster = start_system(1);
+    let expected = query_tally(&mut cluster);
+    // The receiver is the coordinator, so this is the same as a change after its receipt.
+    cluster.alter_frames(|frame| {
+        if let Message::Member(MemberMessage::Submit(submit)) = &mut frame.message {
+            submit.sealed_tokens[0].0[0] ^= 1;
+        }
+    });
+    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
+fn known_issue_an_oprf_server_hides_flags_until_it_is_identified() {
+    let expected = query_tally(&mut start_system(1));
+    // No gateway of this cluster has the token in its cache. Only one server is faulty in each run.
+    for server in A[..3].iter().copied() {
+        let mut cluster = start_system(1);
+        // The server answers the periodic canaries correctly, and then returns each previous evaluation.
+        cluster.run_for(SECOND);
+        let other_element = Cell::new(None);
+        cluster.alter_frames(move |frame| {
+            if frame.sender == server
+                && let Message::Aggregator(AggregatorMessage::Evaluated {
+                    result: Ok(elements),
+                    ..
+                }) = &mut frame.message
+            {
+                elements[0] = other_element
+                    .replace(Some(elements[0]))
+                    .unwrap_or(elements[0]);
+            }
+        });
+        let other_request = Request::new(QUERIER + 1, cluster.get_unix_ms(), 0);
+        run_request(&mut cluster, other_request);
+        assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has")]
+fn known_issue_a_coordinator_asks_for_an_outdated_table() {
+    let mut cluster = start_system(1);
+    let old_tally = query_tally(&mut cluster);
+    // Coordinators name the first version that they ask for in every later request.
+    let old_version = Cell::new(None);
+    cluster.alter_frames(move |frame| {
+        if let Message::Aggregator(AggregatorMessage::Batch(request)) = &mut frame.message {
+            let requests = request.standby_requests.iter_mut();
+            for standby in requests.filter(|standby| standby.owner == OWNER) {
+                standby.version_id = old_version.get().unwrap_or(standby.version_id);
+                old_version.set(Some(standby.version_id));
+            }
+        }
+    });
+    cluster.hold_frames(|frame| is_node_of(frame.sender, &[0]));
+    assert_eq!(query_tally(&mut cluster), old_tally);
+    cluster.hold_frames(|_| false);
+    let mut new_tallies = (0..10).map(|_| {
+        cluster.change_levels(OWNER);
+        query_tally(&mut cluster)
+    });
+    let expected = new_tallies.find(|&tally| tally != old_tally).unwrap();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.is_acknowledged(OWNER));
+    kill_member(&mut cluster, OWNER);
+    cluster.run_for(5 * SECOND);
+    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
+fn known_issue_the_only_key_holder_that_answers_removes_flags() {
+    let mut cluster = start_system(1);
+    let expected = query_tally(&mut cluster);
+    kill_member(&mut cluster, OWNER);
+    let mut other_holders = get_holders(&cluster).key;
+    let position = (other_holders.iter()).position(|&index| index != usize::from(QUERIER));
+    let faulty_index = other_holders.remove(position.unwrap());
+    cluster.hold_frames(move |frame| is_standby_reply(frame, &other_holders));
+    cluster.alter_frames(move |frame| {
+        if is_node_of(frame.sender, &[faulty_index])
+            && let Message::Member(MemberMessage::BatchReply {
+                reply: BatchReply::Standby(_, StandbyReply::Words(words)),
+                ..
+            }) = &mut frame.message
+        {
+            words.negated_blinds.as_mut().unwrap().values[0] -= encode_tally(expected);
+        }
+    });
+    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+}
+
+#[test]
+#[should_panic(expected = "no query gets a verdict")]
+fn known_issue_a_member_makes_every_sum_invalid() {
+    let mut cluster = start_system(1);
+    query_tally(&mut cluster);
+    alter_scores(&mut cluster, FieldElement::new(1 << 24));
+    assert_verdicts_resume(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "no query gets a verdict")]
+fn known_issue_an_aggregator_stops_its_committee_with_the_highest_ballot() {
+    let mut cluster = start_system(1);
+    query_tally(&mut cluster);
+    for receiver in [A[0], A[1]] {
+        let message = AcceptorMessage::Prepare(Prepare {
+            roster: 0,
+            ballot: Ballot {
+                epoch: u32::MAX,
+                round: u64::MAX,
+                incarnation: u64::MAX,
+            },
+            kind: PrepareKind::Ordinary,
+            keys: vec![create_request(&cluster, 0).key],
+        });
+        cluster.inject_frame(Frame {
+            sender: A[2],
+            receiver,
+            message: message.into(),
+        });
+    }
+    // The promise is then folded into the floor of every register.
+    cluster.run_for(10 * SECOND);
+    assert_verdicts_resume(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "a new query ID gets no quorum")]
+fn known_issue_clocks_that_were_ahead_for_long_stop_the_committee() {
+    let mut cluster = start_cluster(1, 10);
+    A.iter()
+        .for_each(|&node| cluster.set_clock_offset(node, 120_000));
+    cluster.run_for(100 * SECOND);
+    let early_request = Request::new(0, cluster.get_unix_ms() + 120_000, 0);
+    run_ballot_on(&mut cluster, A[0], early_request, &A);
+    assert_quorums(&cluster, early_request, 1);
+    cluster.run_for(30 * SECOND);
+    A.iter().for_each(|&node| cluster.set_clock_offset(node, 0));
+    cluster.run_for(20 * SECOND);
+    let request = create_request(&cluster, 0);
+    run_ballot_on(&mut cluster, A[0], request, &A);
+    let quorum_count = cluster.checker.count_quorums(&request.key);
+    assert!(quorum_count == 1, "a new query ID gets no quorum");
+}
+
+#[test]
+#[should_panic(expected = "no quota limits pings")]
+fn known_issue_a_member_occupies_an_aggregator_with_pings() {
+    const PING_COUNT: usize = 10_000;
+    let mut cluster = start_system(1);
+    let sender = cluster.list_member_nodes(OWNER)[0];
+    let reply_count = Rc::new(Cell::new(0));
+    let counter = reply_count.clone();
+    cluster.alter_frames(move |frame| {
+        let is_reply = matches!(
+            &frame.message,
+            Message::Aggregator(AggregatorMessage::Status(status)) if status.echo == Some(0)
+        );
+        counter.set(counter.get() + usize::from(is_reply));
+    });
+    for _ in 0..PING_COUNT {
+        let ping = Ping {
+            sent_at: 0,
+            round_trip: None,
+            min_round_trip: 0,
+            manifest_version: 1,
+            is_responder_ready: true,
+        };
+        cluster.inject_frame(Frame {
+            sender,
+            receiver: A[0],
+            message: MemberMessage::Ping(ping).into(),
+        });
+    }
+    cluster.run_for(100 * MILLISECOND);
+    assert!(reply_count.get() < PING_COUNT, "no quota limits pings");
+}
+
+#[test]
+#[should_panic(expected = "the Debug output has the seed")]
+fn known_issue_the_debug_output_of_an_accept_has_its_zero_seed() {
+    let mut cluster = start_system(1);
+    cluster.submit_request(Request::new(QUERIER, cluster.get_unix_ms(), 0), 0);
+    let link = cluster.run_until_frame(SECOND, |frame| {
+        let Message::Acceptor(AcceptorMessage::Accept(accept)) = &frame.message else {
+            return false;
+        };
+        let has_seed = format!("{accept:?}").contains(&format!("{:?}", accept.zero_seed));
+        assert!(!has_seed, "the Debug output has the seed");
+        true
+    });
+    assert!(link.is_some());
+}

@@ -1,0 +1,41 @@
+"""A scoring service in the script's process."""
+
+import contextlib
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import grpc
+
+from .consortium import REPOSITORY_DIRECTORY, start_nodes, stop_nodes
+
+# grpcio-tools searches sys.path for scoring.proto.
+sys.path.append(str(REPOSITORY_DIRECTORY / "crates/scoring/proto"))
+messages, services = grpc.protos_and_services("scoring.proto")
+
+
+@contextlib.contextmanager
+def switch_to_service(member, score_item):
+    """Restarts the only node of `member` with a service. `score_item` returns None to refuse."""
+
+    def score_batch(request, context):
+        levels = [score_item(item) for item in request.items]
+        if None in levels:
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "refused")
+        return messages.ScoreBatchResponse(levels=levels)
+
+    address = member.consortium.allocate_address()
+    server = grpc.server(ThreadPoolExecutor(2))
+    services.add_ScorerServicer_to_server(SimpleNamespace(ScoreBatch=score_batch), server)
+    server.add_insecure_port(address)
+    server.start()
+    try:
+        path = member.nodes[0].directory / "node.toml"
+        settings = re.sub(r"(?ms)^\[scorer\].*?(?=^\[|\Z)", "", path.read_text())
+        path.write_text(f'{settings}\n[scorer]\nkind = "grpc"\nurl = "http://{address}"\n')
+        stop_nodes(member.nodes)
+        start_nodes(member.nodes)
+        yield
+    finally:
+        server.stop(None).wait()
