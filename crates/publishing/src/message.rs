@@ -64,6 +64,19 @@ pub(crate) struct Receipt {
     pub missing_shards: Vec<PayloadId>,
 }
 
+impl Receipt {
+    /// Says that the holder has versions of a higher session, which would evict version `id`. The
+    /// version lists itself as missing, so that no release takes this for a confirmation.
+    pub fn create_refusal(id: PayloadId) -> Self {
+        let missing_shards = vec![id];
+        Self { id, missing_shards }
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        self.missing_shards == [self.id]
+    }
+}
+
 /// An aggregator's reply to an inventory, which it mostly omits if nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Status {

@@ -68,7 +68,8 @@ pub enum StoreRequest {
     DiscardShard(PayloadId),
     /// Remove all labels, because the member does not publish or must rebuild every shard. There is no reply.
     ClearLabels,
-    /// A relay has a minimum that supersedes this publisher's. If a quorum confirms that this node
+    /// A relay has a minimum, or holders have versions, of a higher session than this publisher's.
+    /// If a quorum confirms that this node
     /// still leads, and the store has the relays' [`crate::Witness`], only a later term is lost:
     /// commit an epoch above the given term's, which starts a new leader term.
     AdvanceEpoch(LeaderTerm),

@@ -169,6 +169,7 @@ impl Holder {
             let accepts_kind = state.kind == kind || is_assigned_kind || state.held_bytes == 0;
             accepts_kind && state.decline.is_none()
         })?;
+        let mut is_superseded = false;
         if state.kind != kind || state.replica.find_payload(id).is_none() {
             let is_requested = state.fetcher.is_requested(id);
             let was_verified = is_from_sibling && is_requested;
@@ -182,8 +183,9 @@ impl Holder {
                 (state.kind, state.replica, state.held_bytes) = (kind, Replica::default(), 0);
                 self.has_changed = true;
             }
-            if !is_requested && matches!(metadata, Metadata::Version(_)) {
+            if !is_requested && let Metadata::Version(version) = &metadata {
                 state.replica.remove_retired();
+                is_superseded = state.replica.has_higher_session(version.stamp.session);
             }
             if !state.replica.insert_payload(metadata, opened) {
                 return None;
@@ -193,6 +195,9 @@ impl Holder {
             self.enforce_memory_limit(now);
         }
         let state = self.find_accepted(owner)?;
+        if is_superseded {
+            return Some(Receipt::create_refusal(id));
+        }
         // A version that is older than all held ones has been evicted at once.
         state.replica.find_payload(id)?;
         if state.fetcher.handle_payload(id) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nilhaven_standby::{HeldVersion, HolderKind, Part, VersionId};
 
-use crate::minimum::Stamp;
+use crate::minimum::{Session, Stamp};
 use crate::payload::{Header, Metadata, OpenPayload, PayloadId, ShardReference, VersionMetadata};
 use crate::store::BUCKET_COUNT;
 use crate::timing::HELD_VERSION_COUNT;
@@ -161,6 +161,10 @@ impl Replica {
 
     pub fn is_shard(&self, id: PayloadId) -> bool {
         self.shards.contains_key(&id)
+    }
+
+    pub fn has_higher_session(&self, session: Session) -> bool {
+        (self.versions.last_key_value()).is_some_and(|(stamp, _)| stamp.session > session)
     }
 
     /// Returns the newest version, complete or not.

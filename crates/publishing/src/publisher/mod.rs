@@ -47,6 +47,8 @@ pub(crate) struct Publisher {
     pub gate: WriteGate,
     session: Session,
     is_advancing_epoch: bool,
+    /// The holders that have versions of a higher session.
+    refusing_holders: BTreeSet<MemberId>,
     sealers: Parts<Arc<Sealer>>,
     shards: ShardScheduler,
     budget: ChangeBudget,
@@ -90,6 +92,7 @@ impl Publisher {
             gate: WriteGate::new(witness),
             session,
             is_advancing_epoch: false,
+            refusing_holders: BTreeSet::new(),
             sealers: create_sealers(context),
             shards: ShardScheduler::default(),
             budget: ChangeBudget::default(),
@@ -130,9 +133,25 @@ impl Publisher {
     }
 
     pub fn handle_superseded(&mut self, other: Session, context: &mut Context) {
-        if other > self.session && !self.is_advancing_epoch {
-            self.is_advancing_epoch = true;
-            (context.store_requests).push_back(StoreRequest::AdvanceEpoch(other.term));
+        if other > self.session {
+            self.advance_epoch(other.term, context);
+        }
+    }
+
+    fn advance_epoch(&mut self, lost_term: LeaderTerm, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_advancing_epoch, true) {
+            (context.store_requests).push_back(StoreRequest::AdvanceEpoch(lost_term));
+        }
+    }
+
+    /// A restored store may have lost a term whose versions reached holders, but never a minimum. One
+    /// holder's word ends only a session that gets no version confirmed.
+    fn handle_refusal(&mut self, holder: MemberId, context: &mut Context) {
+        self.refusing_holders.insert(holder);
+        let is_stuck =
+            self.confirmed_sequence.is_none() && self.next_sequence > MAX_SENT_VERSIONS as u64;
+        if is_stuck || self.refusing_holders.len() > 1 {
+            self.advance_epoch(self.session.term, context);
         }
     }
 
@@ -146,8 +165,11 @@ impl Publisher {
         self.gate.add_write(position, now + timeout);
     }
 
-    pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &Context) {
+    pub fn handle_receipt(&mut self, holder: MemberId, receipt: &Receipt, context: &mut Context) {
         let version = (self.sent_versions.iter_mut()).find(|version| version.id == receipt.id);
+        if version.is_some() && receipt.is_refusal() {
+            return self.handle_refusal(holder, context);
+        }
         let delivery = version.map(|version| &mut version.delivery);
         if let Some(delivery) = delivery.or_else(|| self.shards.find_delivery(receipt.id)) {
             delivery.handle_receipt(holder, receipt, context);

@@ -254,3 +254,37 @@ fn minority_of_relays_neither_acknowledges_nor_covers() {
     assert_eq!(cluster.count_planned_nodes(relays[0]), Some(0));
     assert_eq!(cluster.count_planned_nodes(relays[2]), Some(16));
 }
+
+#[test]
+fn restored_owner_is_covered_although_holders_have_versions_of_a_lost_term() {
+    let mut cluster = Cluster::start(11);
+    let backup = cluster.store.clone();
+    // Holders get the versions of the later term, but the owner gets none of their receipts.
+    cluster.restart_nodes(&list_nodes(OWNER));
+    for node in [HolderKind::Table, HolderKind::Key]
+        .map(|kind| cluster.list_holder_nodes(kind))
+        .concat()
+    {
+        let links = list_aggregators()
+            .into_iter()
+            .map(|relay| ((relay, node), 4 * SECOND));
+        cluster.link_delays.extend(links);
+    }
+    let disks = cluster.disks.clone();
+    (0..3).for_each(|_| cluster.elect_leader(0));
+    cluster.run_for(7 * SECOND);
+    cluster.kill_nodes(&list_nodes(OWNER));
+    cluster.link_delays.clear();
+    cluster.run_for(5 * SECOND);
+    // The withdrawal of that term is lost too.
+    cluster.disks = disks;
+    cluster.restart_nodes(&list_aggregators());
+
+    cluster.store = backup;
+    cluster.restart_nodes(&list_nodes(OWNER));
+    cluster.elect_leader(0);
+    cluster.write_level(0, 4, false);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.is_acknowledged());
+    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(16));
+}
