@@ -1,9 +1,10 @@
 //! An owner that replaces its CA.
 
-use nilhaven_publishing::timing::{MINIMUM_LEASE, SECOND};
+use nilhaven_publishing::timing::{MILLISECOND, MINIMUM_LEASE, SECOND};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
+use crate::faults::block_links;
 
 fn publish_cas(cluster: &mut Cluster, owner_cas: CaNumbers) {
     cluster.owner_cas = owner_cas;
@@ -94,6 +95,12 @@ fn restored_owner_supersedes_a_minimum_of_its_retired_ca() {
     cluster.run_for(SECOND);
     write_and_stop_owner(&mut cluster);
     publish_cas(&mut cluster, 1..=1);
+    // Without the holders' versions, only the minimum shows the lost terms.
+    cluster.restart_nodes(
+        &[HolderKind::Table, HolderKind::Key]
+            .map(|kind| cluster.list_holder_nodes(kind))
+            .concat(),
+    );
     cluster.store = backup;
     cluster.writes.clear();
     cluster.restart_nodes(&list_nodes(OWNER));
@@ -125,4 +132,29 @@ fn owner_that_is_down_stays_covered_when_its_ca_is_retired() {
     publish_cas(&mut cluster, 1..=1);
     restart_table_holders(&mut cluster);
     assert_eq!(cluster.gap_count, 0);
+}
+
+#[test]
+fn read_does_not_ignore_a_retired_minimum_that_recovered_relays_have_missed() {
+    let mut cluster = Cluster::start(7);
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    cluster.run_for(2 * SECOND);
+    // The last reads of these relays stay current for the rest of the trace.
+    block_links(&mut cluster, &relays[3..], &list_all_nodes());
+    cluster.elect_leader(1);
+    cluster.run_for(MILLISECOND);
+    cluster.write_level(0, 4, true);
+    cluster.run_until(SECOND, Cluster::is_acknowledged);
+    cluster.kill_nodes(&[&relays[..2], &list_nodes(OWNER)].concat());
+    cluster.owner_cas = 1..=1;
+    cluster.install_manifest();
+    cluster.run_for(300 * MILLISECOND);
+    cluster.blocked_links.clear();
+    block_links(&mut cluster, &relays[3..], &relays[2..3]);
+    cluster.restart_nodes(&list_nodes(OWNER));
+    assert_eq!(cluster.read_witness(0, SECOND), None);
+
+    cluster.blocked_links.clear();
+    let witness = cluster.read_witness(0, 5 * SECOND).unwrap();
+    assert!(witness.index >= cluster.writes[0].position.index);
 }
