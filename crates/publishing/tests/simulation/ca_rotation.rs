@@ -105,7 +105,8 @@ fn restored_owner_supersedes_a_minimum_of_its_retired_ca() {
     cluster.writes.clear();
     cluster.restart_nodes(&list_nodes(OWNER));
     cluster.elect_leader(0);
-    cluster.run_until(10 * SECOND, Cluster::is_covered);
+    cluster.write_level(0, 1, false);
+    cluster.run_until(10 * SECOND, Cluster::is_acknowledged);
 }
 
 #[test]

@@ -18,16 +18,18 @@ const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(250);
 impl Node {
     pub fn read_availability(&self, consortium: &Consortium) -> Availability {
         let (members, now) = (&consortium.manifest.members, read_monotonic());
-        let live = {
+        let (live, linked) = {
             let state = self.driver.lock_node();
             let get_health = |index: usize| {
                 state
                     .get_coordinator()
                     .get_member_health(members[index].id, now)
             };
-            (0..members.len())
+            let live = (0..members.len())
                 .filter(|&index| get_health(index).is_answering())
-                .collect()
+                .collect();
+            let is_linked = |&index: &usize| get_health(index).linked_node_count > 0;
+            (live, (0..members.len()).filter(is_linked).collect())
         };
         let plan = self.standby.cover_plan.borrow();
         let holders = members.iter().enumerate().map(|(index, member)| {
@@ -38,6 +40,7 @@ impl Node {
         });
         Availability {
             live,
+            linked,
             holders: holders.collect(),
         }
     }
@@ -69,6 +72,8 @@ impl Node {
 #[derive(Clone, PartialEq)]
 pub struct Availability {
     pub live: MemberSet,
+    /// The members with a connected node. They can query even if they are not live.
+    pub linked: MemberSet,
     /// The holders that have a usable version of each member, whether or not they are live.
     pub holders: Vec<Holders>,
 }
@@ -125,8 +130,24 @@ impl Availability {
         indices.map(count_for).collect()
     }
 
-    /// Returns what it would do to the live members' queries if each member stopped.
+    /// Returns the worst that it would do to the queries at any committee if each member stopped.
     pub fn assess_maintenance(&self, consortium: &Consortium) -> Vec<Maintenance> {
+        let effects = self.assess_committee(consortium);
+        // Only the relays' committee uses former key holders.
+        let mut other = self.clone();
+        if (consortium.manifest.routing.iter()).any(|entry| entry.committee_count > 1) {
+            for (holders, assigned) in other.holders.iter_mut().zip(&consortium.holders) {
+                holders.key.retain(|index| assigned.key.contains(index));
+            }
+        }
+        if other == *self {
+            return effects;
+        }
+        let pairs = effects.into_iter().zip(other.assess_committee(consortium));
+        pairs.map(|(first, second)| first.max(second)).collect()
+    }
+
+    fn assess_committee(&self, consortium: &Consortium) -> Vec<Maintenance> {
         let current_counts = self.count_members(consortium);
         let assess_stop = |stopped_index| {
             let live: MemberSet = (self.live.iter())
@@ -134,14 +155,15 @@ impl Availability {
                 .collect();
             let counts = self.count_members_with(&live, consortium);
             let cover = self.find_cover(stopped_index, &live);
-            if live.iter().any(|index| counts[index].is_none()) {
+            let mut queriers = (0..self.holders.len()).filter(|&index| {
+                let gets_verdicts = self.linked.contains(index) && current_counts[index].is_some();
+                live.contains(index) || (gets_verdicts && index != stopped_index)
+            });
+            if queriers.clone().any(|index| counts[index].is_none()) {
                 Maintenance::QueriesRefused
             } else if cover.is_none_or(|cover| !cover.sole_holders.is_empty()) {
                 Maintenance::NotCovered
-            } else if live
-                .iter()
-                .any(|index| counts[index] < current_counts[index])
-            {
+            } else if queriers.any(|index| counts[index] < current_counts[index]) {
                 Maintenance::OthersNotCovered
             } else {
                 Maintenance::Safe
@@ -184,6 +206,7 @@ mod tests {
             for first in indices.clone() {
                 let availability = Availability {
                     live: indices.clone().filter(|&index| index != first).collect(),
+                    linked: MemberSet::default(),
                     holders: consortium.holders.clone(),
                 };
                 let claims = availability.assess_maintenance(&consortium);
@@ -197,5 +220,59 @@ mod tests {
             }
         }
         assert_eq!(results.len(), 4, "{results:?}");
+    }
+
+    #[test]
+    fn maintenance_counts_the_queries_of_a_member_that_is_linked_but_not_live() {
+        let generated = generate_consortium(10, 3, 2, 6, &mut rand::rng());
+        let consortium = Consortium::new(generated.manifest);
+        let (querier, uncovered) = (consortium.cohorts[0][0], &consortium.cohorts[1]);
+        let is_running = |index: &usize| !uncovered.contains(index);
+        let mut availability = Availability {
+            live: (0..10)
+                .filter(is_running)
+                .filter(|&index| index != querier)
+                .collect(),
+            linked: MemberSet::default(),
+            holders: consortium.holders.clone(),
+        };
+        for &index in uncovered {
+            availability.holders[index] = Holders::default();
+        }
+        let stopped = consortium.cohorts[3][0];
+        assert_eq!(
+            availability.assess_maintenance(&consortium)[stopped],
+            Maintenance::Safe
+        );
+        availability.linked = (0..10).filter(is_running).collect();
+        assert_eq!(
+            availability.assess_maintenance(&consortium)[stopped],
+            Maintenance::QueriesRefused
+        );
+    }
+
+    #[test]
+    fn former_key_holders_count_only_with_one_committee() {
+        for (committee_count, expected) in
+            [(1, Maintenance::Safe), (2, Maintenance::OthersNotCovered)]
+        {
+            let mut manifest = generate_consortium(12, 3, 2, 2, &mut rand::rng()).manifest;
+            manifest.routing[0].committee_count = committee_count;
+            let consortium = Consortium::new(manifest);
+            let mut holders = consortium.holders.clone();
+            let former_key_holder = holders[0].table.pop().unwrap();
+            holders[0].key.truncate(2);
+            holders[0].key.push(former_key_holder);
+            let stopped = holders[0].key[0];
+            let availability = Availability {
+                live: (1..12).collect(),
+                linked: (1..12).collect(),
+                holders,
+            };
+            assert_eq!(
+                availability.assess_maintenance(&consortium)[stopped],
+                expected
+            );
+        }
     }
 }
