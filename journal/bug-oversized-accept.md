@@ -13,7 +13,7 @@ an invalid frame of its own. The other messages, checked by reading:
 |---|---|
 | handoff | had none below `coordinator_query_limit`; now 1,024 queries |
 | a recovery's request for values | repeated every remaining bucket; now at most 4,096 |
-| a recovery's digests | 9 MB at the longest retention period, which fits a frame; the round's timeout now grows if it is too short |
+| a recovery's digests | 9 MB at the longest retention period; now in pages (`bug-unpaged-digests.md`) |
 | batch, its replies, OPRF request, page of values, manifest | already bounded by their senders |
 
 **Cost.** A batch of over 1,024 queries takes several ballots, and its nonces are stored once for each.

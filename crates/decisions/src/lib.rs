@@ -297,8 +297,13 @@ impl DecisionStore for DiskStore {
     }
 
     fn get_bucket_digests(&self) -> Vec<BucketDigest> {
+        self.list_bucket_digests(0, usize::MAX)
+    }
+
+    fn list_bucket_digests(&self, start: u64, max_count: usize) -> Vec<BucketDigest> {
         self.buckets
-            .iter()
+            .range(start..)
+            .take(max_count)
             .map(|(&bucket, index)| BucketDigest {
                 bucket,
                 digest: index.digest,

@@ -102,6 +102,15 @@ pub trait DecisionStore {
     /// watermark may be omitted.
     fn get_bucket_digests(&self) -> Vec<BucketDigest>;
 
+    /// Returns at most `max_count` of [`Self::get_bucket_digests`], from bucket `start` on.
+    fn list_bucket_digests(&self, start: u64, max_count: usize) -> Vec<BucketDigest> {
+        let digests = self.get_bucket_digests().into_iter();
+        digests
+            .filter(|digest| digest.bucket >= start)
+            .take(max_count)
+            .collect()
+    }
+
     /// Returns the highest bucket below `end` that [`Self::get_bucket_digests`] lists.
     fn find_last_bucket_before(&self, end: u64) -> Option<u64> {
         let mut buckets = self

@@ -90,7 +90,7 @@ impl Expiry {
 /// The newest bucket is no such bound: its IDs may have their timestamps from a clock that is ahead.
 /// Nor is the oldest bucket itself, which may be younger than `retention_ms`.
 fn find_initial_horizon(store: &impl DecisionStore, retention_ms: u64) -> Option<u64> {
-    let oldest_ms = store.get_bucket_digests().first()?.bucket * 1000;
+    let oldest_ms = store.list_bucket_digests(0, 1).first()?.bucket * 1000;
     let watermark_ms = store.get_marks().watermark_ms;
     Some(oldest_ms.saturating_sub(retention_ms).max(watermark_ms))
 }

@@ -40,8 +40,8 @@ const AVOIDANCE_TIME: Micros = 2 * ATTESTATION_DELAY;
 const TRANSMISSION_COUNT: Micros = 4;
 /// How long a round may take before recovery starts over with new sources.
 const ROUND_TIMEOUT: Micros = 4 * SECOND;
-/// The timeout of later rounds doubles up to this while a slow source has no substitute. The digests of the
-/// longest retention period take 9 MB.
+/// The timeout of later rounds doubles up to this while a slow source has no substitute. A page of values
+/// can take 8 MiB.
 const MAX_ROUND_TIMEOUT: Micros = 8 * ROUND_TIMEOUT;
 /// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
 /// empty stores would conceal the loss from the next attempt.
@@ -55,7 +55,9 @@ const EPOCH_SWITCH_TIME: Micros = QUERY_DEADLINE + 150 * MILLISECOND;
 struct Source {
     incarnation: u64,
     state: SourceState,
-    /// Its buckets when it was fenced. Taken when its values are requested.
+    /// The bucket at which the next page of its digests starts, if one remains.
+    unlisted_from: Option<u64>,
+    /// Its buckets after it was fenced. Taken when its values are requested.
     digests: Vec<BucketDigest>,
 }
 
@@ -260,6 +262,7 @@ impl Recovery {
             let source = Source {
                 incarnation,
                 state,
+                unlisted_from: None,
                 digests: Vec::new(),
             };
             self.sources.insert(sender, source);
@@ -282,12 +285,22 @@ impl Recovery {
                 self.start_over(now);
                 return Ok(());
             }
-            (Request::Fence(_), Reply::Buckets(digests)) => source.digests = digests,
-            (Request::ListBuckets, Reply::Buckets(mut digests)) => {
-                let entry_index = self.position.find_routing_entry(manifest);
-                let from_ms = manifest.routing[entry_index.unwrap_or_default()].from_ms;
-                digests.retain(|digest| digest.bucket >= from_ms / 1000);
-                source.digests = digests;
+            (Request::Fence(_) | Request::ListBuckets | Request::ListBucketsFrom(_), reply) => {
+                let (mut digests, is_partial) = match reply {
+                    Reply::Buckets(digests) => (digests, false),
+                    Reply::PartialBuckets(digests) => (digests, true),
+                    _ => return Ok(()),
+                };
+                let last_digest = digests.last().filter(|_| is_partial);
+                source.unlisted_from = last_digest.and_then(|digest| digest.bucket.checked_add(1));
+                if self.committee != self.position.committee {
+                    let entry_index = self.position.find_routing_entry(manifest);
+                    let from_ms = manifest.routing[entry_index.unwrap_or_default()].from_ms;
+                    digests.retain(|digest| digest.bucket >= from_ms / 1000);
+                } else if sender == self.position.aggregator {
+                    source.unlisted_from = None;
+                }
+                source.digests.extend(digests);
             }
             (
                 Request::ReadValues { buckets, .. },
@@ -505,7 +518,10 @@ impl Recovery {
     ) -> io::Result<()> {
         let sources = self.get_source_bits();
         match self.round.request {
-            RecoveryRequest::ReadEpoch | RecoveryRequest::AnnounceEpoch(_) => {}
+            RecoveryRequest::ReadEpoch
+            | RecoveryRequest::AnnounceEpoch(_)
+            | RecoveryRequest::UnpagedFence(_)
+            | RecoveryRequest::UnpagedListBuckets => {}
             RecoveryRequest::RevokeMarker => {
                 self.start_round(RecoveryRequest::SyncEpoch(self.epoch), sources, now);
             }
@@ -518,9 +534,21 @@ impl Recovery {
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);
             }
-            RecoveryRequest::Fence(_)
+            RecoveryRequest::ListBucketsFrom(_)
+            | RecoveryRequest::Fence(_)
             | RecoveryRequest::ListBuckets
             | RecoveryRequest::ReadValues { .. } => {
+                let mut pages = self.sources.iter();
+                if let Some((aggregator, start)) = pages
+                    .find_map(|(&aggregator, source)| Some((aggregator, source.unlisted_from?)))
+                {
+                    self.start_round(
+                        RecoveryRequest::ListBucketsFrom(start),
+                        1 << aggregator,
+                        now,
+                    );
+                    return Ok(());
+                }
                 match self.take_next_buckets(&registers.store) {
                     Some((source, buckets)) => {
                         let from = None;

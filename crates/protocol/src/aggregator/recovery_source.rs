@@ -18,6 +18,8 @@ const TARGET_PAGE_VALUES: usize = 2_048;
 const MAX_PAGE_VALUES: usize = 65_536;
 /// Half of the largest frame. A value that shares its nonces with no other takes up to 8 KiB.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// About 120 KB. The longest retention period has 604,800 buckets.
+const MAX_PAGE_DIGESTS: usize = 8_192;
 
 /// The result of a [`RecoveryRequest`].
 pub(super) enum Answer {
@@ -94,13 +96,13 @@ pub(super) fn answer_request<S: DecisionStore>(
             RecoveryReply::Confirmed
         }
         RecoveryRequest::Confirm => RecoveryReply::Confirmed,
-        RecoveryRequest::Fence(epoch) => {
+        RecoveryRequest::Fence(epoch) | RecoveryRequest::UnpagedFence(epoch) => {
             registers.fence(*epoch);
-            RecoveryReply::Buckets(registers.store.get_bucket_digests())
+            list_buckets(&registers.store, request)
         }
-        RecoveryRequest::ListBuckets => {
-            RecoveryReply::Buckets(registers.store.get_bucket_digests())
-        }
+        RecoveryRequest::ListBuckets
+        | RecoveryRequest::ListBucketsFrom(_)
+        | RecoveryRequest::UnpagedListBuckets => list_buckets(&registers.store, request),
         RecoveryRequest::ReadValues { buckets, from } => {
             return Ok(Answer::Page(snapshot_page(
                 &registers.store,
@@ -110,6 +112,18 @@ pub(super) fn answer_request<S: DecisionStore>(
         }
         RecoveryRequest::ReadWatermark => RecoveryReply::Watermark(marks.watermark_ms),
     }))
+}
+
+fn list_buckets(store: &impl DecisionStore, request: &RecoveryRequest) -> RecoveryReply {
+    let (start, max_count) = match *request {
+        RecoveryRequest::UnpagedFence(_) | RecoveryRequest::UnpagedListBuckets => (0, usize::MAX),
+        RecoveryRequest::ListBucketsFrom(start) => (start, MAX_PAGE_DIGESTS),
+        _ => (0, MAX_PAGE_DIGESTS),
+    };
+    match store.list_bucket_digests(start, max_count) {
+        digests if digests.len() == max_count => RecoveryReply::PartialBuckets(digests),
+        digests => RecoveryReply::Buckets(digests),
+    }
 }
 
 fn snapshot_page(

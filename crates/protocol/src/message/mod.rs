@@ -132,7 +132,20 @@ impl Message {
             Self::Acceptor(AcceptorMessage::Prepare(prepare)) => {
                 prepare.kind == PrepareKind::RetryOnly
             }
-            Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
+            Self::Acceptor(
+                AcceptorMessage::RecoveryRequest {
+                    request:
+                        RecoveryRequest::Fence(_)
+                        | RecoveryRequest::ListBuckets
+                        | RecoveryRequest::ListBucketsFrom(_),
+                    ..
+                }
+                | AcceptorMessage::RecoveryReply {
+                    reply: RecoveryReply::PartialBuckets(_),
+                    ..
+                },
+            )
+            | Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
             | Self::Manifest(ManifestMessage::Hash(_)) => true,
             _ => false,
         }
@@ -224,10 +237,18 @@ pub fn convert_to_version_3(mut frame: &[u8]) -> Vec<u8> {
     let mut converted = Vec::new();
     while let Ok((mut message, rest)) = postcard::take_from_bytes::<Message>(frame) {
         frame = rest;
-        if let Message::Acceptor(AcceptorMessage::Prepare(prepare)) = &mut message
-            && prepare.kind == PrepareKind::RetryOnly
-        {
-            prepare.kind = PrepareKind::Ordinary;
+        match &mut message {
+            Message::Acceptor(AcceptorMessage::Prepare(prepare))
+                if prepare.kind == PrepareKind::RetryOnly =>
+            {
+                prepare.kind = PrepareKind::Ordinary
+            }
+            Message::Acceptor(AcceptorMessage::RecoveryRequest { request, .. }) => match *request {
+                RecoveryRequest::Fence(epoch) => *request = RecoveryRequest::UnpagedFence(epoch),
+                RecoveryRequest::ListBuckets => *request = RecoveryRequest::UnpagedListBuckets,
+                _ => {}
+            },
+            _ => {}
         }
         if !message.needs_version_4() {
             message.append_to(&mut converted);

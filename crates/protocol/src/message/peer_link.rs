@@ -191,8 +191,8 @@ pub enum RecoveryRequest {
     SyncEpoch(u32),
     /// Round 3: show that the acceptor has not restarted since every acceptor finished round 2.
     Confirm,
-    /// Round 4: reject epochs below this one, then list the bucket digests.
-    Fence(u32),
+    /// Version 3's [`Self::Fence`], which gets all digests at once.
+    UnpagedFence(u32),
     /// Round 4: send accepted values. Another committee gets only those whose keys have moved.
     ReadValues {
         /// The buckets to read, ascending.
@@ -202,12 +202,18 @@ pub enum RecoveryRequest {
     },
     /// Round 4, after all values.
     ReadWatermark,
-    /// Lists the bucket digests without a fence. It replaces rounds 2 and 3 in a handover.
-    ListBuckets,
+    /// Version 3's [`Self::ListBuckets`], which gets all digests at once.
+    UnpagedListBuckets,
     /// Before round 2: discard the marker, which is superseded, and stop voting. The new epoch would conceal that.
     RevokeMarker,
     /// After round 3 and after the last round, to the nodes that were no source: write this epoch if voting.
     AnnounceEpoch(u32),
+    /// Round 4: reject epochs below this one, then list the first page of bucket digests.
+    Fence(u32),
+    /// Lists that page without a fence. It replaces rounds 2 and 3 in a handover.
+    ListBuckets,
+    /// Lists the page that starts at this bucket, after a [`RecoveryReply::PartialBuckets`].
+    ListBucketsFrom(u64),
 }
 
 /// Why an acceptor that does not vote is known to hold the disk with which it last voted.
@@ -248,7 +254,7 @@ pub enum RecoveryReply {
     Synced,
     /// The acceptor still runs.
     Confirmed,
-    /// The acceptor's buckets. After a fence, lower epochs are rejected from now on.
+    /// The acceptor's buckets, or their last page. After a fence, lower epochs are rejected from now on.
     Buckets(Vec<BucketDigest>),
     /// One page of values.
     Values {
@@ -259,6 +265,8 @@ pub enum RecoveryReply {
     },
     /// The acceptor's watermark, in Unix milliseconds.
     Watermark(u64),
+    /// A page of the acceptor's buckets that is not the last.
+    PartialBuckets(Vec<BucketDigest>),
 }
 
 fn validate_value(basis: &Basis, entries: &[Entry]) -> Result<(), MessageError> {
@@ -352,6 +360,7 @@ impl AcceptorMessage {
                 request:
                     RecoveryRequest::SyncEpoch(_)
                     | RecoveryRequest::Fence(_)
+                    | RecoveryRequest::UnpagedFence(_)
                     | RecoveryRequest::RevokeMarker
                     | RecoveryRequest::AnnounceEpoch(_),
                 ..

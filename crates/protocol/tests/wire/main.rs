@@ -87,6 +87,11 @@ fn a_frame_for_version_3_keeps_all_that_such_a_peer_can_read() {
     };
     prepare.kind = PrepareKind::Ordinary;
     expected.push(AcceptorMessage::Prepare(prepare).into());
+    let requests = [
+        RecoveryRequest::UnpagedFence(2),
+        RecoveryRequest::UnpagedListBuckets,
+    ];
+    expected.extend(requests.map(|request| wrap_request(request).into()));
     let frame = Vec::from_iter(list_messages().iter().flat_map(Message::encode));
     assert_eq!(
         convert_to_version_3(&frame),
@@ -131,6 +136,7 @@ fn each_message_is_permitted_only_between_its_roles() {
                         request,
                         RecoveryRequest::SyncEpoch(_)
                             | RecoveryRequest::Fence(_)
+                            | RecoveryRequest::UnpagedFence(_)
                             | RecoveryRequest::RevokeMarker
                             | RecoveryRequest::AnnounceEpoch(_)
                     );

@@ -157,6 +157,14 @@ pub fn create_promise() -> Promise {
     }
 }
 
+pub fn wrap_request(request: RecoveryRequest) -> AcceptorMessage {
+    AcceptorMessage::RecoveryRequest {
+        request_id: 7,
+        roster: 1,
+        request,
+    }
+}
+
 pub fn wrap_reply(reply: RecoveryReply) -> AcceptorMessage {
     AcceptorMessage::RecoveryReply {
         request_id: 7,
@@ -307,13 +315,13 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         RecoveryRequest::ReadEpoch,
         RecoveryRequest::SyncEpoch(2),
         RecoveryRequest::Confirm,
-        RecoveryRequest::Fence(2),
+        RecoveryRequest::UnpagedFence(2),
         RecoveryRequest::ReadValues {
             buckets: vec![1_800_000_000],
             from: Some(KEY),
         },
         RecoveryRequest::ReadWatermark,
-        RecoveryRequest::ListBuckets,
+        RecoveryRequest::UnpagedListBuckets,
         RecoveryRequest::RevokeMarker,
         RecoveryRequest::AnnounceEpoch(2),
     ];
@@ -348,11 +356,7 @@ fn list_acceptor_messages() -> Vec<AcceptorMessage> {
         AcceptorMessage::Prepare(prepare),
         AcceptorMessage::Accept(create_accept().into()),
     ];
-    messages.extend(requests.map(|request| AcceptorMessage::RecoveryRequest {
-        request_id: 7,
-        roster: 1,
-        request,
-    }));
+    messages.extend(requests.map(wrap_request));
     messages.extend(replies.map(wrap_reply));
     messages
 }
@@ -365,6 +369,10 @@ pub fn list_version_4_additions() -> Vec<Message> {
         kind: PrepareKind::RetryOnly,
         keys: vec![KEY],
     };
+    let digest = BucketDigest {
+        bucket: 1_800_000_000,
+        digest: 99,
+    };
     let hash = ManifestHash {
         version: 3,
         hash: [0xcc; 32],
@@ -373,6 +381,10 @@ pub fn list_version_4_additions() -> Vec<Message> {
         AcceptorMessage::Prepare(prepare).into(),
         SiblingMessage::QuorumRoundTrip(25_000).into(),
         ManifestMessage::Hash(hash).into(),
+        wrap_request(RecoveryRequest::Fence(2)).into(),
+        wrap_request(RecoveryRequest::ListBuckets).into(),
+        wrap_request(RecoveryRequest::ListBucketsFrom(1_800_000_001)).into(),
+        wrap_reply(RecoveryReply::PartialBuckets(vec![digest])).into(),
     ]
 }
 

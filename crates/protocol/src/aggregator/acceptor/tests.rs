@@ -55,6 +55,7 @@ struct Committee {
     partitioned: Vec<usize>,
     /// The nodes whose writes are not synced.
     stalled: Vec<usize>,
+    largest_frame_bytes: usize,
     /// The promises and shares that have been sent, each with its sender.
     votes: Vec<(usize, Message)>,
 }
@@ -68,6 +69,7 @@ impl Committee {
             now: 0,
             partitioned: Vec::new(),
             stalled: Vec::new(),
+            largest_frame_bytes: 0,
             votes: Vec::new(),
         };
         for index in 0..aggregator_count.into() {
@@ -142,6 +144,7 @@ impl Committee {
             acceptor.handle_synced(acceptor.get_last_sequence(), outbox);
         }
         for frame in std::mem::take(outbox).into_frames() {
+            self.largest_frame_bytes = self.largest_frame_bytes.max(frame.bytes.len());
             let receiver = AggregatorAddress::from_node_id(frame.destination);
             let receiver = receiver.map_or(sender, |address| address.aggregator.into());
             let source = get_address(sender).into();
@@ -422,13 +425,13 @@ fn acceptor_does_not_vote_until_its_stalled_disk_syncs_in_time() {
 }
 
 #[test]
-fn recovery_fetches_more_buckets_than_one_request_holds() {
+fn recovery_of_many_buckets_sends_only_small_frames() {
     let mut committee = Committee::start(3);
     let ballot = committee.create_ballot();
     committee.accept_value(&[0], create_key(START_MS), ballot);
     let store = &mut committee.acceptors[0].registers.store;
     let accepted = store.get(&create_key(START_MS)).unwrap().unwrap();
-    let entries = (1..10_000).map(|second| Entry {
+    let entries = (1..40_000).map(|second| Entry {
         key: create_key(START_MS + 1000 * second),
         ..accepted.entry.clone()
     });
@@ -442,6 +445,11 @@ fn recovery_fetches_more_buckets_than_one_request_holds() {
     committee.replace_node(2, 0);
     committee.run_for(2 * SECOND);
     assert!(committee.is_voting(2));
+    assert!(
+        committee.largest_frame_bytes < 256 << 10,
+        "{} bytes",
+        committee.largest_frame_bytes
+    );
     assert_eq!(
         committee.acceptors[2].get_store().get_bucket_digests(),
         expected
