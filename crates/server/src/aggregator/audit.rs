@@ -15,6 +15,8 @@ use serde::Serialize;
 use crate::aggregator::node::Node;
 
 const FORMAT_VERSION: u32 = 1;
+/// Holds the last manifest version that has a record. It is outside the log, whose files may be moved away.
+const RECORDED_VERSION_FILE_NAME: &str = "audited-version-1";
 const USAGE_INTERVAL: Duration = Duration::from_secs(10);
 /// The most bytes of records kept in memory while the disk refuses them.
 const MAX_UNWRITTEN_BYTES: usize = 16 << 20;
@@ -30,7 +32,7 @@ struct Record<'a> {
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Event<'a> {
-    /// Written for the newest version at each start, and for each later installation.
+    /// Written for each version, and for the newest again at each start.
     Manifest {
         version: u32,
         hash: String,
@@ -52,21 +54,34 @@ enum Event<'a> {
 /// Collects records and appends them to the day's file.
 pub struct AuditLog {
     directory: PathBuf,
+    recorded_version_path: PathBuf,
     unwritten: Vec<u8>,
+    /// The last manifest version in `unwritten`.
+    unwritten_version: Option<u32>,
 }
 
 impl AuditLog {
-    pub fn new(directory: PathBuf) -> Self {
+    pub fn new(data_directory: &Path) -> Self {
         Self {
-            directory,
+            directory: data_directory.join("audit"),
+            recorded_version_path: data_directory.join(RECORDED_VERSION_FILE_NAME),
             unwritten: Vec::new(),
+            unwritten_version: None,
         }
+    }
+
+    /// Returns the first version to record at a start. Versions may have been added while the node was stopped.
+    fn find_first_version(&self, newest_version: u32) -> u32 {
+        let text = std::fs::read_to_string(&self.recorded_version_path).unwrap_or_default();
+        let recorded_version: u32 = text.trim_end().parse().unwrap_or(0);
+        recorded_version.saturating_add(1).min(newest_version)
     }
 
     /// Writes records until `shutdown` ends, and once more then.
     pub async fn run(mut self, node: &Node, shutdown: impl Future<Output = ()>) {
         let mut shutdown = std::pin::pin!(shutdown);
-        let mut next_version = node.manifests.get_versions().get_newest().manifest.version;
+        let newest_version = node.manifests.get_versions().get_newest().manifest.version;
+        let mut next_version = self.find_first_version(newest_version);
         let mut changes = node.manifests.subscribe();
         let mut is_last = false;
         loop {
@@ -116,6 +131,7 @@ impl AuditLog {
                 .map(|member| member.name.as_str())
                 .collect()
         }
+        self.unwritten_version = Some(manifest.version);
         self.add_record(Event::Manifest {
             version: manifest.version,
             hash: hex::encode(hash),
@@ -149,18 +165,33 @@ impl AuditLog {
             return;
         }
         let (directory, records) = (self.directory.clone(), self.unwritten.clone());
-        let result =
-            tokio::task::spawn_blocking(move || append_records(&directory, &records)).await;
+        let (version_path, version) = (self.recorded_version_path.clone(), self.unwritten_version);
+        let write_records = move || {
+            append_records(&directory, &records)?;
+            // If this write is lost, the next start repeats records.
+            if let Some(version) = version
+                && let Err(error) = std::fs::write(&version_path, format!("{version}\n"))
+            {
+                tracing::warn!(%error, path = %version_path.display(), "cannot save the audit log's manifest version");
+            }
+            io::Result::Ok(())
+        };
+        let result = tokio::task::spawn_blocking(write_records).await;
         match result.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => self.unwritten.clear(),
+            Ok(()) => self.clear_records(),
             Err(error) => {
                 let is_dropped = self.unwritten.len() > MAX_UNWRITTEN_BYTES;
                 tracing::error!(%error, is_dropped, "cannot write the audit log");
                 if is_dropped {
-                    self.unwritten.clear();
+                    self.clear_records();
                 }
             }
         }
+    }
+
+    fn clear_records(&mut self) {
+        self.unwritten.clear();
+        self.unwritten_version = None;
     }
 }
 
@@ -196,6 +227,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn start_records_every_version_after_the_last_recorded_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = AuditLog::new(directory.path());
+        assert_eq!(log.find_first_version(5), 1);
+        let mut manifest = generate_consortium(2, 3, 2, 2, &mut rand::rng()).manifest;
+        manifest.version = 2;
+        log.add_manifest(&manifest, &[0; 32], None);
+        log.flush().await;
+        let text = std::fs::read_to_string(directory.path().join("audited-version-1"));
+        assert_eq!(text.unwrap(), "2\n");
+        let log = AuditLog::new(directory.path());
+        assert_eq!([2, 5].map(|newest| log.find_first_version(newest)), [2, 3]);
+    }
+
+    #[tokio::test]
     async fn records_match_the_version_1_fixture() {
         let mut previous = generate_consortium(5, 3, 2, 2, &mut rand::rng()).manifest;
         let mut manifest = previous.clone();
@@ -203,7 +249,7 @@ mod tests {
         manifest.members.remove(0);
         manifest.version = 2;
         let directory = tempfile::tempdir().unwrap();
-        let mut log = AuditLog::new(directory.path().to_owned());
+        let mut log = AuditLog::new(directory.path());
         log.add_manifest(&manifest, &[0xab; 32], Some(&previous));
         log.add_record(Event::Usage {
             member: "m01",
@@ -215,13 +261,7 @@ mod tests {
         });
         log.flush().await;
 
-        let file = directory
-            .path()
-            .read_dir()
-            .unwrap()
-            .next()
-            .unwrap()
-            .unwrap();
+        let file = log.directory.read_dir().unwrap().next().unwrap().unwrap();
         assert_eq!(
             parse_records(&std::fs::read_to_string(file.path()).unwrap()),
             parse_records(include_str!("../../tests/fixtures/audit-v1.jsonl"))

@@ -36,7 +36,7 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         tracing::info!(node = %config.node_id(), "aggregator node started");
         let shutdown = shutdown.shared();
         tokio::join!(
-            AuditLog::new(config.data_dir.join("audit")).run(&node, shutdown.clone()),
+            AuditLog::new(&config.data_dir).run(&node, shutdown.clone()),
             node.save_budgets_until(&config.data_dir, shutdown),
         );
         server.shutdown().await;
