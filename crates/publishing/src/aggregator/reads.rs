@@ -57,10 +57,8 @@ impl Reads {
         }
         read.relays |= 1 << relay;
         (read.recovered_processes).extend(is_recovered.then(|| epochs.get_process(relay)));
-        if epochs
-            .select_current(&read.recovered_processes)
-            .count_ones()
-            < topology.majority
+        let recovered_relays = epochs.select_current(&read.recovered_processes);
+        if recovered_relays.count_ones() < topology.majority
             && read.relays.count_ones() < topology.aggregator_count.into()
         {
             return None;
