@@ -12,8 +12,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest, ReportState, Rules,
-    TokenRestoreReceipt, ValidReport, validate_report_id,
+    HistoryState, LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest, ReportState,
+    Rules, TokenRestoreReceipt, ValidReport, validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -178,10 +178,7 @@ pub async fn restore_backup(
         let on_entries = |completed_count| on_progress(completed_count, entry_count);
         let mut summary = restore_entries(&uploader, reader, concurrency, on_entries).await?;
         if store.is_behind {
-            let generation_id = store.id.clone();
-            let acceptance = LossAcceptanceRequest { generation_id };
-            let receipt = uploader.client.accept_loss_of(&acceptance).await;
-            summary.new_history = receipt.map_err(ImportError::LossNotAccepted)?.new_history;
+            summary.new_history = accept_loss(&uploader.client, store.id.clone()).await?;
         }
         if !summary.new_history {
             let later = uploader.identify_store().await?;
@@ -201,6 +198,26 @@ pub async fn restore_backup(
         return Ok(summary);
     }
     Err(ImportError::StoreReplaced)
+}
+
+/// Returns whether the store with `generation_id` has started a new history. It waits for as long as
+/// a scoring service makes progress with the restored reports.
+async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<bool, ImportError> {
+    let (acceptance, mut applied_index) = (LossAcceptanceRequest { generation_id }, 0);
+    loop {
+        let error = match client.accept_loss_of(&acceptance).await {
+            Ok(receipt) => return Ok(receipt.new_history),
+            Err(error) => error,
+        };
+        let store = client.get_status().await?.node.store.unwrap_or_default();
+        let is_scoring = store.history == Some(HistoryState::Behind)
+            && store.scoring_error.is_none()
+            && store.applied_index > applied_index;
+        if !(error.is_transient() && is_scoring) {
+            return Err(ImportError::LossNotAccepted(error));
+        }
+        applied_index = store.applied_index;
+    }
 }
 
 /// Uploads the reports and retractions of `reader`. `on_progress` gets the number of completed entries.

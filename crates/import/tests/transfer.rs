@@ -141,8 +141,14 @@ async fn accept_loss(
     Json(LossAcceptanceReceipt { new_history })
 }
 
-/// Returns pages of 700 IDs.
-async fn list_reports(State(member): State<SharedMember>, uri: Uri) -> Json<ReportPage> {
+/// Returns pages of 700 IDs, or a permanent error if the store is behind.
+async fn list_reports(
+    State(member): State<SharedMember>,
+    uri: Uri,
+) -> Result<Json<ReportPage>, StatusCode> {
+    if member.lock().is_behind {
+        return Err(StatusCode::FORBIDDEN);
+    }
     let after = uri
         .query()
         .unwrap()
@@ -165,7 +171,7 @@ async fn list_reports(State(member): State<SharedMember>, uri: Uri) -> Json<Repo
             None => page.retracted_ids.push(report_id),
         }
     }
-    Json(page)
+    Ok(Json(page))
 }
 
 async fn start_member() -> (Client, SharedMember) {
@@ -507,11 +513,12 @@ async fn a_damaged_backup_restores_nothing() {
 
 #[tokio::test]
 async fn a_failed_backup_keeps_the_previous_file() {
-    // This member has no route that lists reports.
-    let (directory, (client, _member)) = (TempDir::new().unwrap(), start_member().await);
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    member.lock().is_behind = true;
     let path = directory.path().join("backup");
     fs::write(&path, BACKUP).unwrap();
-    create_backup(&client, &path, |_| {}).await.unwrap_err();
+    let result = create_backup(&client, &path, |_| {}).await;
+    assert!(matches!(result, Err(ImportError::Client(_))), "{result:?}");
     assert_eq!(fs::read_to_string(&path).unwrap(), BACKUP);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }

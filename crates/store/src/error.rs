@@ -39,6 +39,11 @@ pub enum StoreError {
     /// This node's state gives no levels yet.
     #[error("the member's levels are not known yet")]
     UnknownLevels,
+    /// A store that is behind has no levels to start a new history with.
+    #[error(
+        "the scoring service has not yet scored every identifier of the store, and the member's holders answer for it until then; repeat the request"
+    )]
+    UnscoredRestore,
     /// The store may lack acknowledged writes.
     #[error(transparent)]
     History(#[from] HistoryError),

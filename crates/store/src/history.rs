@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::Instant;
@@ -16,8 +17,11 @@ use crate::recovery::history::{
 };
 use crate::recovery::rules;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
+use crate::storage::schema::Progress;
 use crate::store::Store;
 use crate::writer::{commit_operations, commit_ungated_operation, take_batch};
+
+const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Store {
     /// Sets the settings of the history check, before [`Self::set_witness_source`]. Later calls are ignored.
@@ -35,6 +39,20 @@ impl Store {
     /// Until then this node is not ready, answers no lookup and publishes nothing.
     pub fn check_history(&self) -> Result<(), HistoryError> {
         self.inner.node.history.get_result()
+    }
+
+    /// Records that the node has a link to an aggregator. Once calls have paused for 3 s, it answers
+    /// no lookup until it has read the witness after the next one.
+    pub fn record_aggregator_contact(&self) {
+        let history = &self.inner.node.history;
+        if history.isolation.record_contact() {
+            history.request_recheck();
+        }
+    }
+
+    /// Returns whether lookups fail for the reason in [`Self::record_aggregator_contact`].
+    pub fn awaits_witness_after_isolation(&self) -> bool {
+        !self.inner.node.history.isolation.is_check_valid()
     }
 
     /// Like [`Self::check_history`], with the identity of the log once it has been compared.
@@ -119,6 +137,7 @@ impl Store {
             return Ok(false);
         }
         if is_behind {
+            self.wait_for_restored_levels().await?;
             self.run_on_store_thread(|node| async move { start_history(&node, founder).await })
                 .await?;
         }
@@ -128,6 +147,38 @@ impl Store {
             result.inspect_err(|_| node.history.request_recheck())?;
         }
         Ok(is_behind || expected_founder.is_some())
+    }
+
+    /// Fails until a scoring service has scored every identifier since this run's first call. A backup
+    /// has no levels and those of an old disk are outdated, so the holders must answer until then.
+    async fn wait_for_restored_levels(&self) -> Result<(), StoreError> {
+        let node = &self.inner.node;
+        if !inspect_progress(node, Progress::uses_service)? {
+            return Ok(());
+        }
+        let request_index = match node.history.get_restore_sweep_index() {
+            Some(log_index) => log_index,
+            None => {
+                let request = |node: Arc<Node>| async move {
+                    let requirement = HistoryRequirement::Behind;
+                    commit_ungated_operation(&node, Operation::RequestSweep, requirement).await
+                };
+                let Outcome::RequestSweep { log_index } = self.run_on_store_thread(request).await?
+                else {
+                    return Err(Unavailability::InvalidMessage.into());
+                };
+                node.history.set_restore_sweep_index(log_index);
+                log_index
+            }
+        };
+        let deadline = Instant::now() + node.get_request_timeout();
+        while inspect_progress(node, |progress| progress.service.rescored_index)? < request_index {
+            if Instant::now() >= deadline {
+                return Err(StoreError::UnscoredRestore);
+            }
+            tokio::time::sleep(SWEEP_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Waits until the aggregators have a witness of every committed entry, by writing one without effect.
@@ -205,9 +256,16 @@ impl Store {
     }
 }
 
+fn inspect_progress<T>(node: &Node, inspect: fn(&Progress) -> T) -> Result<T, Unavailability> {
+    Ok(node
+        .get_replica()?
+        .storage
+        .machine
+        .inspect_progress(inspect))
+}
+
 fn get_epoch(node: &Node) -> Result<u64, Unavailability> {
-    let machine = &node.get_replica()?.storage.machine;
-    Ok(machine.inspect_progress(|progress| progress.epoch))
+    inspect_progress(node, |progress| progress.epoch)
 }
 
 async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unavailability> {

@@ -106,6 +106,14 @@ impl Node {
             })
     }
 
+    /// Like [`Self::is_up_to_date`], or in a store that is behind, which needs levels for its new history.
+    pub(crate) fn can_request_levels(&self) -> bool {
+        self.is_up_to_date()
+            || (self.history.get_result() == Err(HistoryError::Behind)
+                && self.has_lease()
+                && !self.are_levels_withheld.load(Ordering::Acquire))
+    }
+
     /// Waits until the write gate passes `position`. The gate only compares positions, so this fails
     /// unless the entry is in the history of the run that the gate publishes.
     pub(crate) async fn wait_for_gate(

@@ -146,7 +146,7 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         if !replica.raft.is_leader() && !wrote_last_reply && !detect_stall(replica).await {
             continue;
         }
-        if !node.is_up_to_date() {
+        if !node.can_request_levels() {
             sleep(BATCH_INTERVAL).await;
             continue;
         }

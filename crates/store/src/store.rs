@@ -338,7 +338,10 @@ impl Store {
     /// # Panics
     /// If `tokens` and `levels` differ in length.
     pub fn look_up_levels(&self, tokens: &[Token], levels: &mut [u8]) -> Result<(), Stale> {
-        if !self.inner.node.can_give_levels() || self.is_expiry_uncertain() {
+        if !self.inner.node.can_give_levels()
+            || self.is_expiry_uncertain()
+            || self.awaits_witness_after_isolation()
+        {
             return Err(Stale);
         }
         self.inner.node.lease.read_state(|state| {

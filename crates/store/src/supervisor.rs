@@ -89,7 +89,7 @@ async fn run_on_storage(
     if last_failure == Some(Failure::Unexplained) {
         storage.verify_tables().await?;
     }
-    storage.prepare_for_run().await?;
+    prepare_storage(&mut storage).await?;
     let mut raft_id = RaftId::generate(node.number);
     loop {
         node.history.start_run();
@@ -100,9 +100,20 @@ async fn run_on_storage(
         *node.replica.write() = None;
         replica.raft.shutdown().await.map_err(io::Error::other)?;
         let reporter = freeze?;
-        storage.prepare_for_run().await?;
+        prepare_storage(&mut storage).await?;
         raft_id = stay_frozen(node, &mut storage, reporter, controls).await?;
     }
+}
+
+/// Also writes the vote again. A full or read-only disk then fails before its node takes part in a
+/// recovery, and not after the others have prepared a generation, which would need every node.
+async fn prepare_storage(storage: &mut Storage) -> io::Result<()> {
+    storage.prepare_for_run().await?;
+    let vote = storage
+        .log
+        .get_vote()
+        .unwrap_or_else(|| Vote::new(0, RaftId::default()));
+    storage.log.save_vote(&vote).await
 }
 
 async fn run_until_freeze(

@@ -177,3 +177,26 @@ fn no_answer_is_final_while_a_majority_of_aggregator_disks_refuses_writes() {
         first
     );
 }
+
+#[test]
+fn attested_majority_recovers_beside_a_running_node_whose_disk_refuses_writes() {
+    let cluster = TestCluster::start();
+    cluster.save_report("m02-0", "case-1", &["mule"]);
+    let healthy_nodes = ["m02-0", "m02-1"];
+    for node in healthy_nodes {
+        cluster.processes.kill_node(node).unwrap();
+    }
+    // Without a leader this node writes nothing, so it notices only in the recovery.
+    set_writes_failing(&cluster, "m02-2", true);
+    for node in healthy_nodes {
+        cluster.processes.start_node(node).unwrap();
+    }
+    for node in healthy_nodes {
+        wait_until("the store", || {
+            match cluster.try_send(node, "GET", "/v1/reports/case-1", "") {
+                Ok(response) if response.status == 200 => Ok(()),
+                result => Err(result),
+            }
+        });
+    }
+}

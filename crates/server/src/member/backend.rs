@@ -64,6 +64,11 @@ impl Node {
         } else if wait.is_none() && !self.store.is_ready() {
             reasons.push("the report store has not confirmed that it is up to date".to_owned());
         }
+        if reasons.is_empty() && self.store.awaits_witness_after_isolation() {
+            reasons.push(
+                "the node was cut off, and a majority of the aggregators in committee 0 has not confirmed its data since".to_owned(),
+            );
+        }
         // A node that only awaits an approval must keep receiving reports from its load balancer.
         if reasons.is_empty() && !is_announced && !self.manifests.get_versions().awaits_approval() {
             reasons.push("the node is not offering to score batches".to_owned());

@@ -1,14 +1,20 @@
 //! Keeps clients away from a store whose disks are all empty or old.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use nilhaven_api::{HistoryState, StoreState};
 use nilhaven_config::{ManifestDirectory, read_manifest};
 use nilhaven_http::{ReportError, Unavailable};
 use nilhaven_manifest::MemberId;
+use nilhaven_protocol::member::AggregatorAddress;
 use nilhaven_store::{HistoryError, StoreError};
 
 use super::node::Node;
+use crate::clock::read_monotonic;
+
+const CONTACT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Where a write goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +34,28 @@ pub fn has_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::R
 }
 
 impl Node {
+    /// Tells the store whenever a batch could reach this node.
+    pub async fn record_aggregator_contacts(self: Arc<Self>) {
+        loop {
+            if self.has_aggregator_link() {
+                self.store.record_aggregator_contact();
+            }
+            tokio::time::sleep(CONTACT_INTERVAL).await;
+        }
+    }
+
+    fn has_aggregator_link(&self) -> bool {
+        let (state, now) = (self.driver.lock_node(), read_monotonic());
+        let aggregators = &state.get_versions().get_newest().manifest.aggregators;
+        let mut addresses = (0..).zip(aggregators).flat_map(|(aggregator, entry)| {
+            (0..entry.addresses.len() as u8).map(move |committee| AggregatorAddress {
+                committee,
+                aggregator,
+            })
+        });
+        addresses.any(|address| state.get_link_health(address, now).is_some())
+    }
+
     /// Returns a status with only the fields that describe the history.
     pub fn get_history_status(&self) -> StoreState {
         let (result, identity) = self.store.identify_history();

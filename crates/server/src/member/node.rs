@@ -207,6 +207,7 @@ impl Node {
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
         tokio::spawn(Arc::clone(&node).detect_faults());
+        tokio::spawn(Arc::clone(&node).record_aggregator_contacts());
         let explainer = Arc::clone(&node);
         node.store.set_trace_source(Arc::new(move |query_id| {
             let attempts = explainer.list_local_attempts(QueryId(query_id));

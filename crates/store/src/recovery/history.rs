@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
+use super::isolation::Isolation;
 use super::rules;
 use crate::codec::encode;
 use crate::error::Unavailability;
@@ -29,8 +30,8 @@ use crate::storage::state::State;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The upper half of an epoch counts the losses that the member's operator has accepted.
 const HISTORY_NUMBER_SHIFT: u32 = 32;
-/// How often a node reads the witness again while it has not seen the one that its history replaces.
-const WITNESS_REREAD_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node reads the witness again, to learn of a later history.
+const WITNESS_REREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A log entry that was on enough disks to survive the bad ones. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -251,6 +252,8 @@ struct Run {
     identity: Option<HistoryIdentity>,
     /// The term in which this node led when it asked for `witness`.
     witness_term: Option<u64>,
+    /// The log index of the sweep that must end before this node accepts a loss.
+    restore_sweep_index: Option<u64>,
     /// The ID of the run, if its disk should found a generation.
     founder: Option<RaftId>,
 }
@@ -263,6 +266,7 @@ impl Run {
             witness: None,
             identity: None,
             witness_term: None,
+            restore_sweep_index: None,
             founder: None,
         }
     }
@@ -271,6 +275,7 @@ impl Run {
 pub(crate) struct History {
     pub source: SetOnce<WitnessSource>,
     pub settings: OnceLock<HistorySettings>,
+    pub isolation: Isolation,
     run: Mutex<Run>,
     /// Whether `run.result` is `Ok`, for lookups.
     is_current: AtomicBool,
@@ -284,6 +289,7 @@ impl History {
         Self {
             source: SetOnce::new(),
             settings: OnceLock::new(),
+            isolation: Isolation::default(),
             run: Mutex::new(Run::new()),
             is_current: false.into(),
             was_behind: false.into(),
@@ -319,6 +325,14 @@ impl History {
     ) -> (Result<(), HistoryError>, Option<HistoryIdentity>) {
         let run = self.run.lock();
         (run.result, run.identity)
+    }
+
+    pub(crate) fn get_restore_sweep_index(&self) -> Option<u64> {
+        self.run.lock().restore_sweep_index
+    }
+
+    pub(crate) fn set_restore_sweep_index(&self, log_index: u64) {
+        self.run.lock().restore_sweep_index = Some(log_index);
     }
 
     pub(crate) fn get_run_age(&self) -> Duration {
@@ -370,9 +384,21 @@ impl History {
         let source = self.source.wait().await;
         source().await
     }
+
+    /// Returns once the witness is of a later history than this run's, which other machines have started.
+    async fn wait_for_later_history(&self) {
+        loop {
+            tokio::time::sleep(WITNESS_REREAD_INTERVAL).await;
+            let number = get_history_number(self.read_witness().await.epoch);
+            if (self.get_identity()).is_some_and(|identity| number > identity.number) {
+                return;
+            }
+        }
+    }
 }
 
-/// Verifies the history when the run starts, when it begins to lead, and on request.
+/// Verifies the history when the run starts, when it begins to lead, when a later history
+/// appears, and on request.
 pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     let history = &node.history;
     let get_leader_term = || {
@@ -382,7 +408,7 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     let mut server_metrics = replica.raft.server_metrics();
     history.set_result(Err(HistoryError::NoWitness));
     loop {
-        let term = get_leader_term();
+        let (term, isolation_count) = (get_leader_term(), history.isolation.get_ended_count());
         let witness = history.read_witness().await;
         if history.run.lock().witness.replace(witness).is_none() {
             history.set_result(Err(HistoryError::Unconfirmed));
@@ -392,9 +418,12 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
             return;
         }
         history.run.lock().witness_term = term;
+        history.isolation.record_check(isolation_count);
+        let mut later_history = std::pin::pin!(history.wait_for_later_history());
         while get_leader_term().is_none_or(|current| Some(current) == term) {
             tokio::select! {
                 () = history.recheck_requests.notified() => break,
+                () = &mut later_history => break,
                 result = server_metrics.changed() => if result.is_err() { return },
             }
         }
@@ -417,6 +446,7 @@ async fn wait_until_satisfied(
         storage.disk.run(record_check).await?;
         let identity = read_identity(replica).await?;
         history.run.lock().identity = Some(identity);
+        history.run.lock().restore_sweep_index = None;
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
         loop {

@@ -133,13 +133,21 @@ pub(crate) fn needs_new_generation(reports: &[NodeReport]) -> bool {
 }
 
 /// Returns whether every copy of a report may be gone. Empty disks alone look like a new group.
+///
+/// A node that is no voter in the highest undamaged log has not been admitted, so it has lost nothing.
 pub(crate) fn is_loss_possible(reports: &[NodeReport]) -> bool {
-    let bad_disk_count = reports
-        .iter()
-        .filter(|report| report.is_damaged || report.is_empty)
-        .count();
-    reports.iter().any(|report| report.is_damaged)
-        && bad_disk_count >= get_required_copy_count(reports.len())
+    let is_bad = |report: &&NodeReport| report.is_damaged || report.is_empty;
+    let good_reports = reports.iter().filter(|report| !is_bad(report));
+    let highest = good_reports.max_by_key(|report| report.log.last_log_id);
+    let was_admitted = |report: &&NodeReport| {
+        highest.is_none_or(|highest| {
+            let mut voters = highest.log.voter_sets.iter().flatten();
+            voters.any(|voter| voter.get_node() == report.log.node)
+        })
+    };
+    let bad_reports = Vec::from_iter(reports.iter().filter(is_bad).filter(was_admitted));
+    bad_reports.iter().any(|report| report.is_damaged)
+        && bad_reports.len() >= get_required_copy_count(reports.len())
 }
 
 /// A frozen node's durable position.
@@ -245,4 +253,61 @@ pub(crate) fn plan_generation(
         generation: select_generation(highest, logs.len(), group.len())?,
         founder: select_founder(reports.iter())?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft_types::create_log_id;
+
+    /// In `disks`, `g` is good, `d` damaged and `e` empty. The good logs have `voter_count` voters.
+    fn create_reports(disks: &str, voter_count: u8) -> Vec<NodeReport> {
+        let voters = BTreeSet::from_iter((0..voter_count).map(|node| RaftId::new(1, node)));
+        let create_report = |(node, disk)| NodeReport {
+            raft_id: RaftId::new(2, node),
+            group: BTreeSet::new(),
+            log: LogReport {
+                node,
+                generation: 0,
+                last_log_id: (disk == 'g').then(|| create_log_id(1, RaftId::new(1, 0), 9)),
+                voter_sets: Vec::from_iter((disk == 'g').then(|| voters.clone())),
+                attestation: None,
+            },
+            is_leader: false,
+            leaderless_ms: 0,
+            is_damaged: disk == 'd',
+            is_empty: disk != 'g',
+        };
+        (0..).zip(disks.chars()).map(create_report).collect()
+    }
+
+    /// A known limit. The logs do not show whether the missing node founded that generation, and leads it alone.
+    #[test]
+    #[should_panic(expected = "every node is needed")]
+    fn attested_majority_recovers_after_a_generation_was_only_prepared() {
+        let mut reports = create_reports("gg", 3);
+        for report in &mut reports {
+            (report.log.generation, report.log.attestation) = (256, Some(Attestation::Operator));
+        }
+        let logs = Vec::from_iter(reports.iter().map(|report| &report.log));
+        select_participants(&BTreeSet::from([0, 1, 2]), &logs).expect("every node is needed");
+    }
+
+    #[test]
+    fn only_the_disks_of_admitted_nodes_can_have_lost_reports() {
+        for (disks, voter_count, expected) in [
+            ("ggdee", 3, false),
+            ("gdddd", 1, false),
+            ("ggdee", 5, true),
+            ("dee", 3, true),
+            ("eee", 3, false),
+        ] {
+            let reports = create_reports(disks, voter_count);
+            assert_eq!(
+                is_loss_possible(&reports),
+                expected,
+                "{disks} {voter_count}"
+            );
+        }
+    }
 }

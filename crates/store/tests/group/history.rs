@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
+use nilhaven_scoring::testing::{Status, TestService};
+use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use nilhaven_store::{
     HistoryError, LogPosition, RetractOutcome, Role, SaveOutcome, Store, StoreConfig, StoreError,
 };
@@ -561,4 +563,70 @@ async fn majority_that_returns_to_earlier_machines_is_behind_until_the_third_nod
     member.group.set_partition(2, false, false);
     member.group.wait_until_ready().await;
     member.group.wait_for_report_count(10, 1).await;
+}
+
+#[tokio::test]
+async fn every_node_falls_behind_once_other_machines_have_started_a_history() {
+    let member = Member::start(3).await;
+    (member.group.witness).send_modify(|witness| witness.as_mut().unwrap().epoch = 1 << 32);
+    wait_until("every node is behind", || {
+        let mut stores = member.group.list_running();
+        stores.all(|(_, store)| store.check_history() == Err(HistoryError::Behind))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn isolated_node_answers_no_lookup_until_it_has_read_the_witness_again() {
+    let member = Member::start(3).await;
+    let witness = member.group.witness.send_replace(None);
+    let store = member.group.get_store(0);
+    store.record_aggregator_contact();
+    wait_until("lookups stop", || look_up_level(store, 9).is_none()).await;
+    assert!(store.get_report("report-9").await.unwrap().is_some());
+    store.record_aggregator_contact();
+    assert_eq!(look_up_level(store, 9), None);
+    member.group.witness.send_replace(witness);
+    wait_until("lookups resume", || {
+        store.record_aggregator_contact();
+        look_up_level(store, 9).is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_reports() {
+    let is_available = Arc::new(AtomicBool::new(true));
+    let availability = is_available.clone();
+    let service = TestService::start(move |request| {
+        let levels = availability
+            .load(Ordering::Relaxed)
+            .then(|| vec![4; request.items.len()]);
+        std::future::ready(levels.ok_or_else(|| Status::unavailable("")))
+    });
+    let mut group = Group::new(1);
+    group.scorers[0] = ScorerConfig::Grpc(ServiceConfig::new(service.get_url()));
+    group.start_all().await;
+    group.kill_all();
+    group.save_disk(0);
+    group.start_all().await;
+    let mut member = Member { group };
+    member.publish_witness().await;
+    member.replace_disks(true);
+    member.wait_for_error(HistoryError::Behind).await;
+
+    is_available.store(false, Ordering::Relaxed);
+    let store = member.group.get_store(0);
+    store.restore_reports(create_reports(0..1)).await.unwrap();
+    let result = store.accept_loss(None).await;
+    assert!(
+        matches!(result, Err(StoreError::UnscoredRestore)),
+        "{result:?}"
+    );
+    is_available.store(true, Ordering::Relaxed);
+    let accept_loss = async { while store.accept_loss(None).await.is_err() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), accept_loss)
+        .await
+        .unwrap();
+    assert_eq!(look_up_level(store, 0), Some(4));
 }

@@ -1,0 +1,18 @@
+# The followers of an abandoned site kept answering
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A member's site lost its link, and its operator restored a backup on other machines. When the link returned, the old
+followers counted live without end, and complete verdicts lacked acknowledged reports.
+
+**Cause.** A run read the witness only at its start and as a leader. Only the old leader learned of the new history.
+
+**Fix.** Every node reads the witness every 2 s, and checks again if it is of a later history. That alone leaves the first moments after a
+partition wrong. So a node that has had no link to any aggregator for 3 s answers no lookup until a check that started afterwards has passed.
+
+A lease on the witness itself was rejected: an outage of committee 0 would then stop the queries of every other committee.
+
+**Cost.** After such an isolation a node needs a majority of committee 0, like one that starts. Old nodes that keep reaching only a
+minority of the aggregators still cannot read the witness.
+
+**Tests.** `every_node_falls_behind_once_other_machines_have_started_a_history`, `isolated_node_answers_no_lookup_until_it_has_read_the_witness_again`.

@@ -1,0 +1,15 @@
+# Restored reports counted before the scoring service had scored them
+
+**Found by** an independent tester of the clients, a model.
+
+**How it showed.** After a restore on old disks, complete verdicts fell from level 4 to 1 until the service had caught up.
+
+**Cause.** A backup has no levels, a store that was behind never called the service, and the new history counted at once.
+
+**Fix.** Such a store calls the service. The acceptance requests a sweep and fails until that has ended, so the holders answer meanwhile.
+`restore` repeats it while the sweep advances. Waiting for an unscored count of 0 would never end if the service refuses an identifier.
+Marking the store as unscored instead would leave the member out of verdicts, and nodes of 0.4.0 would apply that entry differently.
+
+**Cost.** The end of a restore takes one sweep and needs a working service. The member saves no ordinary report until then.
+
+**Test.** `loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_reports`.
