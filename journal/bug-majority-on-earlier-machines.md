@@ -14,6 +14,10 @@ since `bug-write-from-abandoned-history.md` it acknowledges nothing. The third n
 **Fix.** A former voter without a lease starts again whenever a leader does not count it, at most every 3 s. The model has the excluded
 case again, in schedules with the witness, and fails without the witness. The schedules without it remain, because it would hide a broken rule.
 
+The restored case showed one more effect. If nothing was acknowledged after the move, that majority passes the check, and the third
+node quarantines an intact disk for its unacknowledged entries. The model counts it as a bad disk, once the leader has every acknowledged
+entry. It found no violation in 40,000 schedules.
+
 **Cost.** Two running machines with one number take the vote from each other until one is stopped.
 
 **Tests.** `replacement_votes_again_after_the_replaced_machine_has_run`,

@@ -282,6 +282,13 @@ impl World {
         if !self.can_confirm_leadership(leader) || applied.last() < history.last() {
             return Ok(());
         }
+        // `read_current_state` refuses a later entry of another leader. The rules alone never produce one.
+        let get_last_leader = |entries: &[LogId]| entries.last().map(|last| last.leader_id);
+        if self.protection == Protection::RulesAndWitness
+            && get_last_leader(applied) != get_last_leader(history)
+        {
+            return Ok(());
+        }
         let has_witness = self
             .witness
             .is_none_or(|witness| applied.contains(&witness));
@@ -333,7 +340,18 @@ impl World {
             }
             if !self.is_compatible(leader, node) {
                 self.machines[node].disk = Disk::default();
-                // Discarding an intact disk would exceed the fault model.
+                // A majority on earlier machines passes the check if it lacks no acknowledged entry. An
+                // intact disk can then diverge from it by entries that were never acknowledged.
+                let history = &self.machines[leader].disk.applied;
+                if self.protection == Protection::RulesAndWitness
+                    && self
+                        .acknowledged
+                        .iter()
+                        .all(|entry| history.contains(entry))
+                {
+                    self.machines[node].has_bad_disk = true;
+                }
+                // Discarding any other intact disk would exceed the fault model.
                 assert!(
                     self.machines[node].has_bad_disk || self.mutation.is_some(),
                     "an intact disk diverged"
