@@ -181,6 +181,19 @@ async fn journal_without_its_last_batches_opens_as_an_old_disk() {
 }
 
 #[tokio::test]
+async fn journal_whose_tail_is_zeroed_opens_as_an_old_disk() {
+    // The offsets cover the headers of the last batch and of its first row.
+    for offset in 0..40 {
+        let directory = create_directory(0).await;
+        edit_journal(&directory.path().join("log"), |batches| {
+            batches.last_mut().unwrap()[offset..].fill(0);
+        });
+        let storage = open_default_storage(&directory).await;
+        assert_eq!(storage.log.get_last_log_id().unwrap().index, 3, "{offset}");
+    }
+}
+
+#[tokio::test]
 async fn altered_sequence_number_is_corrupt() {
     for database in DATABASES {
         for (distance, sequence_number) in [(2, 1), (2, 1 << 20), (1, u64::MAX / 2 + 9)] {
