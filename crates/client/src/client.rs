@@ -115,6 +115,15 @@ impl Client {
             .await
     }
 
+    /// Like [`Self::get_report`], but a store that is behind answers too, from what it has.
+    pub async fn get_report_for_restore(
+        &self,
+        report_id: &str,
+    ) -> Result<ReportRecord, ClientError> {
+        let request = Request::for_report_id(Method::GET, report_id)?;
+        self.execute(request.with_parameter("restore", true)).await
+    }
+
     /// Retracts a report permanently. An unknown ID is the problem `report_not_found`, and
     /// cannot be used afterwards either.
     pub async fn retract_report(&self, report_id: &str) -> Result<ReportReceipt, ClientError> {

@@ -127,6 +127,14 @@ pub trait MemberBackend: NodeBackend {
         async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
     }
 
+    /// Reads one report from a store that takes [`Self::restore_reports`], which may be behind.
+    fn get_report_for_restore(
+        &self,
+        report_id: &str,
+    ) -> impl Future<Output = Result<Option<SavedReport>, Unavailable>> + Send {
+        self.get_report(report_id, false)
+    }
+
     /// Reads one report. [`Self::export_reports`] describes `allows_unverified`.
     fn get_report(
         &self,

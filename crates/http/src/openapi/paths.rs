@@ -200,8 +200,16 @@ fn build_report_paths() -> Value {
         .with_field("parameters", parameters)
         .with_json(200, "One page.", "ReportPage")
         .with_problems(&[InvalidRequest, NotReady]);
+    let restore = describe_parameter(
+        "restore",
+        "Read also from a store that is behind, in order to refill it.",
+        json!({"type": "boolean"}),
+    );
     let get = Operation::new("getReport", "Read a report")
-        .with_field("parameters", json!([describe_unverified_parameter()]))
+        .with_field(
+            "parameters",
+            json!([describe_unverified_parameter(), restore]),
+        )
         .with_scope(Scope::Read)
         .with_json(200, "A live or expired report.", "ReportRecord")
         .with_problems(&[ReportNotFound, ReportRetracted, InvalidRequest, NotReady]);

@@ -52,20 +52,35 @@ impl<B: MemberBackend> ReportRoutes<B> {
             self.reject_if_new(&report, error).await?;
         }
         let receipt = self
-            .save_valid_reports(vec![report], Allowance::Live, false)
+            .save_valid_reports(vec![report.clone()], Allowance::Live, false)
             .await?
             .remove(0);
         let status = match receipt.outcome {
             ReportOutcome::Created => StatusCode::CREATED,
             ReportOutcome::Duplicate | ReportOutcome::Retracted => StatusCode::OK,
-            ReportOutcome::Conflict => {
-                let cause = "this ID belongs to a saved report with other content, which is unchanged; use a new ID";
-                return Err(reject_report_id(ProblemCode::ReportIdConflict, cause));
-            }
+            ReportOutcome::Conflict => return Err(self.describe_conflict(report).await),
         };
         let mut response = create_json_response(&receipt);
         *response.status_mut() = status;
         Ok(response)
+    }
+
+    /// A client that sets `confirmed_at` to the current time recognizes its own retry by that field.
+    async fn describe_conflict(&self, mut report: ValidReport) -> Rejection {
+        if let Ok(Some(SavedReport {
+            report: Some(saved),
+            ..
+        })) = self.backend.get_report(&report.report_id, false).await
+        {
+            report.confirmed_at_ms = saved.confirmed_at_ms;
+            if report == saved {
+                let cause = "this ID belongs to a saved report that differs only in this time, and is unchanged";
+                let error = FieldError::new("confirmed_at", cause);
+                return error.with_code(ProblemCode::ReportIdConflict).into();
+            }
+        }
+        let cause = "this ID belongs to a saved report with other content, which is unchanged; use a new ID";
+        reject_report_id(ProblemCode::ReportIdConflict, cause)
     }
 
     pub(super) async fn save_batch(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
@@ -153,11 +168,15 @@ impl<B: MemberBackend> ReportRoutes<B> {
         uri: &Uri,
     ) -> Result<Response, Rejection> {
         let allows_unverified = parse_flag(uri, "unverified")?;
-        match self
-            .backend
-            .get_report(report_id, allows_unverified)
-            .await?
-        {
+        let saved = match parse_flag(uri, "restore")? {
+            true => self.backend.get_report_for_restore(report_id).await?,
+            false => {
+                self.backend
+                    .get_report(report_id, allows_unverified)
+                    .await?
+            }
+        };
+        match saved {
             None => Err(reject_report_id(
                 ProblemCode::ReportNotFound,
                 "no report has this ID",

@@ -33,6 +33,12 @@ async fn statuses_follow_the_lifecycle_of_a_report() {
         .send_request(SAVE, create_report("case-1", "d-2"))
         .await;
     conflict.assert_problem(409, "report_id_conflict", Some("report_id"));
+    for (device, field) in [("d-1", "confirmed_at"), ("d-2", "report_id")] {
+        let mut later = create_report("case-1", device);
+        later["confirmed_at"] = json!("2025-01-05T09:31:00Z");
+        let conflict = node.send_request(SAVE, later).await;
+        conflict.assert_problem(409, "report_id_conflict", Some(field));
+    }
 
     let record = node.send_request(get, "").await.parse_json();
     assert_eq!(node.send_request(delete, "").await.status, 200);

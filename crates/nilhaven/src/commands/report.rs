@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, ensure};
 use jiff::{Timestamp, tz::TimeZone};
 use nilhaven_client::api::{
-    Category, Identifier, PurgeRequest, ReportOutcome, ReportReceipt, ReportRequest,
+    Category, Identifier, ProblemCode, PurgeRequest, ReportOutcome, ReportReceipt, ReportRequest,
     ReportSearchRequest, ReportState,
 };
 use nilhaven_client::{Client, ClientError};
@@ -187,25 +187,87 @@ async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<Report
         confirmed_at: args.confirmed_at.unwrap_or_else(Timestamp::now),
         amount_minor: args.amount_minor,
         currency: args.currency,
-        expires_at: args.expires_at,
+        // 9999-12-31 means never, as in the API and in an import.
+        expires_at: args.expires_at.filter(|time| *time != Timestamp::MAX),
     };
-    // A repeated command must send the first run's time, or it would conflict with that report.
-    if args.report_id.is_some()
-        && args.confirmed_at.is_none()
+    let has_default_time = args.report_id.is_some() && args.confirmed_at.is_none();
+    // With the current time, a repeated command would be invalid once its expiry has passed.
+    if has_default_time
+        && report
+            .expires_at
+            .is_some_and(|time| time <= report.confirmed_at)
         && let Ok(saved) = client.get_report(&report.report_id).await
     {
         report.confirmed_at = saved.report.confirmed_at;
     }
-    let receipt = client
-        .save_report(&report)
-        .await
-        .map_err(|error| add_retry_hint(error, &report))?;
+    let mut result = save_or_repeat_report(client, &mut report, has_default_time).await;
+    // Release 0.4.0 saved 9999-12-31 as the last time that it could represent.
+    if args.expires_at == Some(Timestamp::MAX) && result.as_ref().is_err_and(is_conflict) {
+        report.expires_at = args.expires_at;
+        result = save_or_repeat_report(client, &mut report, has_default_time).await;
+    }
+    let receipt = result?;
     ensure!(
         receipt.outcome != ReportOutcome::Retracted,
         "the report is not saved, because the ID {:?} is retracted; use a new ID",
         receipt.report_id
     );
     Ok(receipt)
+}
+
+/// Saves `report`. With `has_default_time`, a saved report that differs only in `confirmed_at` is a duplicate.
+async fn save_or_repeat_report(
+    client: &Client,
+    report: &mut ReportRequest,
+    has_default_time: bool,
+) -> anyhow::Result<ReportReceipt> {
+    let result = client.save_report(report).await;
+    let result = result.map_err(|error| add_retry_hint(error, report));
+    let conflict = match result {
+        Err(error) if has_default_time && is_conflict(&error) => error,
+        result => return result,
+    };
+    let create_receipt = |outcome| ReportReceipt {
+        report_id: report.report_id.clone(),
+        outcome,
+    };
+    if let Some(ClientError::Problem { problem, .. }) = conflict.downcast_ref()
+        && problem.field.as_deref() == Some("confirmed_at")
+    {
+        return Ok(create_receipt(ReportOutcome::Duplicate));
+    }
+    // The node may have been unable to compare the reports, as release 0.4.0 is.
+    match client.get_report(&report.report_id).await {
+        Ok(saved) => report.confirmed_at = saved.report.confirmed_at,
+        Err(error) => {
+            return match error.get_problem_code() {
+                Some(ProblemCode::ReportRetracted) => Ok(create_receipt(ReportOutcome::Retracted)),
+                Some(ProblemCode::Forbidden) => Err(anyhow::Error::new(UncomparedConflict)),
+                _ => Err(add_retry_hint(error, report)),
+            };
+        }
+    }
+    let result = client.save_report(report).await;
+    result.map_err(|error| add_retry_hint(error, report))
+}
+
+/// A conflict that may be only one of `confirmed_at`, with a token that cannot read the saved report.
+#[derive(Debug)]
+struct UncomparedConflict;
+
+impl std::error::Error for UncomparedConflict {}
+
+impl std::fmt::Display for UncomparedConflict {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(
+            "report_id_conflict: a report with this ID is already saved, perhaps by an earlier run; to compare them, pass that run's --confirmed-at, or use a token with the scope read",
+        )
+    }
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().and_then(ClientError::get_problem_code);
+    error.is::<UncomparedConflict>() || code == Some(ProblemCode::ReportIdConflict)
 }
 
 fn add_retry_hint(error: ClientError, report: &ReportRequest) -> anyhow::Error {
