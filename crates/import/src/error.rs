@@ -41,6 +41,16 @@ pub enum ImportError {
     HeaderNotFound { row_count: usize },
     #[error("header on line {line}: {cause}")]
     InvalidHeader { line: u64, cause: String },
+    #[error(
+        "line {second_line} is a header with other columns than line {first_line}; split the file there, or delete the line that is no header"
+    )]
+    HeadersDiffer { first_line: u64, second_line: u64 },
+    #[error(
+        "line {line} looks like a report, but is above the header on line {header_line}; move the header above it, or delete it if it is a title"
+    )]
+    RowAboveHeader { line: u64, header_line: u64 },
+    #[error("{0}")]
+    InvalidMapping(String),
     #[error("the row on line {line} exceeds {max_bytes} bytes; check it for an unclosed quote")]
     RowTooLong { line: u64, max_bytes: usize },
     #[error("the file is not a Nilhaven backup; load CSV or JSON Lines with `nilhaven import`")]

@@ -7,11 +7,11 @@ use nilhaven_api::{ReportPage, ReportRequest, ReportState, limits::MAX_PAGE_REPO
 use nilhaven_client::Client;
 
 use crate::{
-    Format, ImportError, output::write_json_line, spreadsheet::escape_cell,
+    Format, ImportError, output::write_json_line, spreadsheet::format_cell,
     upload::create_bulk_client,
 };
 
-const CSV_HEADER: [&str; 8] = [
+pub(crate) const CSV_HEADER: [&str; 8] = [
     "report_id",
     "type",
     "value",
@@ -88,16 +88,13 @@ pub async fn export_reports(
 }
 
 fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io::Result<()> {
-    // This quotes a report ID that starts with `#`, which import would take for a comment.
-    let mut writer = csv::WriterBuilder::new()
-        .comment(Some(b'#'))
-        .from_writer(output);
     for report in reports {
         for identifier in &report.identifiers {
             let cells: [&str; CSV_HEADER.len()] = [
-                &report.report_id,
+                // Import takes a row with a quoted ID literally.
+                &format_cell(&report.report_id, true),
                 identifier.identifier_type.as_str(),
-                &identifier.value,
+                &format_cell(&identifier.value, false),
                 report.category.as_str(),
                 &report.confirmed_at.to_string(),
                 &report
@@ -110,8 +107,8 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                     .map(|time| time.to_string())
                     .unwrap_or_default(),
             ];
-            writer.write_record(cells.map(escape_cell))?;
+            writeln!(output, "{}", cells.join(","))?;
         }
     }
-    writer.flush()
+    Ok(())
 }

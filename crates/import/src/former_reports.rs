@@ -1,38 +1,104 @@
-//! Rows that release 0.3.0 may have saved under another derived ID, without a cell that was invalid then.
+//! Rows whose reading depends on what the member has saved, because an earlier release read them
+//! differently or accepted more.
 
 use futures::{StreamExt, TryStreamExt};
 use nilhaven_api::{NormalizedIdentifier, ProblemCode, Rules, ValidReport};
-use nilhaven_client::{Client, ClientError};
+use nilhaven_client::ClientError;
 
-use crate::ParsedReport;
+use crate::{ParsedReport, Rejection, read::RowGroup, upload::Uploader};
 
 /// Lookups in flight per batch. The API has no batch route for them.
 const LOOKUP_CONCURRENCY: usize = 8;
+const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the row under another ID; import it with a token that can read reports";
 
-/// Removes from each row the identifiers that its former report has, so that none counts twice.
-pub(crate) async fn subtract_former_reports(
-    client: &Client,
-    rows: impl Iterator<Item = &mut ParsedReport>,
+/// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
+pub(crate) async fn reconcile_reports(
+    uploader: &Uploader,
+    groups: &[RowGroup],
+    conversions: &mut [Result<ParsedReport, Vec<Rejection>>],
 ) -> Result<(), ClientError> {
-    let lookups = Vec::from_iter(rows.filter_map(|row| {
-        let former_id = row.former_report_id.take()?;
-        Some(subtract_former_report(client, &mut row.report, former_id))
-    }));
-    let lookups = futures::stream::iter(lookups).buffer_unordered(LOOKUP_CONCURRENCY);
-    lookups.try_collect().await
+    let needs_lookup = |parsed: &ParsedReport| {
+        parsed.former_report_id.is_some()
+            || parsed.cause_if_new.is_some()
+            || get_trimmed_id(&parsed.report).is_some()
+    };
+    let lookups = (groups.iter().zip(conversions))
+        .filter(|(_, conversion)| conversion.as_ref().is_ok_and(needs_lookup))
+        .map(|(group, conversion)| async move {
+            if let Ok(parsed) = conversion
+                && let Some(cause) = reconcile_report(uploader, parsed).await?
+            {
+                *conversion = Err(group.reject_rows(&cause));
+            }
+            Ok(())
+        });
+    let lookups = futures::stream::iter(Vec::from_iter(lookups));
+    (lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_collect()).await
 }
 
+/// Returns the cause if the report is rejected.
+async fn reconcile_report(
+    uploader: &Uploader,
+    parsed: &mut ParsedReport,
+) -> Result<Option<String>, ClientError> {
+    let report = &mut parsed.report;
+    let lookup = async {
+        if let Some(former_id) = parsed.former_report_id.take() {
+            subtract_former_report(uploader, report, former_id).await?;
+        }
+        if let Some(trimmed_id) = get_trimmed_id(report) {
+            adopt_trimmed_id(uploader, report, trimmed_id.to_owned()).await?;
+        }
+        Ok::<_, ClientError>(
+            parsed.cause_if_new.is_some()
+                && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing,
+        )
+    };
+    match lookup.await {
+        Ok(is_invalid) => Ok(parsed.cause_if_new.take().filter(|_| is_invalid)),
+        Err(error) if error.get_problem_code() == Some(ProblemCode::Forbidden) => Ok(Some(
+            (parsed.cause_if_new.take()).unwrap_or_else(|| FORBIDDEN_CAUSE.to_owned()),
+        )),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the ID under which release 0.4.0 imported `report`, if that differs from its own.
+fn get_trimmed_id(report: &ValidReport) -> Option<&str> {
+    let trimmed_id = report.report_id.trim();
+    (trimmed_id != report.report_id && nilhaven_api::validate_report_id(trimmed_id).is_ok())
+        .then_some(trimmed_id)
+}
+
+/// Uses `trimmed_id` if only that ID is saved, and may be the same report.
+async fn adopt_trimmed_id(
+    uploader: &Uploader,
+    report: &mut ValidReport,
+    trimmed_id: String,
+) -> Result<(), ClientError> {
+    let may_be_same = match read_identifiers(uploader, &trimmed_id).await? {
+        Saved::Nothing => false,
+        Saved::Retraction => true,
+        Saved::Identifiers(saved) => report.identifiers.iter().any(|own| saved.contains(own)),
+    };
+    if may_be_same && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing {
+        report.report_id = trimmed_id;
+    }
+    Ok(())
+}
+
+/// Removes the identifiers that release 0.3.0 saved under `former_id`, without a cell that was invalid then.
 async fn subtract_former_report(
-    client: &Client,
+    uploader: &Uploader,
     report: &mut ValidReport,
     former_id: String,
 ) -> Result<(), ClientError> {
-    let former = read_identifiers(client, &former_id).await?;
+    let former = read_identifiers(uploader, &former_id).await?;
     if former == Saved::Nothing {
         return Ok(());
     }
     // If the row is saved whole, another row has created the former ID since.
-    let current = read_identifiers(client, &report.report_id).await?;
+    let current = read_identifiers(uploader, &report.report_id).await?;
     if matches!(current, Saved::Identifiers(saved) if saved == report.identifiers) {
         return Ok(());
     }
@@ -53,8 +119,12 @@ enum Saved {
     Identifiers(Vec<NormalizedIdentifier>),
 }
 
-async fn read_identifiers(client: &Client, report_id: &str) -> Result<Saved, ClientError> {
-    match client.get_report(report_id).await {
+async fn read_identifiers(uploader: &Uploader, report_id: &str) -> Result<Saved, ClientError> {
+    let result = match uploader.is_restore {
+        true => uploader.client.get_report_for_restore(report_id).await,
+        false => uploader.client.get_report(report_id).await,
+    };
+    match result {
         Ok(record) => {
             let saved = record.report.validate_under(Rules::Stored);
             Ok(Saved::Identifiers(

@@ -18,7 +18,7 @@ use crate::{
     DEFAULT_CONCURRENCY, DroppedCell, ImportError, OutcomeCounts, ReadOptions, Rejection,
     ReportReader,
     checkpoint::Checkpoint,
-    former_reports::subtract_former_reports,
+    former_reports::reconcile_reports,
     read::RowGroup,
     rejections::RejectionWriter,
     upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
@@ -205,10 +205,7 @@ async fn process_batch(
         (batch, rows)
     });
     let (batch, mut rows) = conversion.await.expect("the conversion panicked");
-    // A store that is behind refuses reads.
-    if !uploader.is_restore {
-        subtract_former_reports(&uploader.client, rows.iter_mut().flatten()).await?;
-    }
+    reconcile_reports(uploader, &batch.groups, &mut rows).await?;
     let mut reports = Vec::with_capacity(rows.len());
     let conversions = Vec::from_iter(rows.into_iter().map(|row| {
         let parsed = row?;
@@ -218,13 +215,18 @@ async fn process_batch(
             dropped_cells: parsed.dropped_cells,
         };
         reports.push(parsed.report);
-        Ok(sent)
+        Ok::<_, Vec<Rejection>>(sent)
     }));
-    let mut outcomes = uploader.upload_reports(reports).await?.into_iter();
-    let results = conversions.into_iter().map(|result| {
-        result.map(|sent| (sent, outcomes.next().expect("each report has an outcome")))
+    let mut outcomes = uploader.upload_each_report(reports).await?.into_iter();
+    let results = (batch.groups.iter().zip(conversions)).map(|(group, conversion)| {
+        let sent = conversion?;
+        match outcomes.next().expect("each report has an outcome") {
+            Ok(outcome) => Ok((sent, outcome)),
+            Err(refusal) => Err(group.reject_rows(&refusal.cause)),
+        }
     });
-    Ok((batch, results.collect()))
+    let results = results.collect();
+    Ok((batch, results))
 }
 
 fn record_group(
@@ -238,7 +240,11 @@ fn record_group(
     let rejections = match result {
         Ok((sent, outcome)) => {
             for cell in sent.dropped_cells {
-                drop_writer.write_row(&cell.rejection, &[sent.report_id.clone(), cell.text])?;
+                drop_writer.write_row(
+                    &cell.rejection,
+                    &[sent.report_id.clone(), cell.text],
+                    &[],
+                )?;
                 summary.dropped_cells += 1;
             }
             summary.identifiers += sent.identifier_count as u64;
@@ -251,7 +257,7 @@ fn record_group(
         Err(rejections) => rejections,
     };
     for (row, rejection) in group.rows.iter().zip(rejections) {
-        rejection_writer.write_row(&rejection, &row.cells)?;
+        rejection_writer.write_row(&rejection, &row.cells, &row.quoted_indexes)?;
         summary.rejected_rows += 1;
         if summary.first_rejections.len() < SUMMARY_REJECTION_COUNT {
             summary.first_rejections.push(rejection);

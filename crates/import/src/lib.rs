@@ -26,6 +26,7 @@ pub use import::{ImportJob, ImportSummary, import_file};
 pub use output::AtomicFile;
 pub use read::{
     CategoryLabel, ColumnMapping, DateOrder, DecimalSeparator, DroppedCell, Field, Format,
-    ParsedReport, ReadOptions, Rejection, ReportReader, parse_category, parse_timestamp,
+    ParsedReport, ReadOptions, Rejection, ReportReader, SkippedRows, parse_category,
+    parse_timestamp,
 };
 pub use upload::{DEFAULT_CONCURRENCY, OutcomeCounts};

@@ -3,18 +3,22 @@
 use std::{
     fs::File,
     io::{self, BufWriter, Write},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
 };
 
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use serde::Serialize;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::ImportError;
 
 /// A file that replaces `path` on [`Self::commit`]. Only its owner can read it.
 pub struct AtomicFile {
     path: PathBuf,
-    writer: BufWriter<NamedTempFile>,
+    writer: BufWriter<File>,
+    /// `None` while the file has no name, so that a killed process leaves no plaintext behind.
+    temporary_path: Option<TempPath>,
 }
 
 impl AtomicFile {
@@ -27,11 +31,21 @@ impl AtomicFile {
         {
             return Err(ImportError::NotRegularFile(path.to_owned()));
         }
-        let file =
-            NamedTempFile::new_in(get_directory(path)).map_err(ImportError::for_file(path))?;
+        let (file, temporary_path) = match create_unnamed_file(get_directory(path)) {
+            Ok(file) => (file, None),
+            // NFS, for example, has no unnamed files.
+            Err(_) => {
+                let file = create_sibling(path, |sibling| {
+                    open_file(sibling, OFlags::CREATE | OFlags::EXCL)
+                });
+                let (file, sibling) = file.map_err(ImportError::for_file(path))?.into_parts();
+                (file, Some(sibling))
+            }
+        };
         Ok(Self {
             path: path.to_owned(),
             writer: BufWriter::new(file),
+            temporary_path,
         })
     }
 
@@ -39,12 +53,56 @@ impl AtomicFile {
     pub fn commit(self) -> Result<(), ImportError> {
         let persist = || {
             let file = self.writer.into_inner()?;
-            file.as_file().sync_all()?;
-            file.persist(&self.path)?;
+            file.sync_all()?;
+            // A link cannot replace a file.
+            let temporary_path = match self.temporary_path {
+                Some(temporary_path) => temporary_path,
+                None => create_sibling(&self.path, |sibling| link_file(&file, sibling))?
+                    .into_temp_path(),
+            };
+            temporary_path.persist(&self.path)?;
             File::open(get_directory(&self.path))?.sync_all()
         };
         persist().map_err(ImportError::for_file(&self.path))
     }
+}
+
+fn open_file(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+fn create_unnamed_file(directory: &Path) -> io::Result<File> {
+    let file = open_file(directory, OFlags::TMPFILE)?;
+    // `link_file` needs this path.
+    get_descriptor_path(&file).metadata()?;
+    Ok(file)
+}
+
+fn link_file(file: &File, path: &Path) -> io::Result<()> {
+    let source = get_descriptor_path(file);
+    Ok(rustix::fs::linkat(
+        CWD,
+        source,
+        CWD,
+        path,
+        AtFlags::SYMLINK_FOLLOW,
+    )?)
+}
+
+fn get_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// Calls `create` with an unused, visible name in the directory of `path`.
+fn create_sibling<T>(
+    path: &Path,
+    create: impl FnMut(&Path) -> io::Result<T>,
+) -> io::Result<NamedTempFile<T>> {
+    (tempfile::Builder::new()
+        .prefix("nilhaven-")
+        .suffix(".partial"))
+    .make_in(get_directory(path), create)
 }
 
 impl Write for AtomicFile {
@@ -70,4 +128,27 @@ pub(crate) fn write_json_line(
 ) -> Result<(), ImportError> {
     serde_json::to_writer(&mut *output, value).map_err(|error| ImportError::Write(error.into()))?;
     output.write_all(b"\n").map_err(ImportError::Write)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::PermissionsExt};
+
+    use super::*;
+
+    #[test]
+    fn an_unfinished_file_has_no_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("reports.backup");
+        fs::write(&path, "old").unwrap();
+        let mut file = AtomicFile::create(&path).unwrap();
+        file.write_all(b"new").and_then(|()| file.flush()).unwrap();
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+
+        file.commit().unwrap();
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
 }

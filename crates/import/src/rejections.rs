@@ -2,18 +2,27 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io,
+    io::{self, BufWriter, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use crate::{ImportError, Rejection, spreadsheet::escape_cell};
+use crate::{ImportError, Rejection, spreadsheet::format_cell};
+
+/// The columns before the input's.
+pub(crate) const REJECTION_COLUMNS: [&str; 2] = ["line", "cause"];
+
+/// Returns whether `cells` start with [`REJECTION_COLUMNS`].
+pub(crate) fn has_rejection_header(cells: &[String]) -> bool {
+    let names = cells.iter().map(|cell| cell.trim_matches('\u{feff}'));
+    names.take(REJECTION_COLUMNS.len()).eq(REJECTION_COLUMNS)
+}
 
 pub(crate) struct RejectionWriter {
     path: PathBuf,
     header: Vec<String>,
     /// `None` until there is a rejection, so that a clean import leaves no file.
-    writer: Option<csv::Writer<File>>,
+    writer: Option<BufWriter<File>>,
 }
 
 impl RejectionWriter {
@@ -35,10 +44,12 @@ impl RejectionWriter {
         Ok(rejections)
     }
 
+    /// `quoted_indexes` are those of the `cells` that the input had in quotes.
     pub fn write_row(
         &mut self,
         rejection: &Rejection,
         cells: &[String],
+        quoted_indexes: &[usize],
     ) -> Result<(), ImportError> {
         let mut write = || {
             let writer = match &mut self.writer {
@@ -46,12 +57,13 @@ impl RejectionWriter {
                 None => {
                     let writer = self.writer.insert(open_writer(&self.path, 0)?);
                     // The byte-order mark makes a spreadsheet read the file as UTF-8.
-                    io::Write::write_all(&mut writer.get_ref(), "\u{feff}".as_bytes())?;
-                    write_record(writer, "line", "cause", &self.header)?;
+                    writer.write_all("\u{feff}".as_bytes())?;
+                    write_record(writer, REJECTION_COLUMNS, &self.header, &[])?;
                     writer
                 }
             };
-            write_record(writer, &rejection.line.to_string(), &rejection.cause, cells)
+            let line = rejection.line.to_string();
+            write_record(writer, [&line, &rejection.cause], cells, quoted_indexes)
         };
         write().map_err(ImportError::for_file(&self.path))
     }
@@ -70,24 +82,26 @@ impl RejectionWriter {
     }
 }
 
-fn open_writer(path: &Path, length: u64) -> io::Result<csv::Writer<File>> {
+fn open_writer(path: &Path, length: u64) -> io::Result<BufWriter<File>> {
     let file = OpenOptions::new()
         .create(true)
         .append(true)
         .mode(0o600)
         .open(path)?;
     file.set_len(length)?;
-    Ok(csv::WriterBuilder::new().flexible(true).from_writer(file))
+    Ok(BufWriter::new(file))
 }
 
 fn write_record(
-    writer: &mut csv::Writer<File>,
-    line: &str,
-    cause: &str,
+    writer: &mut impl Write,
+    [line, cause]: [&str; 2],
     cells: &[String],
+    quoted_indexes: &[usize],
 ) -> io::Result<()> {
-    let record = [line, cause]
-        .into_iter()
-        .chain(cells.iter().map(String::as_str));
-    Ok(writer.write_record(record.map(escape_cell))?)
+    write!(writer, "{line},{}", format_cell(cause, false))?;
+    for (index, cell) in cells.iter().enumerate() {
+        let is_quoted = quoted_indexes.binary_search(&index).is_ok();
+        write!(writer, ",{}", format_cell(cell, is_quoted))?;
+    }
+    writeln!(writer)
 }

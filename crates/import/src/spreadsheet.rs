@@ -1,4 +1,4 @@
-//! Reversible escaping of CSV cells that a spreadsheet would evaluate as formulas.
+//! Writes CSV cells, with reversible escaping of those that a spreadsheet would evaluate as formulas.
 
 /// A spreadsheet in another locale splits cells at these characters, even inside quotes.
 const SEGMENT_ENDS: [char; 5] = [',', ';', '\t', '\r', '\n'];
@@ -11,10 +11,21 @@ fn is_formula(segment: &str) -> bool {
 }
 
 /// Inserts an apostrophe before every segment of `cell` that starts a formula.
-pub(crate) fn escape_cell(cell: &str) -> String {
+fn escape_cell(cell: &str) -> String {
     (cell.split_inclusive(SEGMENT_ENDS))
         .flat_map(|segment| [if is_formula(segment) { "'" } else { "" }, segment])
         .collect()
+}
+
+/// Returns `cell` as it is written between commas: escaped, and in quotes if it `is_quoted` or needs them.
+pub(crate) fn format_cell(cell: &str, is_quoted: bool) -> String {
+    let needs_quotes = cell.contains([',', '"', '\r', '\n']);
+    if !is_quoted && !needs_quotes {
+        return escape_cell(cell);
+    }
+    // Import keeps the white space around a quoted report ID.
+    let text = if is_quoted { cell } else { cell.trim() };
+    format!("\"{}\"", escape_cell(text).replace('"', "\"\""))
 }
 
 /// Inverts [`escape_cell`].

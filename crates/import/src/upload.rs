@@ -6,7 +6,7 @@ use futures::Stream;
 use nilhaven_api::{
     Allowance, ReportBatchRequest, ReportOutcome, Status, ValidReport, limits::MAX_BATCH_REPORTS,
 };
-use nilhaven_client::{Client, RetryPolicy};
+use nilhaven_client::{Client, ClientError, RetryPolicy};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
@@ -59,6 +59,27 @@ pub(crate) async fn create_bulk_client(client: &Client) -> Result<(Client, Statu
     Ok((client.with_report_policy(BULK_POLICY), status))
 }
 
+/// A node's refusal of one report of a batch. A node of another release has other rules.
+pub(crate) struct Refusal {
+    pub cause: String,
+    error: ClientError,
+}
+
+/// Returns the index of the report at which `error` points, and the cause without that index.
+fn locate_refusal(error: &ClientError) -> Option<(usize, String)> {
+    let ClientError::Problem { problem, .. } = error else {
+        return None;
+    };
+    let (index, _) = (problem.field.as_ref()?.strip_prefix("reports[")?).split_once(']')?;
+    let detail = problem
+        .detail
+        .replacen(&format!("reports[{index}]."), "", 1);
+    (problem.status == 422).then_some((
+        index.parse().ok()?,
+        format!("refused by the node: {detail}"),
+    ))
+}
+
 /// Saves reports at no more than the member's import quota.
 pub(crate) struct Uploader {
     pub client: Client,
@@ -89,6 +110,16 @@ impl Uploader {
         &self,
         reports: Vec<ValidReport>,
     ) -> Result<Vec<ReportOutcome>, ImportError> {
+        (self.upload_each_report(reports).await?.into_iter())
+            .map(|outcome| outcome.map_err(|refusal| refusal.error.into()))
+            .collect()
+    }
+
+    /// Like [`Self::upload_reports`], but a report that the node refuses does not stop the others.
+    pub async fn upload_each_report(
+        &self,
+        reports: Vec<ValidReport>,
+    ) -> Result<Vec<Result<ReportOutcome, Refusal>>, ImportError> {
         let mut outcomes = Vec::with_capacity(reports.len());
         let mut remaining = reports.into_iter();
         while remaining.len() > 0 {
@@ -105,12 +136,40 @@ impl Uploader {
                 batch.reports.push(report.into());
             }
             sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;
-            let receipts = self.client.save_reports(&batch).await?;
-            let (expected, actual) = (batch.reports.len(), receipts.len());
-            if expected != actual {
-                return Err(ImportError::ResultCountMismatch { expected, actual });
-            }
-            outcomes.extend(receipts.iter().map(|receipt| receipt.outcome));
+            outcomes.extend(self.save_batch(batch).await?);
+        }
+        Ok(outcomes)
+    }
+
+    /// A node validates a batch before it uses any quota, and names the first invalid report.
+    async fn save_batch(
+        &self,
+        mut batch: ReportBatchRequest,
+    ) -> Result<Vec<Result<ReportOutcome, Refusal>>, ImportError> {
+        let (mut receipts, mut refusals) = (Vec::new(), Vec::new());
+        while receipts.is_empty() && !batch.reports.is_empty() {
+            let error = match self.client.save_reports(&batch).await {
+                Ok(results) if results.len() == batch.reports.len() => {
+                    receipts = results;
+                    continue;
+                }
+                Ok(results) => {
+                    let (expected, actual) = (batch.reports.len(), results.len());
+                    return Err(ImportError::ResultCountMismatch { expected, actual });
+                }
+                Err(error) => error,
+            };
+            let Some((index, cause)) =
+                locate_refusal(&error).filter(|(index, _)| *index < batch.reports.len())
+            else {
+                return Err(error.into());
+            };
+            batch.reports.remove(index);
+            refusals.push((index, Refusal { cause, error }));
+        }
+        let mut outcomes = Vec::from_iter(receipts.iter().map(|receipt| Ok(receipt.outcome)));
+        for (index, refusal) in refusals.into_iter().rev() {
+            outcomes.insert(index, Err(refusal));
         }
         Ok(outcomes)
     }

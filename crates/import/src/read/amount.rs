@@ -15,6 +15,10 @@ pub(super) enum AmountError {
     ScientificNotation,
     #[error("the separator may be a decimal or a thousands separator; pass --decimal-separator")]
     Ambiguous,
+    #[error(
+        "the dot may end the currency's abbreviation or start a fraction; remove the abbreviation"
+    )]
+    DotAfterUnit,
 }
 
 /// Returns `text` in minor units of the currency with the upper-case `currency_code`.
@@ -31,7 +35,15 @@ pub(super) fn parse_amount(
         let currency = currency.ok_or(AmountError::UnknownCurrency)?;
         let exponent = currency.exponent().ok_or(AmountError::UnknownCurrency)?;
         let symbol = currency.symbol().to_string();
-        let without_unit = [currency_code, &symbol]
+        let units = [currency_code, &symbol];
+        let has_dot_after = |unit: &&str| {
+            unit.contains(char::is_alphabetic)
+                && (text.strip_prefix(unit)).is_some_and(|rest| rest.starts_with('.'))
+        };
+        if units.iter().any(has_dot_after) {
+            return Err(AmountError::DotAfterUnit);
+        }
+        let without_unit = units
             .into_iter()
             .find_map(|unit| text.strip_prefix(unit).or_else(|| text.strip_suffix(unit)));
         (without_unit.unwrap_or(text).trim(), usize::from(exponent))
@@ -39,16 +51,20 @@ pub(super) fn parse_amount(
     if text.contains(['e', 'E']) && is_floating_point_number(text) {
         return parse_scientific(text, exponent).ok_or(AmountError::ScientificNotation);
     }
-    let with_point = parse_decimal(text, '.', ',', exponent);
-    let with_comma = parse_decimal(text, ',', '.', exponent);
-    match (separator, with_point, with_comma) {
-        (Some(DecimalSeparator::Point), amount, _) | (Some(DecimalSeparator::Comma), _, amount) => {
-            amount
+    let with_point = split_decimal(text, '.', ',');
+    let with_comma = split_decimal(text, ',', '.');
+    let parts = match (separator, with_point, with_comma) {
+        (Some(DecimalSeparator::Point), parts, _) | (Some(DecimalSeparator::Comma), _, parts) => {
+            parts
         }
+        // A fraction beyond the minor unit is a reading too: a converted amount can have one.
         (None, Some(first), Some(second)) if first != second => return Err(AmountError::Ambiguous),
         (None, first, second) => first.or(second),
-    }
-    .ok_or(AmountError::Malformed)
+    };
+    parts
+        .filter(|(_, fraction)| fraction.len() <= exponent)
+        .and_then(|(integer, fraction)| format!("0{integer}{fraction:0<exponent$}").parse().ok())
+        .ok_or(AmountError::Malformed)
 }
 
 /// Reads `1.25050E+03` only if its digits reach the minor unit, so that none was rounded away.
@@ -61,7 +77,8 @@ fn parse_scientific(text: &str, exponent: usize) -> Option<u64> {
     rest.bytes().all(|digit| digit == b'0').then_some(amount)
 }
 
-fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) -> Option<u64> {
+/// Returns the digits of the integer part, and those of the fraction without its trailing zeros.
+fn split_decimal(text: &str, decimal: char, thousands: char) -> Option<(String, &str)> {
     let (integer, fraction) = text.split_once(decimal).unwrap_or((text, ""));
     // `50,-` is a whole amount.
     let fraction = if matches!(fraction, "-" | "--" | "–") {
@@ -69,10 +86,6 @@ fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) ->
     } else {
         fraction
     };
-    // Without a minor unit, `125,000` is not 125 with three decimals.
-    if exponent == 0 && fraction.len() == 3 {
-        return None;
-    }
     let is_group_separator =
         |c: char| c == thousands || c.is_whitespace() || matches!(c, '\'' | '’');
     let groups: Vec<&str> = integer.split(is_group_separator).collect();
@@ -87,15 +100,9 @@ fn parse_decimal(text: &str, decimal: char, thousands: char, exponent: usize) ->
         }
         [] => false,
     };
-    let fraction = fraction.trim_end_matches('0');
-    let digits = format!("0{}{fraction:0<exponent$}", groups.concat());
-    if !is_grouping_valid
-        || fraction.len() > exponent
-        || !digits.bytes().all(|b| b.is_ascii_digit())
-    {
-        return None;
-    }
-    digits.parse().ok()
+    let digits = groups.concat();
+    let is_numeric = (digits.bytes().chain(fraction.bytes())).all(|byte| byte.is_ascii_digit());
+    (is_grouping_valid && is_numeric).then(|| (digits, fraction.trim_end_matches('0')))
 }
 
 #[cfg(test)]
@@ -137,14 +144,14 @@ mod tests {
                 "{text}"
             );
         }
-        for text in ["125000", "125,000", "125.000", "1,25,000", "125000.0"] {
+        for text in ["125000", "1,25,000", "125000.0", "125000.000"] {
             assert_eq!(parse_amount(text, "EUR", true, None), Ok(125_000), "{text}");
         }
     }
 
     #[test]
     fn the_currency_sets_the_minor_unit() {
-        assert_eq!(parse_amount("1,250", "JPY", false, None), Ok(1250));
+        assert_eq!(parse_amount("1250", "JPY", false, None), Ok(1250));
         assert_eq!(parse_amount("1.25", "KWD", false, None), Ok(1250));
         assert_eq!(parse_amount("$1.25", "USD", false, None), Ok(125));
         assert_eq!(parse_amount("1", "ABC", false, None), Err(UnknownCurrency));
@@ -161,6 +168,38 @@ mod tests {
             parse_amount("1.250", "EUR", false, Some(DecimalSeparator::Comma)),
             Ok(125_000)
         );
+    }
+
+    #[test]
+    fn three_digits_after_one_separator_are_ambiguous_in_every_currency() {
+        let (point, comma) = (DecimalSeparator::Point, DecimalSeparator::Comma);
+        for (text, currency, is_in_minor_units, with_point, with_comma) in [
+            ("12.346", "GBP", false, Err(Malformed), Ok(1_234_600)),
+            ("12,346", "GBP", false, Ok(1_234_600), Err(Malformed)),
+            ("1'250.346", "CHF", false, Err(Malformed), Ok(125_034_600)),
+            ("1,250", "JPY", false, Ok(1250), Err(Malformed)),
+            ("125.000", "JPY", false, Ok(125), Ok(125_000)),
+            ("125,000", "EUR", true, Ok(125_000), Ok(125)),
+        ] {
+            let parse = |separator| parse_amount(text, currency, is_in_minor_units, separator);
+            assert_eq!(
+                [None, Some(point), Some(comma)].map(parse),
+                [Err(Ambiguous), with_point, with_comma],
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_dot_of_an_abbreviation_is_no_decimal_point() {
+        for (text, currency) in [("kr.500", "DKK"), ("Rp.750000", "IDR"), ("CHF.50", "CHF")] {
+            assert_eq!(
+                parse_amount(text, currency, false, None),
+                Err(DotAfterUnit),
+                "{text}"
+            );
+        }
+        assert_eq!(parse_amount("£.50", "GBP", false, None), Ok(50));
     }
 
     #[test]

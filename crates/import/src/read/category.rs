@@ -36,11 +36,49 @@ pub fn parse_category(name: &str) -> Result<Category, UnknownCategory> {
     })
 }
 
-/// Returns the category of the first of `labels` that matches `text`, or else the one it names.
+/// Returns the category of the one of `labels` that matches `text`, or else the one that it names.
 pub(super) fn resolve_category(text: &str, labels: &[CategoryLabel]) -> Result<Category, String> {
-    match labels.iter().find(|entry| is_same_name(&entry.label, text)) {
-        Some(entry) => Ok(entry.category),
-        None => parse_category(text)
-            .map_err(|error| format!("{error}; or pass --category-label CATEGORY=LABEL")),
+    const ADVICE: &str = "pass --category-label CATEGORY=LABEL";
+    let comparisons: [fn(&str, &str) -> bool; 2] = [
+        |label, text| label.trim() == text,
+        |label, text| fold_label(label) == fold_label(text),
+    ];
+    for is_match in comparisons {
+        let mut matches = labels.iter().filter(|entry| is_match(&entry.label, text));
+        if let Some(first) = matches.next() {
+            return match matches.all(|entry| entry.category == first.category) {
+                true => Ok(first.category),
+                false => Err("the value matches the labels of two categories".to_owned()),
+            };
+        }
     }
+    if find_similar_label(text, labels).is_some() {
+        return Err(format!(
+            "the value differs from a label in its punctuation; {ADVICE}"
+        ));
+    }
+    parse_category(text).map_err(|error| format!("{error}; or {ADVICE}"))
+}
+
+/// Returns the category of the first of `labels` with the letters and digits of `text`, which is
+/// the one that release 0.4.0 saved.
+pub(super) fn find_similar_label(text: &str, labels: &[CategoryLabel]) -> Option<Category> {
+    let entry = labels.iter().find(|entry| is_same_name(&entry.label, text));
+    entry.map(|entry| entry.category)
+}
+
+/// Removes letter case and what separates words. `1.1`, `A+` and `<5k` keep their punctuation.
+fn fold_label(label: &str) -> String {
+    let characters = label.chars().filter(|&c| !c.is_whitespace() && c != '_');
+    let characters: Vec<char> = characters.flat_map(char::to_lowercase).collect();
+    let is_letter = |index: usize| characters.get(index).is_some_and(|c| c.is_alphabetic());
+    let is_separator = |index: usize| {
+        "-./'".contains(characters[index])
+            && is_letter(index.wrapping_sub(1))
+            && is_letter(index + 1)
+    };
+    (0..characters.len())
+        .filter(|&index| !is_separator(index))
+        .map(|index| characters[index])
+        .collect()
 }

@@ -96,6 +96,11 @@ impl Field {
     fn is_identifier(self) -> bool {
         matches!(self, Self::Identifier(_))
     }
+
+    /// Returns whether the column has an identifier, or the main part of one.
+    pub(super) fn has_identifier(self) -> bool {
+        self.is_identifier() || matches!(self, Self::Value | Self::AccountNumber)
+    }
 }
 
 impl fmt::Display for Field {
@@ -138,13 +143,52 @@ impl FromStr for ColumnMapping {
 /// Returns the field of the column `name`. A mapped field is not also taken from the column that
 /// has its own name.
 pub(super) fn resolve_column(name: &str, mappings: &[ColumnMapping]) -> Option<Field> {
-    match mappings
-        .iter()
-        .find(|mapping| is_same_name(&mapping.column, name))
-    {
+    match match_mappings(name, mappings).next() {
         Some(mapping) => mapping.field,
         None => Field::from_name(name)
             .filter(|field| mappings.iter().all(|mapping| mapping.field != Some(*field))),
+    }
+}
+
+/// Returns the mappings of the column `name`: those with exactly that name, if there is one.
+fn match_mappings<'a>(
+    name: &'a str,
+    mappings: &'a [ColumnMapping],
+) -> impl Iterator<Item = &'a ColumnMapping> {
+    let is_exact = move |mapping: &ColumnMapping| mapping.column.trim() == name.trim();
+    let has_exact = mappings.iter().any(is_exact);
+    mappings.iter().filter(move |mapping| match has_exact {
+        true => is_exact(mapping),
+        false => is_same_name(&mapping.column, name),
+    })
+}
+
+/// Rejects a column among `names` that has two fields, and a mapping whose name only resembles it
+/// but equals another column's.
+pub(super) fn check_mappings(names: &[String], mappings: &[ColumnMapping]) -> Result<(), String> {
+    for name in names.iter().map(|name| name.trim()) {
+        let mut matches = match_mappings(name, mappings);
+        let Some(ColumnMapping { field, column }) = matches.next() else {
+            continue;
+        };
+        if matches.any(|other| other.field != *field) {
+            return Err(format!("--column gives {name:?} two different fields"));
+        }
+        if name != column.trim() && names.iter().any(|other| other.trim() == column.trim()) {
+            return Err(format!(
+                "--column names {column:?}, which also matches {name:?}; map or ignore that column by its exact name"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns how the column `name` is read.
+pub(super) fn describe_column(name: &str, field: Option<Field>) -> String {
+    match field {
+        Some(field) if field.to_string() == name => name.to_owned(),
+        Some(field) => format!("{name:?} as {field}"),
+        None => format!("{name:?} ignored"),
     }
 }
 
@@ -166,6 +210,7 @@ pub(super) fn check_header(
     fields: &[Field],
     options: &ReadOptions,
 ) -> Result<(), String> {
+    check_mappings(header, &options.columns)?;
     check_unique(fields)?;
     for ColumnMapping { column, .. } in &options.columns {
         if !header.iter().any(|name| is_same_name(name, column)) {
@@ -175,9 +220,7 @@ pub(super) fn check_header(
         }
     }
     let has_field = |field| fields.contains(&field);
-    let has_identifier = has_field(Field::Value)
-        || has_field(Field::AccountNumber)
-        || fields.iter().any(|field| field.is_identifier());
+    let has_identifier = fields.iter().any(|field| field.has_identifier());
     let has_bank_code = has_field(Field::SortCode) || has_field(Field::RoutingNumber);
     let cause = if !has_identifier {
         "no identifier column; pass --column value=NAME, or a type such as --column iban=NAME"

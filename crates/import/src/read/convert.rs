@@ -1,64 +1,85 @@
 //! Converts the text of rows to a validated report.
 
-use nilhaven_api::{ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS};
+use nilhaven_api::{
+    ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS, validate_report_id,
+};
 use nilhaven_identifier::{NormalizedIdentifier, is_floating_point_number, is_missing_value};
 
 use super::{
-    DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, RowGroup,
+    DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, Row, RowGroup,
     amount::parse_amount,
-    category::resolve_category,
-    date::{is_no_expiry_text, parse_timestamp},
+    category::{find_similar_label, resolve_category},
+    date::{is_no_expiry_text, is_truncated_last_date, parse_former_timestamp, parse_timestamp},
     identifiers::RowIdentifiers,
+    neighbors::NEIGHBOR_CAUSE,
 };
 
 /// The markers of a missing value in columns of free text, where `unknown` may be a label.
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
-const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
+pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
-/// The mapped, non-empty values of one row.
+/// A mapped, non-empty value.
+#[derive(Hash)]
+pub(super) struct Cell {
+    pub field: Field,
+    pub text: String,
+    /// Whether the value is a quoted CSV cell or a JSON string.
+    pub is_quoted: bool,
+}
+
+/// The values of one row.
 #[derive(Default, Hash)]
 pub(super) struct RowValues {
-    pub values: Vec<(Field, String)>,
-    has_report_id_column: bool,
+    pub cells: Vec<Cell>,
+    pub has_report_id_column: bool,
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
     pub is_amount_json_number: bool,
+    /// Whether the row is a request body or from an export, so that its ID, identifiers and currency
+    /// mean what they mean to the API, even if they look missing or damaged.
+    pub is_exact: bool,
     /// A syntax error, which rejects the row whatever its values are.
     pub defect: Option<String>,
+    /// Whether the defect may have removed or moved the row's `report_id`.
+    pub is_damaged: bool,
 }
 
 impl RowValues {
-    pub fn for_defect(cause: String) -> Self {
-        Self {
-            defect: Some(cause),
-            ..Self::default()
-        }
-    }
-
-    pub fn insert(&mut self, field: Field, text: &str) {
-        let text = text.trim();
+    pub fn insert(&mut self, field: Field, raw_text: &str, is_quoted: bool) {
+        let trimmed = raw_text.trim();
+        // The API tells `"a "` from `"a"`.
+        let is_literal =
+            field == Field::ReportId && is_quoted && validate_report_id(raw_text).is_ok();
+        let text = if is_literal { raw_text } else { trimmed };
+        let is_code = || text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase());
         let is_null = match field {
+            Field::ReportId | Field::Value if self.is_exact => text.is_empty(),
+            Field::Currency if self.is_exact && is_code() => false,
             // Namibia's code.
             Field::Country if text.eq_ignore_ascii_case("NA") => false,
             // An identifier's other markers are skipped later: a derived report ID may depend on them.
             Field::ReportId | Field::Category | Field::Value | Field::Identifier(_) => {
-                (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(text))
+                (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(trimmed))
             }
             Field::ExpiresAt => is_missing_value(text) || is_no_expiry_text(text),
             _ => is_missing_value(text),
         };
         if !is_null {
-            self.values.push((field, text.to_owned()));
+            self.cells.push(Cell {
+                field,
+                text: text.to_owned(),
+                is_quoted,
+            });
         }
         self.has_report_id_column |= field == Field::ReportId;
     }
 
+    fn get_cell(&self, field: Field) -> Option<&Cell> {
+        self.cells.iter().find(|cell| cell.field == field)
+    }
+
     pub fn get_value(&self, field: Field) -> Option<&str> {
-        let entry = self
-            .values
-            .iter()
-            .find(|(candidate, _)| *candidate == field);
-        entry.map(|(_, text)| text.as_str())
+        self.get_cell(field).map(|cell| cell.text.as_str())
     }
 
     pub fn parse_value<T, E: std::fmt::Display>(
@@ -92,14 +113,17 @@ impl RowValues {
                 return Err(NO_IDENTIFIER_CAUSE.to_owned());
             }
         }
-        let report_id = self.parse_value(Field::ReportId, check_report_id)?;
-        if report_id.is_none() && self.has_report_id_column {
-            return Err("report_id: the value is missing".to_owned());
+        let report_id = match self.get_cell(Field::ReportId) {
+            None if self.has_report_id_column => Err("the value is missing".to_owned()),
+            None => Ok("derived"),
+            Some(cell) if self.is_exact && cell.is_quoted => Ok(&*cell.text),
+            Some(cell) => check_report_id(cell),
         }
+        .map_err(|cause| format!("report_id: {cause}"))?;
         let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
         let (amount_minor, currency) = self.parse_loss(options)?.unzip();
-        let request = ReportRequest {
-            report_id: report_id.unwrap_or_else(|| "derived".to_owned()),
+        let mut request = ReportRequest {
+            report_id: report_id.to_owned(),
             identifiers: Vec::new(),
             category: (self
                 .parse_value(Field::Category, |text| {
@@ -118,20 +142,29 @@ impl RowValues {
                 .parse_value(Field::ExpiresAt, parse_time)?
                 .filter(|time| *time != jiff::Timestamp::MAX),
         };
+        (request.expires_at).take_if(|time| {
+            *time <= request.confirmed_at
+                && (self.get_value(Field::ExpiresAt)).is_some_and(is_truncated_last_date)
+        });
         let mut report = request
             .validate_with(identifiers.valid)
             .map_err(|error| error.to_string())?;
         // The node does not check this under the import allowance.
-        report
-            .check_confirmation_time(jiff::Timestamp::now().as_millisecond())
-            .map_err(|error| error.to_string())?;
+        if let Err(error) = report.check_confirmation_time(jiff::Timestamp::now().as_millisecond())
+        {
+            if !self.is_exact {
+                return Err(error.to_string());
+            }
+            identifiers.cause_if_new = Some(error.to_string());
+        }
         let mut former_report_id = None;
         if let Some(mut version_1) = identifiers.version_1 {
+            let content = self.apply_former_readings(&report, options);
             if !version_1.is_empty() && !identifiers.java_addresses.is_empty() {
-                former_report_id = Some(derive_report_id(&report, version_1.clone()));
+                former_report_id = Some(derive_report_id(&content, version_1.clone()));
             }
             version_1.append(&mut identifiers.java_addresses);
-            report.report_id = derive_report_id(&report, version_1);
+            report.report_id = derive_report_id(&content, version_1);
         }
         let dropped_cells = (identifiers.invalid.into_iter())
             .map(|(cause, text)| DroppedCell {
@@ -143,7 +176,30 @@ impl RowValues {
             report,
             dropped_cells,
             former_report_id,
+            cause_if_new: identifiers.cause_if_new,
         })
+    }
+
+    /// Returns `report` with the category and times that release 0.4.0 read, and without identifiers.
+    /// A row that it misread keeps its derived ID, and so conflicts instead of counting twice.
+    fn apply_former_readings(&self, report: &ValidReport, options: &ReadOptions) -> ValidReport {
+        let read_time_ms = |field| {
+            let text = self.get_value(field)?;
+            let time = parse_former_timestamp(text, options.date_order, &options.time_zone)?;
+            Some(time.as_millisecond())
+        };
+        let label = self.get_value(Field::Category);
+        ValidReport {
+            report_id: String::new(),
+            identifiers: Vec::new(),
+            category: (label.and_then(|text| find_similar_label(text, &options.category_labels)))
+                .unwrap_or(report.category),
+            confirmed_at_ms: read_time_ms(Field::ConfirmedAt).unwrap_or(report.confirmed_at_ms),
+            amount_minor: report.amount_minor,
+            currency: report.currency.clone(),
+            expires_at_ms: (report.expires_at_ms)
+                .map(|time_ms| read_time_ms(Field::ExpiresAt).unwrap_or(time_ms)),
+        }
     }
 
     /// Returns the amount in minor units and its currency.
@@ -177,11 +233,12 @@ impl RowGroup {
     /// Returns the group's report, or one rejection for each row. Without `skip_invalid` a report
     /// is never saved in part, because the corrected report would then conflict with it.
     pub(crate) fn convert(&self, options: &ReadOptions) -> Result<ParsedReport, Vec<Rejection>> {
-        let results: Vec<_> = self
-            .rows
-            .iter()
-            .map(|row| row.values.convert(row.line, options))
-            .collect();
+        let convert_row = |row: &Row| match row.values.convert(row.line, options) {
+            result if !self.may_lack_row || row.values.defect.is_some() => result,
+            Ok(_) => Err(NEIGHBOR_CAUSE.to_owned()),
+            Err(cause) => Err(format!("{cause}; {NEIGHBOR_CAUSE}")),
+        };
+        let results: Vec<_> = self.rows.iter().map(convert_row).collect();
         if let Some(index) = results.iter().position(Result::is_err) {
             let shared_cause = format!(
                 "line {} of the same report is rejected",
@@ -207,15 +264,18 @@ impl RowGroup {
             report: mut merged,
             mut dropped_cells,
             former_report_id,
+            mut cause_if_new,
         } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
         for ParsedReport {
             mut report,
             dropped_cells: cells,
+            cause_if_new: cause,
             ..
         } in parts
         {
             dropped_cells.extend(cells);
+            cause_if_new = cause_if_new.or(cause);
             identifiers.append(&mut report.identifiers);
             if report != merged {
                 return Err(self.reject_rows(
@@ -249,6 +309,7 @@ impl RowGroup {
             },
             dropped_cells,
             former_report_id,
+            cause_if_new,
         })
     }
 
@@ -264,14 +325,19 @@ impl RowGroup {
 }
 
 /// A damaged ID would make the report count again when the undamaged file is imported.
-fn check_report_id(text: &str) -> Result<String, &'static str> {
-    if is_floating_point_number(text) {
-        return Err("the value is formatted as a floating-point number; export the column as text");
-    }
-    if text.contains(char::REPLACEMENT_CHARACTER) {
-        return Err("the value is not valid in the file's encoding; pass --encoding");
-    }
-    Ok(text.to_owned())
+fn check_report_id(cell: &Cell) -> Result<&str, String> {
+    let text = cell.text.trim();
+    let is_number = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_digit());
+    let cause = if is_floating_point_number(text) {
+        "the value is formatted as a floating-point number; export the column as text"
+    } else if text.contains(char::REPLACEMENT_CHARACTER) {
+        "the value is not valid in the file's encoding; pass --encoding"
+    } else if text.starts_with("=\"") || text.strip_prefix('\'').is_some_and(is_number) {
+        "the value starts with a spreadsheet's text marker; remove the marker"
+    } else {
+        return cell.check_not_rounded().map(|()| &*cell.text);
+    };
+    Err(cause.to_owned())
 }
 
 /// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.

@@ -1,11 +1,16 @@
 //! Tells a CSV file's data rows from comments, footers and damaged rows.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use nilhaven_identifier::is_missing_value;
+use jiff::tz::TimeZone;
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, is_missing_value};
 use regex::Regex;
 
-use super::csv_records::Record;
+use super::{
+    DateOrder, Field, FieldFilter, ReadOptions, columns::resolve_column, convert::RowValues,
+    csv_header::Header, csv_records::Record, identifiers::RowIdentifiers, parse_timestamp,
+};
+use crate::export::CSV_HEADER;
 
 const COMMENT_MARKERS: [&str; 3] = ["#", "//", "--"];
 
@@ -26,50 +31,174 @@ static SHORT_FOOTER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// Why the cells of a record cannot be trusted to be what their columns say.
+pub(super) enum Defect {
+    /// The record may be a comment or a total.
+    Annotation(String),
+    /// The record has only words, and may be a footer.
+    Words(String),
+    /// The record may lack cells, or have them in other columns.
+    Damage(String),
+}
+
 pub(super) struct CsvLayout {
-    pub delimiter: u8,
+    delimiter: u8,
     pub header: Vec<String>,
+    pub fields: Vec<Option<Field>>,
+    pub options: Arc<ReadOptions>,
+    /// The number of cells of the header's row, which includes blank ones at its end.
+    header_cell_count: usize,
+    /// The same for the rows, if they all end with more delimiters than the header.
+    row_cell_count: usize,
     /// Whether every row starts like `#1001`, so that the marker is part of the data.
-    pub has_marked_ids: bool,
+    has_marked_ids: bool,
     /// The indexes of the columns that accept nearly any text as an identifier.
-    pub device_columns: Vec<usize>,
+    device_columns: Vec<usize>,
+    /// Whether the header is the one that `export` writes.
+    is_export: bool,
 }
 
 impl Record {
     /// Returns the text of the first cell after its comment marker, if it has one.
-    pub fn strip_comment_marker(&self) -> Option<&str> {
+    fn strip_comment_marker(&self) -> Option<&str> {
         let first = self.cells.first()?.trim();
         (COMMENT_MARKERS.iter())
             .find_map(|marker| first.strip_prefix(marker))
-            .filter(|_| !self.starts_with_quote && !is_missing_value(first))
+            .filter(|_| !self.is_quoted(0) && !is_missing_value(first))
+    }
+
+    /// Returns whether the record starts like a report's parameter, such as `Device:,All`.
+    pub fn starts_with_label(&self) -> bool {
+        (self.list_filled_cells().next()).is_some_and(|(_, cell)| cell.trim().ends_with(':'))
+    }
+
+    fn has_line_break(&self) -> bool {
+        self.cells.iter().any(|cell| cell.contains(['\r', '\n']))
     }
 }
 
 impl CsvLayout {
-    /// Returns whether `record` certainly holds no report.
-    pub fn is_skipped(&self, record: &Record) -> bool {
+    pub fn new(Header { delimiter, record }: &Header, options: Arc<ReadOptions>) -> Self {
+        let mut header = record.cells.clone();
+        while header.pop_if(|name| name.trim().is_empty()).is_some() {}
+        let fields: Vec<_> = (header.iter())
+            .map(|name| resolve_column(name, &options.columns))
+            .collect();
+        let is_device_column = |&index: &usize| match fields[index] {
+            Some(Field::Value) => options.identifier_type == Some(IdentifierType::Device),
+            field => field == Some(Field::Identifier(IdentifierType::Device)),
+        };
+        Self {
+            delimiter: *delimiter,
+            header_cell_count: record.cells.len(),
+            row_cell_count: 0,
+            has_marked_ids: false,
+            device_columns: (0..fields.len()).filter(is_device_column).collect(),
+            is_export: record.cells == CSV_HEADER && record.quoted_indexes.is_empty(),
+            header,
+            fields,
+            options,
+        }
+    }
+
+    /// Finds what all rows of `samples`, the first ones below the header, have in common.
+    pub fn infer_conventions(&mut self, samples: &[Record]) {
+        let column_count = self.header.len();
+        let rows: Vec<_> = (samples.iter())
+            .filter(|record| record.cells.len() >= column_count.min(2))
+            .filter(|record| !self.is_annotation(record) && !self.is_header(record))
+            .collect();
+        let starts_with_identifier = match self.fields.first() {
+            Some(Some(Field::Value)) => self.options.identifier_type.is_some(),
+            field => matches!(field, Some(Some(Field::Identifier(_)))),
+        };
+        self.has_marked_ids = !starts_with_identifier
+            && (rows.iter().filter(|record| !record.cells[0].is_empty())).all(|record| {
+                (record.strip_comment_marker())
+                    .is_some_and(|id| id.starts_with(char::is_alphanumeric))
+            });
+        let full_rows = Vec::from_iter(rows.iter().filter(|row| row.cells.len() >= column_count));
+        // One row cannot show whether an empty or ignored last cell was shifted there.
+        let ends_with_value = |row: &Record| {
+            self.fields.last().is_some_and(Option::is_some)
+                && !row.cells[column_count - 1].trim().is_empty()
+        };
+        if full_rows.len() > 1 || full_rows.iter().all(|row| ends_with_value(row)) {
+            let cell_counts = full_rows.iter().map(|row| row.cells.len());
+            self.row_cell_count = cell_counts.min().unwrap_or(0);
+        }
+    }
+
+    /// Returns whether `export` wrote `record`. A spreadsheet would have removed the quotes.
+    pub fn is_exported_row(&self, record: &Record) -> bool {
+        self.is_export && record.is_quoted(0) && record.is_utf8
+    }
+
+    pub fn map_cells(&self, record: &Record, is_needed: FieldFilter) -> RowValues {
+        let mut values = RowValues {
+            is_exact: self.is_exported_row(record),
+            ..RowValues::default()
+        };
+        values.cells.reserve(self.fields.iter().flatten().count());
+        for (index, field) in self.fields.iter().enumerate() {
+            if let Some(field) = field.filter(is_needed) {
+                let text = record.cells.get(index).map_or("", String::as_str);
+                // Release 0.4.0 exported IDs with surrounding white space without quotes.
+                let is_padded_id = self.is_export && index == 0 && text != text.trim();
+                values.insert(field, text, record.is_quoted(index) || is_padded_id);
+            }
+        }
+        values
+    }
+
+    /// Returns whether `record` is empty, a rule, a comment in words, or a known footer.
+    pub fn is_annotation(&self, record: &Record) -> bool {
         let is_rule = |cell: &str| cell.bytes().all(|byte| b"-+= ".contains(&byte));
         let mut texts = (record.cells.iter().map(|cell| cell.trim())).filter(|cell| !is_rule(cell));
         let Some(first) = texts.next() else {
             return true;
         };
         let is_prose = |comment: &str| comment.starts_with(' ');
-        let is_annotation = texts.next().is_none()
-            && (record.strip_comment_marker().is_some_and(is_prose) || FOOTER.is_match(first));
-        // Concatenated files and paged reports repeat the header.
-        is_annotation || self.is_header(&record.cells)
+        texts.next().is_none()
+            && (record.strip_comment_marker().is_some_and(is_prose) || FOOTER.is_match(first))
+            // After a stray quote, the cell has the following rows.
+            && !record.has_line_break()
     }
 
-    fn is_header(&self, cells: &[String]) -> bool {
-        let is_same = |(cell, name): (&String, &String)| {
-            cell.trim_matches(['\u{feff}', '"'])
-                .eq_ignore_ascii_case(name)
-        };
-        cells.len() >= self.header.len() && cells.iter().zip(&self.header).all(is_same)
+    /// Returns whether `record` has a plausible identifier, and a value in each required column.
+    pub fn has_report(&self, record: &Record) -> bool {
+        let values = self.map_cells(record, |_| true);
+        let is_filled =
+            |field| !self.fields.contains(&Some(field)) || values.get_value(field).is_some();
+        let mut identifiers = RowIdentifiers::default();
+        values.collect_identifiers(&self.options, &mut identifiers);
+        !record.starts_with_label()
+            && is_filled(Field::ReportId)
+            && (self.options.category.is_some() || is_filled(Field::Category))
+            && (self.options.confirmed_at.is_some() || is_filled(Field::ConfirmedAt))
+            && identifiers.valid.iter().any(is_plausible_identifier)
     }
 
-    /// Returns why the cells of `record` cannot be trusted to be what their columns say.
-    pub fn find_defect(&self, record: &Record) -> Option<String> {
+    /// The start of each cause must be in `rejected_rows::DEFECT_PREFIXES`.
+    pub fn find_defect(&self, record: &Record) -> Option<Defect> {
+        if !self.has_marked_ids && record.strip_comment_marker().is_some() {
+            return Some(Defect::Annotation("the row starts with a comment marker; delete it, or quote its first cell if it is data".to_owned()));
+        }
+        let is_total = (record.list_filled_cells().enumerate()).any(|(position, (index, cell))| {
+            (position == 0 || self.device_columns.contains(&index)) && is_total_label(cell)
+        });
+        if is_total && !self.is_exported_row(record) {
+            return Some(Defect::Annotation(
+                "the row is a total, not a report; delete it".to_owned(),
+            ));
+        }
+        if self.has_only_closing_text(record) && self.count_merged_rows(record) == 0 {
+            return Some(Defect::Words("the row has only words in its device column, and may be a footer; delete it, or fill in another cell, such as a report_id, if it is data".to_owned()));
+        }
+        self.find_damage(record).map(Defect::Damage)
+    }
+
+    fn find_damage(&self, record: &Record) -> Option<String> {
         let (cells, column_count) = (&record.cells, self.header.len());
         let describe_count = |advice| {
             let cell_count = cells.len();
@@ -77,29 +206,16 @@ impl CsvLayout {
                 "the row has {cell_count} cells but the header has {column_count}; {advice}"
             ))
         };
-        if !self.has_marked_ids && record.strip_comment_marker().is_some() {
-            return Some("the row starts with a comment marker; delete it, or quote its first cell if it is data".to_owned());
-        }
-        if is_total_label(&cells[0]) {
-            return Some("the row is a total, not a report; delete it".to_owned());
-        }
-        if cells
-            .iter()
-            .skip(column_count)
-            .any(|cell| !cell.trim().is_empty())
-        {
+        if self.has_surplus_cells(record) {
             return describe_count("check for an unquoted delimiter");
         }
-        if let merged_row_count @ 1.. = self.count_merged_rows(cells) {
+        if let merged_row_count @ 1.. = self.count_merged_rows(record) {
             return Some(format!(
                 "a quoted cell contains {merged_row_count} lines that look like rows, and were not imported; check for an unclosed quote"
             ));
         }
         if record.is_unterminated && record.has_odd_quote_count {
             return Some("the file ends inside a quoted cell; it may be truncated".to_owned());
-        }
-        if self.has_only_closing_text(cells) {
-            return Some("the row has only words in its device column, and may be a footer; delete it, or fill in another cell, such as a report_id, if it is data".to_owned());
         }
         // Spreadsheets omit trailing empty cells, so a short row needs a second sign of damage.
         if cells.len() >= column_count {
@@ -115,8 +231,31 @@ impl CsvLayout {
         }
     }
 
-    fn has_only_closing_text(&self, cells: &[String]) -> bool {
-        let mut filled = (cells.iter().enumerate()).filter(|(_, cell)| !cell.trim().is_empty());
+    /// An unquoted delimiter moves an empty last cell past the header, so a blank cell can be surplus too.
+    fn has_surplus_cells(&self, record: &Record) -> bool {
+        let cells = &record.cells;
+        let is_split = |(pair, field): (&[String], &Option<Field>)| {
+            pair[0].ends_with('\\')
+                || pair[1].starts_with(' ') && !pair[1].trim().is_empty() && !self.is_padded()
+                || matches!(field, Some(Field::Amount | Field::AmountMinor))
+                    && self.delimiter == b','
+                    && pair[1].split('.').next().is_some_and(|digits| {
+                        (1..=3).contains(&digits.len()) && digits.parse::<u16>().is_ok()
+                    })
+        };
+        (cells.iter().skip(self.header.len())).any(|cell| !cell.trim().is_empty())
+            || cells.len() > self.header_cell_count
+                && (cells.len() > self.row_cell_count
+                    || cells.windows(2).zip(&self.fields).any(is_split))
+    }
+
+    /// Returns whether the header has spaces after its delimiters.
+    fn is_padded(&self) -> bool {
+        self.header.iter().any(|name| name.starts_with(' '))
+    }
+
+    fn has_only_closing_text(&self, record: &Record) -> bool {
+        let mut filled = record.list_filled_cells();
         filled.next().is_some_and(|(index, cell)| {
             self.device_columns.contains(&index)
                 // A comma in an unquoted sentence starts a cell with a space.
@@ -126,20 +265,25 @@ impl CsvLayout {
     }
 
     /// A stray quote merges the following rows into one cell, which may be an ignored one.
-    fn count_merged_rows(&self, cells: &[String]) -> usize {
-        let has_line_break = |cell: &String| cell.bytes().any(|byte| matches!(byte, b'\r' | b'\n'));
-        if !cells.iter().any(has_line_break) {
+    fn count_merged_rows(&self, record: &Record) -> usize {
+        if !record.has_line_break() {
             return 0;
         }
-        let is_row = |line: &&str| self.count_cells(line) >= self.header.len();
+        let cells = &record.cells;
+        let is_padded = self.is_padded() || cells.iter().any(|cell| cell.starts_with(' '));
+        // In a file without padding, a comma before a space is punctuation.
+        let count_punctuation = |line: &str| match self.delimiter {
+            _ if is_padded || line.contains('@') => 0,
+            b',' => line.matches(", ").count(),
+            b';' => line.matches("; ").count(),
+            _ => 0,
+        };
+        let has_all_cells = |line: &str| self.count_cells(line) >= self.header.len();
+        let is_row =
+            |line: &&str| self.count_cells(line) - count_punctuation(line) >= self.header.len();
         let count_later_rows = |text: &str| text.split(['\r', '\n']).skip(1).filter(is_row).count();
         let unquoted = self.join_cells(cells);
-        if unquoted
-            .split(['\r', '\n'])
-            .next()
-            .as_ref()
-            .is_some_and(is_row)
-        {
+        if (unquoted.split(['\r', '\n']).next()).is_some_and(has_all_cells) {
             // The line with the closing quote counts with the cells after that quote.
             count_later_rows(&unquoted)
         } else {
@@ -154,6 +298,19 @@ impl CsvLayout {
     fn count_cells(&self, line: &str) -> usize {
         line.split(char::from(self.delimiter)).count()
     }
+}
+
+/// Nearly any text is a valid device ID, so one must also differ from a title's words and dates.
+fn is_plausible_identifier(identifier: &NormalizedIdentifier) -> bool {
+    let text = identifier.value();
+    let is_date = |order| {
+        text.contains(['-', '/', '.']) && parse_timestamp(text, Some(order), &TimeZone::UTC).is_ok()
+    };
+    identifier.identifier_type() != IdentifierType::Device
+        || text.contains(char::is_numeric)
+            && (!text.contains(' ') || text.contains(['/', '|']) && !is_sentence(text))
+            && !is_date(DateOrder::DayMonthYear)
+            && !is_date(DateOrder::MonthDayYear)
 }
 
 /// Tells words from the device IDs that have spaces: user agents, composite fingerprints, serial

@@ -2,19 +2,34 @@
 
 use std::io::BufRead;
 
-use csv_core::ReadRecordResult;
+use csv_core::ReadFieldResult;
 use memchr::{memchr_iter, memchr2_iter};
 
 use super::MAX_ROW_BYTES;
 use crate::{ImportError, spreadsheet::unescape_cell};
 
+#[derive(Clone, Default)]
 pub(super) struct Record {
     pub line: u64,
     pub cells: Vec<String>,
-    pub starts_with_quote: bool,
+    /// The indexes of the cells that start with a quote, in ascending order.
+    pub quoted_indexes: Vec<usize>,
+    /// Whether the record has no invalid bytes.
+    pub is_utf8: bool,
     /// Whether the input ends in this record, and not after its line ending.
     pub is_unterminated: bool,
     pub has_odd_quote_count: bool,
+}
+
+impl Record {
+    pub fn is_quoted(&self, index: usize) -> bool {
+        self.quoted_indexes.binary_search(&index).is_ok()
+    }
+
+    /// Returns the cells that are not blank, with their indexes.
+    pub fn list_filled_cells(&self) -> impl Iterator<Item = (usize, &String)> {
+        (self.cells.iter().enumerate()).filter(|(_, cell)| !cell.trim().is_empty())
+    }
 }
 
 struct LineCounter {
@@ -54,7 +69,7 @@ impl<R: BufRead> RecordReader<R> {
                 previous_byte: 0,
             },
             text: vec![0; MAX_ROW_BYTES],
-            cell_ends: vec![0; MAX_ROW_BYTES],
+            cell_ends: Vec::new(),
         }
     }
 
@@ -64,59 +79,65 @@ impl<R: BufRead> RecordReader<R> {
     }
 
     pub fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
-        let (mut text_length, mut cell_count, mut start) = (0, 0, None);
-        let mut has_odd_quote_count = false;
+        let (mut text_length, mut start_line, mut is_in_cell) = (0, None, false);
+        let mut record = Record::default();
+        self.cell_ends.clear();
         loop {
             let buffer = self.input.fill_buf().map_err(ImportError::Read)?;
-            let (result, consumed, written, ended) = self.parser.read_record(
-                buffer,
-                &mut self.text[text_length..],
-                &mut self.cell_ends[cell_count..],
-            );
+            let (result, consumed, written) =
+                (self.parser).read_field(buffer, &mut self.text[text_length..]);
             let mut bytes = &buffer[..consumed];
-            if start.is_none()
-                && let Some(offset) = bytes.iter().position(|byte| !matches!(byte, b'\r' | b'\n'))
-            {
+            if start_line.is_none() {
+                let is_line_ending = |byte: &&u8| matches!(byte, b'\r' | b'\n');
+                let offset = bytes.iter().take_while(is_line_ending).count();
                 self.lines.count_lines(&bytes[..offset]);
-                start = Some((self.lines.line, bytes[offset]));
                 bytes = &bytes[offset..];
+                start_line = (!bytes.is_empty()).then_some(self.lines.line);
             }
+            if !is_in_cell && bytes.starts_with(b"\"") {
+                record.quoted_indexes.push(self.cell_ends.len());
+            }
+            is_in_cell |= !bytes.is_empty();
             self.lines.count_lines(bytes);
-            has_odd_quote_count ^= memchr_iter(b'"', bytes).count() % 2 == 1;
+            record.has_odd_quote_count ^= memchr_iter(b'"', bytes).count() % 2 == 1;
             self.input.consume(consumed);
             text_length += written;
-            cell_count += ended;
-            let (line, first_byte) = start.unwrap_or((self.lines.line, 0));
+            record.line = start_line.unwrap_or(self.lines.line);
             match result {
-                ReadRecordResult::InputEmpty => {}
-                ReadRecordResult::End => return Ok(None),
-                ReadRecordResult::OutputFull | ReadRecordResult::OutputEndsFull => {
+                ReadFieldResult::InputEmpty => {}
+                ReadFieldResult::End => return Ok(None),
+                ReadFieldResult::Field { record_end } if self.cell_ends.len() < MAX_ROW_BYTES => {
+                    self.cell_ends.push(text_length);
+                    is_in_cell = false;
+                    if record_end {
+                        record.is_unterminated = consumed == 0;
+                        self.decode_cells(text_length, &mut record);
+                        return Ok(Some(record));
+                    }
+                }
+                ReadFieldResult::Field { .. } | ReadFieldResult::OutputFull => {
                     return Err(ImportError::RowTooLong {
-                        line,
+                        line: record.line,
                         max_bytes: MAX_ROW_BYTES,
                     });
                 }
-                ReadRecordResult::Record => {
-                    let record_text = str::from_utf8(&self.text[..text_length]).ok();
-                    let plain_text = record_text.filter(|text| !text.contains('\''));
-                    let mut start = 0;
-                    let cells = self.cell_ends[..cell_count].iter().map(|&end| {
-                        let range = std::mem::replace(&mut start, end)..end;
-                        match plain_text.and_then(|text| text.get(range.clone())) {
-                            Some(cell) => cell.to_owned(),
-                            None => unescape_cell(&String::from_utf8_lossy(&self.text[range])),
-                        }
-                    });
-                    return Ok(Some(Record {
-                        line,
-                        cells: cells.collect(),
-                        starts_with_quote: first_byte == b'"',
-                        is_unterminated: consumed == 0,
-                        has_odd_quote_count,
-                    }));
-                }
             }
         }
+    }
+
+    fn decode_cells(&self, text_length: usize, record: &mut Record) {
+        let record_text = str::from_utf8(&self.text[..text_length]).ok();
+        let plain_text = record_text.filter(|text| !text.contains('\''));
+        let mut start = 0;
+        let cells = self.cell_ends.iter().map(|&end| {
+            let range = std::mem::replace(&mut start, end)..end;
+            match plain_text.and_then(|text| text.get(range.clone())) {
+                Some(cell) => cell.to_owned(),
+                None => unescape_cell(&String::from_utf8_lossy(&self.text[range])),
+            }
+        });
+        record.cells = cells.collect();
+        record.is_utf8 = record_text.is_some();
     }
 }
 
@@ -128,21 +149,21 @@ mod tests {
 
     #[test]
     fn lines_and_quotes_are_counted_across_buffer_boundaries() {
-        let text = "a\r\n\r\n\"b\nc\",d\r\re\"\n\n\"f";
+        let text = "a\r\n\r\n\"b\nc\",d,\"\"\r\re\"\n\n\"f";
         for capacity in 1..=text.len() {
             let input = BufReader::with_capacity(capacity, text.as_bytes());
             let records = (RecordReader::new(input, b',').into_records()).map(|record| {
                 (
                     record.line,
-                    record.starts_with_quote,
+                    record.quoted_indexes,
                     record.has_odd_quote_count,
                 )
             });
             let expected = [
-                (1, false, false),
-                (3, true, false),
-                (6, false, true),
-                (8, true, true),
+                (1, vec![], false),
+                (3, vec![0, 2], false),
+                (6, vec![], true),
+                (8, vec![0], true),
             ];
             assert_eq!(Vec::from_iter(records), expected, "capacity {capacity}");
         }

@@ -1,116 +1,174 @@
-//! CSV input: finds the header and the delimiter, then yields rows.
+//! CSV input: yields the rows below the header.
 
-use std::cmp::Reverse;
-
-use nilhaven_api::IdentifierType;
+use std::sync::Arc;
 
 use super::{
-    Field, ReadOptions, Row, TextInput,
-    columns::{check_header, resolve_column},
+    Field, FieldFilter, ReadOptions, Row, TextInput,
+    columns::{check_header, describe_column},
     convert::RowValues,
-    csv_layout::CsvLayout,
-    csv_records::RecordReader,
+    csv_header::{Header, has_data_character},
+    csv_layout::{CsvLayout, Defect},
+    csv_records::{Record, RecordReader},
+    json_rows::parse_json_row,
+    rejected_rows::{is_rejection_file, strip_rejection},
+    survey::SharedSurvey,
 };
 use crate::ImportError;
 
-const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
-/// Number of leading rows among which the header must be.
-const HEADER_SEARCH_ROWS: usize = 50;
+const LINE_BREAK_CAUSE: &str = "the row and an adjacent one may be parts of one row; check for a line break in an unquoted cell";
 
-struct Header {
-    delimiter: u8,
-    /// 0 if the file has no header row.
-    line: u64,
-    names: Vec<String>,
+/// A record that is neither skipped nor a header.
+struct DataRecord {
+    record: Record,
+    defect: Option<Defect>,
+    /// The number of cells of the row that the record ends, if it continues the previous record.
+    joined_cell_count: Option<usize>,
 }
 
 pub(super) struct CsvRows {
     records: RecordReader<TextInput>,
     pub layout: CsvLayout,
-    pub fields: Vec<Option<Field>>,
+    header_line: u64,
+    /// Whether the file is one of rejected rows, each of which starts with its line and cause.
+    pub has_rejections: bool,
+    pub has_json_rows: bool,
+    is_needed: FieldFilter,
+    survey: SharedSurvey,
+    next_record: Option<DataRecord>,
 }
 
 impl CsvRows {
-    /// `prefix` is a copy of the first bytes of `input`.
+    /// `prefix` is a copy of the first bytes of `input`. Columns whose field is not `is_needed` are ignored.
     pub fn open(
         prefix: &[u8],
         input: TextInput,
-        options: &ReadOptions,
+        options: &Arc<ReadOptions>,
+        is_needed: FieldFilter,
+        survey: SharedSurvey,
     ) -> Result<Self, ImportError> {
-        let Header {
-            delimiter,
-            line,
-            names: mut header,
-        } = (find_header(prefix, options))
-            .or_else(|| infer_list_header(prefix, options))
-            .ok_or(ImportError::HeaderNotFound {
-                row_count: HEADER_SEARCH_ROWS,
-            })?;
-        while header.pop_if(|name| name.trim().is_empty()).is_some() {}
-        let fields: Vec<_> = header
-            .iter()
-            .map(|name| resolve_column(name, &options.columns))
+        let mut header = Header::find(prefix, options)?;
+        let (line, has_json_rows) = (header.record.line, header.has_json_rows());
+        let mut samples: Vec<_> = (RecordReader::new(prefix, header.delimiter).into_records())
+            .filter(|record| record.line > line)
             .collect();
-        let mapped: Vec<Field> = fields.iter().flatten().copied().collect();
-        check_header(&header, &mapped, options)
-            .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
-        let mut records = RecordReader::new(input, delimiter);
-        while line > 0 && (records.read_record()?).is_some_and(|record| record.line < line) {}
-        let has_marked_ids = (RecordReader::new(prefix, delimiter).into_records())
-            .filter(|record| record.line > line && record.cells.len() >= header.len())
-            .filter(|record| !record.cells[0].is_empty() && record.cells[0] != header[0])
-            .all(|record| {
-                (record.strip_comment_marker())
-                    .is_some_and(|id| id.starts_with(char::is_alphanumeric))
-            });
-        let get_type = |index: usize| match fields[index] {
-            Some(Field::Identifier(identifier_type)) => Some(identifier_type),
-            Some(Field::Value) => options.identifier_type,
-            _ => None,
-        };
-        let layout = CsvLayout {
-            delimiter,
-            header,
-            has_marked_ids: has_marked_ids && get_type(0).is_none(),
-            device_columns: (0..fields.len())
-                .filter(|&index| get_type(index) == Some(IdentifierType::Device))
-                .collect(),
-        };
+        let has_rejections = has_json_rows || is_rejection_file(&header, &samples, options);
+        if has_rejections {
+            for record in samples.iter_mut().chain([&mut header.record]) {
+                strip_rejection(record);
+            }
+        }
+        let mut layout = CsvLayout::new(&header, options.clone());
+        layout.infer_conventions(&samples);
+        if !has_json_rows {
+            let fields: Vec<Field> = layout.fields.iter().flatten().copied().collect();
+            (check_line_endings(&header.record, &samples))
+                .and_then(|()| check_header(&layout.header, &fields, options))
+                .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
+        }
         Ok(Self {
-            records,
+            records: RecordReader::new(input, header.delimiter),
             layout,
-            fields,
+            header_line: line,
+            has_rejections,
+            has_json_rows,
+            is_needed,
+            survey,
+            next_record: None,
         })
     }
 
     pub fn describe_columns(&self) -> String {
-        let describe_column = |(name, field): (&String, &Option<Field>)| match field {
-            Some(field) if field.to_string() == *name => name.clone(),
-            Some(field) => format!("{name:?} as {field}"),
-            None => format!("{name:?} ignored"),
-        };
-        let mut parts: Vec<_> = self
-            .layout
-            .header
-            .iter()
-            .zip(&self.fields)
-            .map(describe_column)
+        let CsvLayout { header, fields, .. } = &self.layout;
+        let mut parts: Vec<_> = (header.iter().zip(fields))
+            .map(|(name, field)| describe_column(name, *field))
             .collect();
-        if !self.fields.contains(&Some(Field::ReportId)) {
+        if !fields.contains(&Some(Field::ReportId)) {
             parts.push("report_id derived from each row's content".to_owned());
         }
         parts.join(", ")
     }
 
-    fn map_cells(&self, cells: &[String]) -> RowValues {
-        let mut values = RowValues::default();
-        values.values.reserve(self.fields.iter().flatten().count());
-        for (index, field) in self.fields.iter().enumerate() {
-            if let Some(field) = field {
-                values.insert(*field, cells.get(index).map_or("", String::as_str));
+    fn read_data_record(&mut self) -> Result<Option<DataRecord>, ImportError> {
+        while let Some(mut record) = self.records.read_record()? {
+            if record.line == self.header_line || record.list_filled_cells().next().is_none() {
+                continue;
+            }
+            if record.line < self.header_line {
+                self.survey.lock().add_skipped_line(record.line);
+                continue;
+            }
+            let mut defect = (self.has_rejections.then(|| strip_rejection(&mut record)))
+                .flatten()
+                .map(Defect::Damage);
+            if defect.is_none() {
+                if self.is_skipped(&record)? {
+                    self.survey.lock().add_skipped_line(record.line);
+                    continue;
+                }
+                defect = self.layout.find_defect(&record);
+            }
+            return Ok(Some(DataRecord {
+                record,
+                defect,
+                joined_cell_count: None,
+            }));
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `record` certainly holds no report. Fails at a header with other columns.
+    fn is_skipped(&self, record: &Record) -> Result<bool, ImportError> {
+        if self.has_json_rows {
+            return Ok(record.cells == self.layout.header);
+        }
+        if self.layout.is_annotation(record) {
+            return Ok(true);
+        }
+        // Concatenated files and paged reports repeat the header.
+        let is_header = self.layout.is_header(record);
+        if is_header && !self.layout.has_same_fields(record) {
+            return Err(ImportError::HeadersDiffer {
+                first_line: self.header_line.max(1),
+                second_line: record.line,
+            });
+        }
+        Ok(is_header)
+    }
+
+    fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
+        if self.next_record.is_none() {
+            self.next_record = self.read_data_record()?;
+        }
+        let Some(mut current) = self.next_record.take() else {
+            return Ok(None);
+        };
+        if current.record.cells.len() < self.layout.header.len() && !self.has_rejections {
+            self.next_record = self.read_data_record()?;
+            if let Some(next) = &mut self.next_record {
+                mark_line_break(&self.layout, &mut current, next);
             }
         }
-        values
+        let DataRecord {
+            mut record, defect, ..
+        } = current;
+        let mut values = match self.has_json_rows {
+            true => {
+                let text = record.cells.first().map_or("", String::as_str);
+                parse_json_row(text, record.is_utf8, &self.layout.options, &self.survey)
+            }
+            false => self.layout.map_cells(&record, self.is_needed),
+        };
+        match defect {
+            Some(defect) => add_defect(&mut values, defect),
+            // The other cells are blank, and would be surplus in the file of rejected rows.
+            None => record.cells.truncate(self.layout.header.len()),
+        }
+        Ok(Some(Row {
+            line: record.line,
+            cells: record.cells,
+            quoted_indexes: record.quoted_indexes,
+            values,
+        }))
     }
 }
 
@@ -118,67 +176,45 @@ impl Iterator for CsvRows {
     type Item = Result<Row, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        loop {
-            let record = match self.records.read_record().transpose()? {
-                Ok(record) => record,
-                Err(error) => return Some(Err(error)),
-            };
-            if !self.layout.is_skipped(&record) {
-                let mut values = self.map_cells(&record.cells);
-                values.defect = self.layout.find_defect(&record);
-                return Some(Ok(Row {
-                    line: record.line,
-                    cells: record.cells,
-                    values,
-                }));
-            }
+        self.read_row().transpose()
+    }
+}
+
+fn add_defect(values: &mut RowValues, defect: Defect) {
+    values.is_damaged = matches!(defect, Defect::Damage(_));
+    let (Defect::Damage(cause) | Defect::Words(cause) | Defect::Annotation(cause)) = defect;
+    values.defect = Some(cause);
+}
+
+/// Rejects the short record `first` and the next one if they may be one row with an unquoted line break.
+fn mark_line_break(layout: &CsvLayout, first: &mut DataRecord, second: &mut DataRecord) {
+    let first_count = (first.joined_cell_count).unwrap_or(first.record.cells.len());
+    let joined_count = first_count + second.record.cells.len() - 1;
+    let column_count = layout.header.len();
+    let is_comment = |data: &DataRecord| matches!(data.defect, Some(Defect::Annotation(_)));
+    if joined_count > column_count || is_comment(first) || is_comment(second) {
+        return;
+    }
+    let lacks_field = layout.fields[first_count - 1..].iter().any(Option::is_some);
+    let is_broken = lacks_field && !layout.has_report(&second.record)
+        || joined_count == column_count && !layout.has_report(&first.record);
+    if is_broken {
+        second.joined_cell_count = Some(joined_count).filter(|count| *count < column_count);
+        for data in [first, second] {
+            (data.defect).get_or_insert_with(|| Defect::Damage(LINE_BREAK_CAUSE.to_owned()));
         }
     }
 }
 
-fn list_delimiters(options: &ReadOptions) -> &[u8] {
-    (options.delimiter.as_ref()).map_or(&DELIMITERS[..], std::slice::from_ref)
-}
-
-/// Returns the earliest record with the most recognized column names.
-fn find_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
-    let candidates = list_delimiters(options).iter().flat_map(|&delimiter| {
-        (RecordReader::new(prefix, delimiter).into_records())
-            .take(HEADER_SEARCH_ROWS)
-            .map(move |record| {
-                let is_known = |name: &&String| resolve_column(name, &options.columns).is_some();
-                let known_count = record.cells.iter().filter(is_known).count();
-                (
-                    known_count,
-                    Header {
-                        delimiter,
-                        line: record.line,
-                        names: record.cells,
-                    },
-                )
-            })
-    });
-    candidates
-        .filter(|(known_count, _)| *known_count > 0)
-        .min_by_key(|(known_count, header)| (Reverse(*known_count), header.line))
-        .map(|(_, header)| header)
-}
-
-/// Returns the implied header of a list with one identifier of the default type per line.
-fn infer_list_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
-    let delimiters = list_delimiters(options);
-    // A first line without a digit or `@` may be the unknown name of a column.
-    let starts_with_identifier = |&delimiter: &u8| {
-        let first = RecordReader::new(prefix, delimiter).into_records().next();
-        first.is_some_and(|record| {
-            matches!(&record.cells[..], [cell] if cell.contains(|c: char| c.is_numeric() || c == '@'))
-        })
+/// Rejects a file whose rows are all on the line of `header`.
+fn check_line_endings(header: &Record, samples: &[Record]) -> Result<(), String> {
+    let is_data = |name: &String| {
+        name.starts_with(char::is_numeric)
+            || name.contains('@')
+            || header.is_unterminated && has_data_character(name)
     };
-    (options.identifier_type.is_some() && delimiters.iter().all(starts_with_identifier)).then(
-        || Header {
-            delimiter: delimiters[0],
-            line: 0,
-            names: vec![Field::Value.to_string()],
-        },
-    )
+    if samples.is_empty() && header.cells.iter().any(is_data) {
+        return Err("it contains data, and no row follows; end each row with a line break".into());
+    }
+    Ok(())
 }

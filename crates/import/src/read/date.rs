@@ -1,6 +1,6 @@
 //! Dates and times in the spellings of databases, spreadsheets and locales.
 
-use std::sync::LazyLock;
+use std::{ops::Range, sync::LazyLock};
 
 use jiff::{
     Timestamp,
@@ -19,10 +19,13 @@ static DATE_AND_TIME: LazyLock<Regex> = LazyLock::new(|| {
         (?<date>.{4,}?[0-9]) (?:\.?[\s,]+(?:at\s+|-\s+)? | [Tt:_-])
         (?<hour>[0-9]{1,2}) [:.] (?<minute>[0-9]{1,2})
         (?: [:.] (?<second>[0-9]{1,2}) (?: [.,:] (?<fraction>[0-9]+) )? )?
-        \s* (?: (?<meridiem>[AaPp]) \.?\s?[Mm]\.? )?
-        (?<suffix>[^(]*) (?:\(.*\))? $";
+        \s* (?: (?<meridiem>[AaPp]) \.?\s?[Mm] (?-u:\b) \.? )?
+        (?<suffix>[^(]*) (?:\( (?<comment>.*) \))? $";
     Regex::new(pattern).expect("the pattern is valid")
 });
+
+/// The Unix times of 9999-12-31, in any time zone.
+const LAST_DAY_UNIX_S: Range<u64> = 253_402_164_000..253_402_344_000;
 
 /// The reason a date was rejected.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +38,10 @@ pub enum DateError {
         "a spreadsheet serial number depends on the workbook's date system; format the column as dates"
     )]
     SerialNumber,
+    #[error(
+        "the text after the time is not one offset or time zone, such as -08:00 or America/New_York"
+    )]
+    UnknownZone,
 }
 
 /// Parses a date with an optional time. `time_zone` applies if `text` has no UTC offset.
@@ -54,7 +61,10 @@ pub fn parse_timestamp(
         return result;
     }
     let (date_time, written_zone) = match DATE_AND_TIME.captures(text) {
-        Some(parts) => parse_date_time(&parts, order)?,
+        Some(parts) => {
+            let date_time = parse_date_time(&parts, order)?;
+            (date_time, parse_written_zone(&parts, date_time)?)
+        }
         None if text.len() >= "YYYYMMDDhhmmss".len()
             && text
                 .bytes()
@@ -73,6 +83,33 @@ pub fn parse_timestamp(
         _ if date_time.date() == Date::MAX => Ok(Timestamp::MAX),
         result => result.map_err(|_| DateError::Malformed),
     }
+}
+
+/// Returns the time that release 0.4.0 read from `text`, if its zone may make it differ from that of
+/// [`parse_timestamp`]. It ignored a zone in parentheses, and read `PST -08:00` as a POSIX rule.
+pub(super) fn parse_former_timestamp(
+    text: &str,
+    order: Option<DateOrder>,
+    time_zone: &TimeZone,
+) -> Option<Timestamp> {
+    if !text.contains(['(', '+']) && !text.contains(" -") {
+        return None;
+    }
+    let parts = DATE_AND_TIME.captures(text)?;
+    let zone = match split_suffix(&parts).1[..] {
+        [] => time_zone.clone(),
+        [name, offset] if !name.starts_with(['+', '-']) => {
+            let rule = [name, offset].concat().to_ascii_uppercase();
+            parse_zone(&rule).or_else(|_| TimeZone::posix(&rule)).ok()?
+        }
+        _ => return None,
+    };
+    zone.to_timestamp(parse_date_time(&parts, order).ok()?).ok()
+}
+
+/// Returns whether `text` is how Oracle prints 9999-12-31 by default, which reads as 1999.
+pub(super) fn is_truncated_last_date(text: &str) -> bool {
+    (text.split(' ').next()).is_some_and(|day| day.eq_ignore_ascii_case("31-DEC-99"))
 }
 
 /// Returns whether `text` means "no expiry" but is no valid time: `0`, `0000-00-00 00:00:00`,
@@ -98,23 +135,41 @@ fn parse_sql_timestamp(text: &str, time_zone: &TimeZone) -> Option<Timestamp> {
     time_zone.to_timestamp(text.parse().ok()?).ok()
 }
 
-fn parse_date_time(
-    parts: &Captures,
-    order: Option<DateOrder>,
-) -> Result<(DateTime, Option<TimeZone>), DateError> {
+/// Returns the words after the time that are a year, and the others.
+fn split_suffix<'a>(parts: &'a Captures) -> (Vec<&'a str>, Vec<&'a str>) {
     let is_year = |word: &&str| word.len() == 4 && word.bytes().all(|byte| byte.is_ascii_digit());
-    let (year, zone): (Vec<_>, Vec<_>) = parts["suffix"].split_whitespace().partition(is_year);
-    let date = parse_date(&[&parts["date"], " ", &year.join(" ")].concat(), order)?;
-    let zone = match zone[..] {
-        [] => None,
-        // Go prints an offset, then its abbreviation.
-        [offset, _] if offset.starts_with(['+', '-']) => Some(parse_zone(offset)?),
-        _ => Some(parse_zone(&zone.concat())?),
-    };
-    Ok((
-        date.to_datetime(parse_time(parts).ok_or(DateError::Malformed)?),
-        zone,
-    ))
+    parts["suffix"].split_whitespace().partition(is_year)
+}
+
+fn parse_date_time(parts: &Captures, order: Option<DateOrder>) -> Result<DateTime, DateError> {
+    let year = split_suffix(parts).0.join(" ");
+    let date = parse_date(&[&parts["date"], " ", &year].concat(), order)?;
+    Ok(date.to_datetime(parse_time(parts).ok_or(DateError::Malformed)?))
+}
+
+/// Text in parentheses is the zone, unless it follows one, which it must not contradict.
+fn parse_written_zone(parts: &Captures, time: DateTime) -> Result<Option<TimeZone>, DateError> {
+    let comment_zone = (parts.name("comment"))
+        .map(|comment| parse_zone_words(&Vec::from_iter(comment.as_str().split_whitespace())));
+    let words = split_suffix(parts).1;
+    if words.is_empty() {
+        return comment_zone.transpose();
+    }
+    let zone = parse_zone_words(&words)?;
+    match comment_zone {
+        Some(Ok(other)) if other.to_timestamp(time).ok() != zone.to_timestamp(time).ok() => {
+            Err(DateError::UnknownZone)
+        }
+        _ => Ok(Some(zone)),
+    }
+}
+
+fn parse_zone_words(words: &[&str]) -> Result<TimeZone, DateError> {
+    match words {
+        // Go prints an offset before its abbreviation, and Rails after it.
+        [offset, _] | [_, offset] if offset.starts_with(['+', '-']) => parse_zone(offset),
+        _ => parse_zone(&words.concat()),
+    }
 }
 
 /// Reads Unix time, whose unit follows from the digit count for any date from 1973 to 2286.
@@ -130,6 +185,7 @@ fn parse_number(text: &str) -> Option<Result<Timestamp, DateError>> {
     let timestamp = match integer.len() {
         5 => return Some(Err(DateError::SerialNumber)),
         9 | 10 => Timestamp::from_millisecond(format!("{integer}{fraction:0<3.3}").parse().ok()?),
+        12 | 15 if LAST_DAY_UNIX_S.contains(&integer[..12].parse().ok()?) => Ok(Timestamp::MAX),
         // 12 digits could also be YYYYMMDDhhmm.
         13 => Timestamp::from_millisecond(integer.parse().ok()?),
         // A longer number that starts with 20 could be YYYYMMDDhhmmss and a fraction.
@@ -184,7 +240,7 @@ fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Date, DateError> {
                 // With three two-digit parts, even the year's position is unknown.
                 (None, ..) if year.len() == 2 => return Err(DateError::AmbiguousOrder),
                 // Locales that write dates with dots put the day first.
-                (None, date, _) if text.contains('.') => date,
+                (None, date, _) if text.contains('.') && !text.contains(['/', '-']) => date,
                 (None, Some(one), Some(other)) if one != other => {
                     return Err(DateError::AmbiguousOrder);
                 }
@@ -253,9 +309,10 @@ fn parse_zone(text: &str) -> Result<TimeZone, DateError> {
         other => {
             let name = other.trim_start_matches("UTC").trim_start_matches("GMT");
             let parser = jiff::fmt::temporal::DateTimeParser::new();
-            return parser
-                .parse_time_zone(name)
-                .map_err(|_| DateError::Malformed);
+            // The parser also takes a POSIX rule, in which the offset has the opposite sign.
+            return (parser.parse_time_zone(name).ok())
+                .filter(|zone| name.starts_with(['+', '-']) || zone.iana_name().is_some())
+                .ok_or(DateError::UnknownZone);
         }
     };
     Ok(TimeZone::fixed(offset(offset_hours)))
@@ -297,6 +354,13 @@ mod tests {
             "25JAN2024:21:30:00",
             "25/Jan/2024:21:30:00 +0000",
             "2024-01-25 15:30:00 -0600 CST",
+            "Thu, 25 Jan 2024 13:30:00 PST -08:00",
+            "2024-01-26 08:30:00 AEDT +11:00",
+            "2024-01-26 06:30 (UTC+09:00)",
+            "2024-01-25 22:30 (CET)",
+            "2024-01-25 16:30:00 -0500 (EST)",
+            "2024-01-25 16:30:00.000 America/New_York",
+            "25-JAN-24 04.30.00 PM AMERICA/NEW_YORK",
             "20240125213000",
             "1706218200000000",
             "1706218200",
@@ -326,7 +390,7 @@ mod tests {
 
     #[test]
     fn an_ambiguous_order_needs_the_option() {
-        for text in ["01/02/2024", "01-02-2024", "01.02.24"] {
+        for text in ["01/02/2024", "01-02-2024", "01.02.24", "Thu. 1/2/2024"] {
             assert_eq!(
                 parse_in_utc(text, None),
                 Err(DateError::AmbiguousOrder),
@@ -352,13 +416,24 @@ mod tests {
     }
 
     #[test]
+    fn a_zone_with_two_readings_is_rejected() {
+        for zone in ["CST", "(PST)", "(local)", "JST-09", "PST8", "UTC (+09:00)"] {
+            let text = format!("2024-01-25 09:30 {zone}");
+            assert_eq!(
+                parse_in_utc(&text, None),
+                Err(DateError::UnknownZone),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
     fn invalid_dates_are_rejected() {
         assert_eq!(parse_in_utc("45316.5", None), Err(DateError::SerialNumber));
         for text in [
             "2023-02-29",
             "2024-01",
             "25.01.2024 25:00",
-            "2024-01-25 09:30 CST",
             "2024012521",
             "####",
         ] {

@@ -7,10 +7,15 @@ use nilhaven_identifier::{
     is_missing_value, normalize,
 };
 
-use super::{Field, ReadOptions, convert::RowValues};
+use super::{
+    Field, ReadOptions,
+    convert::{Cell, RowValues},
+};
 
 /// The number of significant digits that a spreadsheet keeps.
 const SPREADSHEET_PRECISION: usize = 15;
+const ROUNDING_CAUSE: &str =
+    "all digits after the 15th are 0, as when a spreadsheet rounds a number";
 
 #[derive(Default)]
 pub(super) struct RowIdentifiers {
@@ -21,24 +26,34 @@ pub(super) struct RowIdentifiers {
     pub version_1: Option<Vec<NormalizedIdentifier>>,
     /// The same for IP addresses in Java's form, which were invalid in release 0.3.0.
     pub java_addresses: Vec<NormalizedIdentifier>,
+    /// Why one of `valid` is invalid unless the report is already saved.
+    pub cause_if_new: Option<String>,
 }
 
 impl RowValues {
     pub fn collect_identifiers(&self, options: &ReadOptions, identifiers: &mut RowIdentifiers) {
-        for (field, text) in &self.values {
-            if let Err(cause) = self.collect_cell(*field, text, options, identifiers) {
-                identifiers.invalid.push((cause, text.clone()));
+        for cell in &self.cells {
+            if let Err(cause) = self.collect_cell(cell, options, identifiers) {
+                identifiers.invalid.push((cause, cell.text.clone()));
             }
         }
     }
 
+    /// Returns whether `value` is a phone number whose reading may depend on a country that is not given.
+    pub fn lacks_phone_country(&self, options: &ReadOptions) -> bool {
+        let parsed = self.parse_value(Field::Type, parse_identifier_type);
+        parsed.is_ok_and(|parsed| parsed.or(options.identifier_type) == Some(IdentifierType::Phone))
+            && self.get_value(Field::Country).is_none()
+            && (self.get_value(Field::Value)).is_some_and(|value| !value.starts_with('+'))
+    }
+
     fn collect_cell(
         &self,
-        field: Field,
-        text: &str,
+        cell: &Cell,
         options: &ReadOptions,
         identifiers: &mut RowIdentifiers,
     ) -> Result<(), String> {
+        let (field, text) = (cell.field, cell.text.as_str());
         let (identifier_type, value) = match field {
             Field::Identifier(identifier_type) => (identifier_type, Cow::Borrowed(text)),
             Field::Value => {
@@ -72,16 +87,31 @@ impl RowValues {
             };
             destination.extend(Rules::Version1.normalize(identifier_type, &value, country));
         }
-        if is_missing_value(text) {
-            return Ok(());
+        if !self.is_exact {
+            if is_missing_value(text) {
+                return Ok(());
+            }
+            if identifier_type == IdentifierType::Device {
+                cell.check_not_rounded()
+                    .map_err(|cause| format!("device: {cause}"))?;
+            } else if is_rounded_number(text) {
+                return Err(format!(
+                    "{identifier_type}: {ROUNDING_CAUSE}; if they are correct, add a space between digit groups"
+                ));
+            }
         }
-        if identifier_type != IdentifierType::Device && is_rounded_number(text) {
-            return Err(format!(
-                "{identifier_type}: all digits after the 15th are 0, as when a spreadsheet rounds a number; if they are correct, add a space between digit groups"
-            ));
-        }
-        let identifier = normalize(identifier_type, &value, country)
-            .map_err(|cause| format!("{identifier_type}: {cause}"))?;
+        let identifier =
+            normalize_for_upload(identifier_type, &value, country).or_else(|cause| {
+                let cause = format!("{identifier_type}: {cause}");
+                // An export has what earlier releases accepted.
+                match Rules::Stored.normalize(identifier_type, &value, country) {
+                    Ok(identifier) if self.is_exact && !options.skip_invalid => {
+                        identifiers.cause_if_new.get_or_insert(cause);
+                        Ok(identifier)
+                    }
+                    _ => Err(cause),
+                }
+            })?;
         identifiers.valid.push(identifier);
         Ok(())
     }
@@ -112,6 +142,31 @@ impl RowValues {
         Ok((field == Field::AccountNumber)
             .then(|| (identifier_type, format!("{bank_code} {account}"))))
     }
+}
+
+impl Cell {
+    /// Checks a value that cannot be written in groups. A spreadsheet does not quote a number.
+    pub fn check_not_rounded(&self) -> Result<(), String> {
+        match !self.is_quoted && is_rounded_number(&self.text) {
+            true => Err(format!(
+                "{ROUNDING_CAUSE}; if they are correct, quote the value"
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The node gets the canonical value and checks it as new input, which can fail where `value` passed.
+fn normalize_for_upload(
+    identifier_type: IdentifierType,
+    value: &str,
+    country: Option<&str>,
+) -> Result<NormalizedIdentifier, InvalidIdentifier> {
+    let identifier = normalize(identifier_type, value, country)?;
+    if identifier.value() != value {
+        normalize(identifier.identifier_type(), identifier.value(), None)?;
+    }
+    Ok(identifier)
 }
 
 fn parse_identifier_type(name: &str) -> Result<IdentifierType, UnknownIdentifierType> {

@@ -3,9 +3,10 @@
 use std::{
     fmt,
     io::{BufRead, Read},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
+use regex::Regex;
 use serde::{
     Deserialize, Deserializer,
     de::{IgnoredAny, MapAccess, Visitor},
@@ -16,8 +17,17 @@ use super::{
     Field, MAX_ROW_BYTES, ReadOptions, Row, TextInput,
     columns::{check_unique, is_same_name, resolve_column},
     convert::RowValues,
+    survey::{SharedSurvey, Survey},
 };
 use crate::ImportError;
+
+pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
+
+/// A key with a complete string or integer, in a line that is not valid JSON.
+static ENTRY: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r#""([^"]*)"\s*:\s*("(?:[^"\\]|\\.)*"|[0-9]+)\s*[,}]"#;
+    Regex::new(pattern).expect("the pattern is valid")
+});
 
 /// An object's entries, sorted by key. Unlike a map, it keeps a repeated key.
 struct Object<'a>(Vec<(String, &'a RawValue)>);
@@ -47,14 +57,16 @@ impl<'de> Visitor<'de> for Object<'de> {
 pub(super) struct JsonRows {
     input: TextInput,
     options: Arc<ReadOptions>,
+    survey: SharedSurvey,
     line: u64,
 }
 
 impl JsonRows {
-    pub fn new(input: TextInput, options: Arc<ReadOptions>) -> Self {
+    pub fn new(input: TextInput, options: Arc<ReadOptions>, survey: SharedSurvey) -> Self {
         Self {
             input,
             options,
+            survey,
             line: 0,
         }
     }
@@ -82,27 +94,95 @@ impl JsonRows {
             if text.is_empty() {
                 continue;
             }
-            // The parser's own message can quote an identifier.
-            let values = match serde_json::from_str(text) {
-                Ok(object) => self.map_object(&object, false),
-                Err(_) => RowValues::for_defect(match serde_json::from_str::<IgnoredAny>(text) {
-                    Ok(_) => "expected a JSON object".to_owned(),
-                    Err(error) => format!(
-                        "invalid JSON at column {}; expected one object per line",
-                        error.column()
-                    ),
-                }),
-            };
+            let is_utf8 = str::from_utf8(&bytes).is_ok();
             return Ok(Some(Row {
                 line: self.line,
                 cells: vec![text.to_owned()],
-                values,
+                quoted_indexes: Vec::new(),
+                values: parse_json_row(text, is_utf8, &self.options, &self.survey),
             }));
         }
     }
+}
 
-    fn map_object(&self, Object(entries): &Object, is_nested: bool) -> RowValues {
-        let mut values = RowValues::default();
+/// Returns the values of one line. `is_utf8` is false if `text` has replaced invalid bytes.
+pub(super) fn parse_json_row(
+    text: &str,
+    is_utf8: bool,
+    options: &ReadOptions,
+    survey: &SharedSurvey,
+) -> RowValues {
+    let Ok(object) = serde_json::from_str::<Object>(text) else {
+        return describe_invalid_line(text, options);
+    };
+    let is_request_body = (object.0.iter()).any(|(key, _)| key == IDENTIFIERS_KEY);
+    let mut mapper = ObjectMapper {
+        options,
+        survey: &mut survey.lock(),
+        is_exact: is_request_body && is_utf8,
+    };
+    let mut values = mapper.map_object(&object, false);
+    values.defect =
+        (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
+    values
+}
+
+/// Keeps the line's `report_id` if it is intact, so that the rest of its report is rejected too.
+fn describe_invalid_line(text: &str, options: &ReadOptions) -> RowValues {
+    // The parser's own message can quote an identifier.
+    let defect = Some(match serde_json::from_str::<IgnoredAny>(text) {
+        Ok(_) => "expected a JSON object".to_owned(),
+        Err(error) => format!(
+            "invalid JSON at column {}; expected one object per line",
+            error.column()
+        ),
+    });
+    let mut values = RowValues {
+        defect,
+        is_damaged: text.contains(['{', '}', '"']),
+        ..RowValues::default()
+    };
+    let mut report_ids = (ENTRY.captures_iter(text))
+        .filter(|entry| resolve_column(&entry[1], &options.columns) == Some(Field::ReportId));
+    if let (Some(entry), None) = (report_ids.next(), report_ids.next())
+        && let Ok(value) = serde_json::from_str(&entry[2])
+    {
+        // After an error the row has no ID, as if none had been found.
+        let _ = insert_value(&mut values, Field::ReportId, value);
+    }
+    values
+}
+
+/// Rejects a row's own `country` or `type` where an element of `identifiers` would get another.
+fn check_nested_defaults(row: &RowValues, options: &ReadOptions) -> Result<(), String> {
+    let has_other_country = row.get_value(Field::Country).is_some_and(|country| {
+        (options.country.as_ref()).is_none_or(|default| !default.eq_ignore_ascii_case(country))
+    });
+    for element in &row.nested {
+        let field = match element.get_value(Field::Type) {
+            None if row.get_value(Field::Type).is_some() => Field::Type,
+            _ if has_other_country && element.lacks_phone_country(options) => Field::Country,
+            _ => continue,
+        };
+        return Err(format!(
+            "{field}: the row's value does not apply to {IDENTIFIERS_KEY}; put it in each element"
+        ));
+    }
+    Ok(())
+}
+
+struct ObjectMapper<'a> {
+    options: &'a ReadOptions,
+    survey: &'a mut Survey,
+    is_exact: bool,
+}
+
+impl ObjectMapper<'_> {
+    fn map_object(&mut self, Object(entries): &Object, is_nested: bool) -> RowValues {
+        let mut values = RowValues {
+            is_exact: self.is_exact,
+            ..RowValues::default()
+        };
         let mut fields = Vec::new();
         let mappings = if is_nested {
             &[]
@@ -114,7 +194,8 @@ impl JsonRows {
                 true => Err(format!("the key {key:?} occurs twice in one object")),
                 false => Ok(()),
             };
-            let result = if !is_nested && is_same_name(key, "identifiers") {
+            let mut is_ignored = false;
+            let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
             } else if let Some(field) = resolve_column(key, mappings) {
                 fields.push(field);
@@ -122,15 +203,17 @@ impl JsonRows {
             } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
                 Err("state: the report was retracted".to_owned())
             } else {
+                is_ignored = true;
                 Ok(())
             };
+            self.survey.add_key(key, is_nested, is_ignored);
             values.defect = values.defect.or(result.err());
         }
         values.defect = values.defect.or(check_unique(&fields).err());
         values
     }
 
-    fn map_identifiers(&self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
+    fn map_identifiers(&mut self, array: &RawValue, values: &mut RowValues) -> Result<(), String> {
         const CAUSE: &str = "identifiers: expected an array of objects with type and value";
         for element in serde_json::from_str::<Vec<Object>>(array.get()).or(Err(CAUSE))? {
             let nested = self.map_object(&element, true);
@@ -149,13 +232,15 @@ fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Resul
     let value = serde_json::from_str(value.get())
         .map_err(|_| format!("{field}: invalid JSON string or number"))?;
     match (field, &value) {
-        (_, Value::String(text)) => values.insert(field, text),
-        (_, Value::Null) => values.insert(field, ""),
-        (ReportId | ConfirmedAt | ExpiresAt, Value::Number(number)) => {
-            values.insert(field, &number.to_string());
+        (_, Value::String(text)) => values.insert(field, text, true),
+        (_, Value::Null) => values.insert(field, "", false),
+        (ReportId | ConfirmedAt | ExpiresAt, Value::Number(number))
+            if field != ReportId || !number.is_f64() =>
+        {
+            values.insert(field, &number.to_string(), false);
         }
         (Amount | AmountMinor, Value::Number(number)) => {
-            values.insert(field, &number.to_string());
+            values.insert(field, &number.to_string(), false);
             values.is_amount_json_number = true;
         }
         (_, Value::Number(_)) => {

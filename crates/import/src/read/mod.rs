@@ -4,14 +4,18 @@ mod amount;
 mod category;
 mod columns;
 mod convert;
+mod csv_header;
 mod csv_layout;
 mod csv_records;
 mod csv_rows;
 mod date;
 mod identifiers;
 mod json_rows;
+mod neighbors;
 mod options;
+mod rejected_rows;
 mod split_reports;
+mod survey;
 
 use std::{
     fs::File,
@@ -33,11 +37,13 @@ pub use self::{
     columns::{ColumnMapping, Field},
     date::parse_timestamp,
     options::{DateOrder, DecimalSeparator, Format, ReadOptions},
+    survey::SkippedRows,
 };
 use self::{
-    convert::RowValues, csv_rows::CsvRows, json_rows::JsonRows, split_reports::SplitReports,
+    convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, json_rows::JsonRows,
+    split_reports::SplitReports, survey::SharedSurvey,
 };
-use crate::{ImportError, backup::is_backup_header};
+use crate::{ImportError, backup::is_backup_header, rejections::REJECTION_COLUMNS};
 
 /// Longest row, and the length of the prefix in which a CSV header is searched.
 const MAX_ROW_BYTES: usize = 256 * 1024;
@@ -52,6 +58,8 @@ pub(crate) struct Row {
     pub line: u64,
     /// The cells of a CSV row, or the text of a JSON line.
     pub cells: Vec<String>,
+    /// The indexes of the cells that the input has in quotes.
+    pub quoted_indexes: Vec<usize>,
     values: RowValues,
 }
 
@@ -62,6 +70,8 @@ pub(crate) struct RowGroup {
     is_oversized: bool,
     /// Whether the report has other rows elsewhere in the file.
     is_split: bool,
+    /// Whether an adjacent row with an unreadable `report_id` may be part of the report.
+    may_lack_row: bool,
 }
 
 /// A valid report, and what [`ReadOptions::skip_invalid`] left out of it.
@@ -72,6 +82,8 @@ pub struct ParsedReport {
     pub dropped_cells: Vec<DroppedCell>,
     /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
     pub former_report_id: Option<String>,
+    /// Why the report is rejected unless the member already has its ID.
+    pub(crate) cause_if_new: Option<String>,
 }
 
 /// An invalid identifier in an otherwise valid report.
@@ -100,36 +112,56 @@ pub struct ReportReader {
     column_summary: Option<String>,
     pub(crate) bytes_read: Arc<AtomicU64>,
     continues_oversized_group: bool,
-    may_have_report_ids: bool,
+    /// Whether the last row that was read may be part of the next report.
+    may_continue_group: bool,
+    /// Whether the input is a file of rejected rows, in which unrelated rows are adjacent.
+    has_rejections: bool,
     split_reports: SplitReports,
+    survey: SharedSurvey,
+    skipped_rows: SkippedRows,
 }
 
 impl ReportReader {
-    /// Opens `path` and, for CSV, finds and checks the header. A regular file with report IDs is
-    /// read in full, to find reports whose rows are not adjacent: once, or twice if an ID recurs.
+    /// Opens `path` and, for CSV, finds and checks the header. A regular file is read in full, to
+    /// find other headers, ignored keys and reports whose rows are not adjacent: once, or twice if
+    /// an ID recurs.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
-        let reader = Self::open_rows(path, options.clone(), |_| true)?;
+        let open_reader = |is_needed| Self::open_rows(path, options.clone(), is_needed);
+        let mut reader = open_reader(|_| true)?;
         let metadata = path.metadata().map_err(ImportError::for_file(path))?;
-        if !reader.may_have_report_ids || !metadata.is_file() {
+        if !metadata.is_file() {
             return Ok(reader);
         }
-        let open_reader = |is_needed| Self::open_rows(path, options.clone(), is_needed);
-        Ok(Self {
-            split_reports: SplitReports::find(open_reader, metadata.len())?,
-            ..reader
-        })
+        let id_reader = open_reader(|field| *field == Field::ReportId)?;
+        let survey = id_reader.survey.clone();
+        reader.split_reports =
+            SplitReports::find(id_reader, || open_reader(|_| true), metadata.len())?;
+        let survey = survey.lock();
+        reader.skipped_rows = survey.skipped.clone();
+        if let Some(keys) = survey.describe_keys(&options.columns) {
+            // The rejected rows of a file need not have all of its keys.
+            if !reader.has_rejections {
+                (survey.check_keys(&options.columns)).map_err(ImportError::InvalidMapping)?;
+            }
+            reader.column_summary = Some(keys);
+        }
+        Ok(reader)
     }
 
     /// CSV columns whose field is not `is_needed` are ignored.
     fn open_rows(
         path: &Path,
-        options: ReadOptions,
+        mut options: ReadOptions,
         is_needed: FieldFilter,
     ) -> Result<Self, ImportError> {
         let file = File::open(path).map_err(ImportError::for_file(path))?;
         let bytes_read = Arc::new(AtomicU64::new(0));
+        // UTF-8 is decoded per row, which tells invalid bytes from a real replacement character.
+        let is_utf8 = options.encoding == encoding_rs::UTF_8;
         let mut text = DecodeReaderBytesBuilder::new()
-            .encoding(Some(options.encoding))
+            .encoding((!is_utf8).then_some(options.encoding))
+            .utf8_passthru(is_utf8)
+            .strip_bom(true)
             .bom_override(true)
             .build(CountingReader {
                 file,
@@ -141,28 +173,30 @@ impl ReportReader {
             .take(MAX_ROW_BYTES as u64)
             .read_to_end(&mut prefix))
         .map_err(ImportError::for_file(path))?;
+        // The file of rejected rows is imported with the options of the file that they came from.
+        if prefix.starts_with(REJECTION_COLUMNS.join(",").as_bytes()) {
+            (options.format, options.delimiter) = (Some(Format::Csv), Some(b','));
+        }
         let format = select_format(path, &prefix, &options)?;
 
         let input = Box::new(BufReader::new(Cursor::new(prefix.clone()).chain(text)));
         let options = Arc::new(options);
-        let mut may_have_report_ids = true;
+        let survey = SharedSurvey::default();
+        let mut has_rejections = false;
         let (header, column_summary, rows): (_, _, RowIterator) = match format {
             Format::Csv => {
-                let mut rows = CsvRows::open(&prefix, input, &options)?;
-                for field in &mut rows.fields {
-                    *field = field.filter(is_needed);
-                }
-                may_have_report_ids = rows.fields.contains(&Some(Field::ReportId));
+                let rows = CsvRows::open(&prefix, input, &options, is_needed, survey.clone())?;
+                has_rejections = rows.has_rejections;
                 (
                     rows.layout.header.clone(),
-                    Some(rows.describe_columns()),
+                    (!rows.has_json_rows).then(|| rows.describe_columns()),
                     Box::new(rows),
                 )
             }
             Format::JsonLines => (
-                vec!["row".to_owned()],
+                vec![JSON_COLUMN.to_owned()],
                 None,
-                Box::new(JsonRows::new(input, options.clone())),
+                Box::new(JsonRows::new(input, options.clone(), survey.clone())),
             ),
         };
         Ok(Self {
@@ -172,14 +206,22 @@ impl ReportReader {
             column_summary,
             bytes_read,
             continues_oversized_group: false,
-            may_have_report_ids,
+            may_continue_group: false,
+            has_rejections,
             split_reports: SplitReports::default(),
+            survey,
+            skipped_rows: SkippedRows::default(),
         })
     }
 
-    /// Returns which CSV columns are read as which fields, and which are ignored.
+    /// Returns which columns or JSON keys are read as which fields, and which are ignored.
     pub fn column_summary(&self) -> Option<&str> {
         self.column_summary.as_deref()
+    }
+
+    /// Returns the rows of a regular file that hold no report.
+    pub fn skipped_rows(&self) -> &SkippedRows {
+        &self.skipped_rows
     }
 
     pub(crate) fn read_group(&mut self) -> Result<Option<RowGroup>, ImportError> {
@@ -190,6 +232,7 @@ impl ReportReader {
             rows: vec![first],
             is_oversized: self.continues_oversized_group,
             is_split: false,
+            may_lack_row: std::mem::take(&mut self.may_continue_group),
         };
         group.is_split = self.split_reports.contains(&group);
         self.continues_oversized_group = false;
@@ -208,6 +251,12 @@ impl ReportReader {
             }
             group.rows.extend(self.rows.next().transpose()?);
         }
+        if let (Some(last), Some(Ok(next))) = (group.rows.last(), self.rows.peek())
+            && !self.has_rejections
+        {
+            group.may_lack_row |= next.may_belong_to(last);
+            self.may_continue_group = last.may_belong_to(next);
+        }
         Ok(Some(group))
     }
 }
@@ -217,7 +266,13 @@ impl Iterator for ReportReader {
 
     fn next(&mut self) -> Option<Self::Item> {
         let group = self.read_group().transpose()?;
-        Some(group.map(|group| group.convert(&self.options)))
+        Some(group.map(|group| {
+            let parsed = group.convert(&self.options)?;
+            match &parsed.cause_if_new {
+                Some(cause) => Err(group.reject_rows(cause)),
+                None => Ok(parsed),
+            }
+        }))
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use foldhash::quality::FixedState;
 use tempfile::SpooledTempFile;
 
-use super::{Field, FieldFilter, ReportReader, RowGroup};
+use super::{ReportReader, RowGroup};
 use crate::ImportError;
 
 /// Input bytes per partition. One partition's entries are in memory at a time.
@@ -22,17 +22,18 @@ const SPOOL_BYTES: usize = 256 << 10;
 pub(super) struct SplitReports(HashSet<[u8; 8]>);
 
 impl SplitReports {
-    /// Reads the report IDs of a file of `input_bytes`, and the other fields only if an ID recurs.
+    /// Reads all of `id_reader`, which has the report IDs of a file of `input_bytes`. Reads the other
+    /// fields from `open_reader` only if an ID recurs.
     pub fn find(
-        open_reader: impl Fn(FieldFilter) -> Result<ReportReader, ImportError>,
+        id_reader: ReportReader,
+        open_reader: impl FnOnce() -> Result<ReportReader, ImportError>,
         input_bytes: u64,
     ) -> Result<Self, ImportError> {
-        let id_reader = open_reader(|field| *field == Field::ReportId)?;
         let recurring = Self::find_conflicts(id_reader, input_bytes, |group| group.rows[0].line)?;
         if recurring.0.is_empty() {
             return Ok(recurring);
         }
-        Self::find_conflicts(open_reader(|_| true)?, input_bytes, hash_content)
+        Self::find_conflicts(open_reader()?, input_bytes, hash_content)
     }
 
     /// Finds the report IDs whose groups differ in `get_key`.

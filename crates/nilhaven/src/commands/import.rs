@@ -11,12 +11,11 @@ use nilhaven_client::Client;
 use nilhaven_client::api::{Category, IdentifierType, ReportRequest};
 use nilhaven_import::{
     CategoryLabel, ColumnMapping, DEFAULT_CONCURRENCY, DateOrder, DecimalSeparator, Format,
-    ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, import_file,
-    parse_category,
+    ImportJob, ImportSummary, OutcomeCounts, ReadOptions, ReportReader, SkippedRows, import_file,
+    parse_category, parse_timestamp,
 };
 use serde::Serialize;
 
-use super::report::parse_time;
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 
@@ -97,8 +96,8 @@ struct InputArgs {
     #[arg(long, value_parser = parse_category)]
     category: Option<Category>,
     /// Confirmation time of rows that have none.
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    confirmed_at: Option<Timestamp>,
+    #[arg(long, value_name = "TIME")]
+    confirmed_at: Option<String>,
     /// Currency of amounts that have none.
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
@@ -107,9 +106,31 @@ struct InputArgs {
     skip_invalid: bool,
 }
 
-impl From<InputArgs> for ReadOptions {
-    fn from(args: InputArgs) -> Self {
-        Self {
+impl InputArgs {
+    /// Release 0.4.0 read `--confirmed-at` without the other options. Another time would count the rows
+    /// of a repeated import twice, so a value with two readings is an error.
+    fn parse_confirmed_at(&self) -> anyhow::Result<Option<Timestamp>> {
+        let Some(text) = &self.confirmed_at else {
+            return Ok(None);
+        };
+        let time = parse_timestamp(text, self.date_order, &self.time_zone)
+            .context("invalid value for --confirmed-at")?;
+        if let Ok(default_time) = parse_timestamp(text, None, &TimeZone::UTC) {
+            ensure!(
+                default_time == time,
+                "--confirmed-at is ambiguous: pass {time} for its reading under --time-zone and --date-order, or {default_time} to repeat an import of release 0.4.0 or earlier"
+            );
+        }
+        Ok(Some(time))
+    }
+}
+
+impl TryFrom<InputArgs> for ReadOptions {
+    type Error = anyhow::Error;
+
+    fn try_from(args: InputArgs) -> anyhow::Result<Self> {
+        Ok(Self {
+            confirmed_at: args.parse_confirmed_at()?,
             format: args.format,
             encoding: args.encoding,
             delimiter: args.delimiter,
@@ -121,10 +142,9 @@ impl From<InputArgs> for ReadOptions {
             identifier_type: args.identifier_type,
             country: args.country,
             category: args.category,
-            confirmed_at: args.confirmed_at,
             currency: args.currency,
             skip_invalid: args.skip_invalid,
-        }
+        })
     }
 }
 
@@ -145,15 +165,28 @@ fn parse_delimiter(text: &str) -> anyhow::Result<u8> {
 struct ImportOutput<'a> {
     #[serde(flatten)]
     summary: &'a ImportSummary,
+    #[serde(flatten)]
+    skipped: SkippedRows,
     rejected_file: Option<&'a Path>,
     dropped_file: Option<&'a Path>,
     elapsed_s: f64,
 }
 
 pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
-    let reader = ReportReader::open(&args.file, args.input.into())?;
+    let reader = ReportReader::open(&args.file, args.input.try_into()?)?;
     if let Some(columns) = reader.column_summary() {
         eprintln!("columns: {columns}");
+    }
+    let skipped = reader.skipped_rows().clone();
+    if skipped.skipped_rows > 0 {
+        let lines = Vec::from_iter(skipped.first_skipped_lines.iter().map(u64::to_string));
+        let is_complete = lines.len() as u64 == skipped.skipped_rows;
+        eprintln!(
+            "skipped titles, repeated headers, comments and footers: {}, on lines {}{}",
+            skipped.skipped_rows,
+            lines.join(", "),
+            if is_complete { "" } else { ", ..." }
+        );
     }
     if args.dry_run {
         return print_reports(reader);
@@ -189,6 +222,7 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
     };
     let output = ImportOutput {
         summary: &summary,
+        skipped,
         rejected_file: (summary.rejected_rows > 0).then_some(&job.rejected_path),
         dropped_file: (summary.dropped_cells > 0).then_some(&job.dropped_path),
         elapsed_s: start.elapsed().as_secs_f64(),

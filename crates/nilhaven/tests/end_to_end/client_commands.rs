@@ -116,6 +116,47 @@ fn a_report_is_saved_queried_and_retracted() {
 }
 
 #[test]
+fn a_repeated_report_command_has_the_content_of_the_first() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [reporter, ..] = create_clis(&cluster, &directory);
+    let created = reporter.run_for_json("token create cases --scope submit");
+    let token = created["token"].as_str().unwrap();
+    let report = format!("report --token {token} --id a --category other device:d-1");
+    for outcome in ["created", "duplicate"] {
+        assert_eq!(reporter.run_for_json(&report)["outcome"], outcome);
+    }
+    reporter.assert_failure(&format!("{report} device:d-2"), "report_id_conflict");
+
+    // Release 0.4.0 saved the second report with this expiry.
+    let report = "report --category other device:d-1 --expires-at";
+    reporter.run_for_text(&format!("{report} 9999-12-31 --id b"));
+    reporter.run_for_text(&format!("{report} 9999-12-30T22:00:00.999Z --id c"));
+    assert_eq!(
+        reporter.run_for_json("report get b")["expires_at"],
+        Value::Null
+    );
+    let repeated = reporter.run_for_json(&format!("{report} 9999-12-31 --id c"));
+    assert_eq!(repeated["outcome"], "duplicate");
+}
+
+#[test]
+fn a_default_time_with_two_readings_is_refused() {
+    let directory = TestDirectory::create();
+    let path = directory.join("devices.csv");
+    fs::write(&path, "device,category\nd-1,other\n").unwrap();
+    let build_import = |options: &[&str]| {
+        let mut command = build_command(&["import", "--dry-run", path.to_str().unwrap()]);
+        command.args(options);
+        command
+    };
+    let mut zoned = build_import(&["--confirmed-at", "2024-01-05", "--time-zone", "Asia/Tokyo"]);
+    assert!(run_failing(&mut zoned).contains("2024-01-04T15:00:00Z"));
+    let mut ordered = build_import(&["--confirmed-at", "01/02/2024", "--date-order", "dmy"]);
+    let stdout = String::from_utf8(ordered.output().unwrap().stdout).unwrap();
+    assert!(stdout.contains("2024-02-01T00:00:00Z"), "{stdout}");
+}
+
+#[test]
 fn a_killed_import_resumes_and_counts_each_row_once() {
     const ROW_COUNT: usize = 6000;
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());

@@ -1,11 +1,14 @@
 //! Import, backup and restore against an in-memory member.
 
+mod round_trips;
+
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
 
 use axum::{
     Json, Router,
     extract::{Path as UrlPath, State},
     http::{StatusCode, Uri},
+    response::{IntoResponse, Response},
     routing::{delete, get, post},
 };
 use nilhaven_api::*;
@@ -14,7 +17,7 @@ use nilhaven_import::*;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
-const BACKUP: &str = include_str!("data/backup-v1.jsonl");
+const BACKUP: &str = include_str!("../data/backup-v1.jsonl");
 
 #[derive(Default)]
 struct Member {
@@ -25,6 +28,8 @@ struct Member {
     token_restores: Vec<(Vec<String>, usize)>,
     /// A batch with this ID gets a permanent error.
     failing_id: Option<String>,
+    /// A batch with one of these IDs is invalid, as under the rules of another release.
+    invalid_ids: Vec<&'static str>,
     /// The next batch with this ID finds the store empty, with another `store_number`.
     replacing_id: Option<String>,
     /// Whether the replacement is behind.
@@ -38,7 +43,7 @@ type SharedMember = Arc<Mutex<Member>>;
 async fn save_batch(
     State(member): State<SharedMember>,
     Json(batch): Json<ReportBatchRequest>,
-) -> Result<Json<ReportBatchResponse>, StatusCode> {
+) -> Response {
     assert_eq!(batch.allowance, Allowance::Import);
     assert!(batch.reports.len() <= limits::MAX_BATCH_REPORTS);
     let mut member = member.lock();
@@ -47,7 +52,15 @@ async fn save_batch(
         .iter()
         .any(|report| Some(&report.report_id) == member.failing_id.as_ref())
     {
-        return Err(StatusCode::FORBIDDEN);
+        return StatusCode::FORBIDDEN.into_response();
+    }
+    let is_invalid = |report: &ReportRequest| member.invalid_ids.contains(&&*report.report_id);
+    if let Some(index) = batch.reports.iter().position(is_invalid) {
+        let problem = Problem {
+            field: Some(format!("reports[{index}].identifiers[0].value")),
+            ..Problem::new(ProblemCode::InvalidIdentifier, "")
+        };
+        return (StatusCode::UNPROCESSABLE_ENTITY, Json(problem)).into_response();
     }
     let has_id = |id: &mut String| batch.reports.iter().any(|report| report.report_id == *id);
     if member.replacing_id.take_if(has_id).is_some() {
@@ -69,9 +82,8 @@ async fn save_batch(
         };
         ReportReceipt { report_id, outcome }
     };
-    Ok(Json(ReportBatchResponse {
-        results: batch.reports.into_iter().map(save_report).collect(),
-    }))
+    let results = batch.reports.into_iter().map(save_report).collect();
+    Json(ReportBatchResponse { results }).into_response()
 }
 
 async fn get_report(
@@ -170,6 +182,9 @@ async fn list_reports(
             }),
             None => page.retracted_ids.push(report_id),
         }
+    }
+    if page.reports.len() + page.retracted_ids.len() < 700 {
+        page.next_after = None;
     }
     Ok(Json(page))
 }
@@ -290,7 +305,7 @@ async fn a_checkpoint_is_ignored_after_any_change() {
         |job| {
             fs::write(
                 &job.checkpoint_path,
-                include_str!("data/checkpoint-v1.json"),
+                include_str!("../data/checkpoint-v1.json"),
             )
             .unwrap()
         },
@@ -449,7 +464,10 @@ async fn the_version_1_backup_restores() {
     assert_eq!((summary.reports.created, summary.retractions), (4, 2));
     let member = member.lock();
     assert_eq!(member.reports["case-1003"], None);
-    let expected = include_str!("data/reports.jsonl").lines().next().unwrap();
+    let expected = include_str!("../data/reports.jsonl")
+        .lines()
+        .next()
+        .unwrap();
     assert_eq!(
         member.reports["case-1001"],
         serde_json::from_str(expected).unwrap()
@@ -493,11 +511,11 @@ async fn a_damaged_backup_restores_nothing() {
             "line 2: expected the API tokens",
         ),
         (
-            include_str!("data/backup-v2.jsonl").replace("true", "false"),
+            include_str!("../data/backup-v2.jsonl").replace("true", "false"),
             "checksum does not match",
         ),
         (
-            include_str!("data/reports.jsonl").to_owned(),
+            include_str!("../data/reports.jsonl").to_owned(),
             "not a Nilhaven backup",
         ),
     ] {

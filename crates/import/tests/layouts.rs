@@ -1,0 +1,393 @@
+//! Every line of a file is read under its own columns, rejected, or listed as skipped.
+
+use std::fs;
+
+use nilhaven_api::Category;
+use nilhaven_import::{ImportError, ReadOptions, ReportReader};
+
+fn create_options(columns: &[&str]) -> ReadOptions {
+    ReadOptions {
+        columns: columns.iter().map(|text| text.parse().unwrap()).collect(),
+        category: Some(Category::Other),
+        confirmed_at: Some("2024-01-05T00:00:00Z".parse().unwrap()),
+        ..ReadOptions::default()
+    }
+}
+
+fn open_reader(
+    content: impl AsRef<[u8]>,
+    options: ReadOptions,
+) -> Result<ReportReader, ImportError> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, content).unwrap();
+    ReportReader::open(file.path(), options)
+}
+
+/// Checks the identifiers that are read, and the lines that are rejected and skipped.
+#[track_caller]
+fn assert_lines(content: &str, values: &[&str], rejected_lines: &[u64], skipped_lines: &[u64]) {
+    let reader = open_reader(content, create_options(&[])).unwrap();
+    assert_eq!(
+        reader.skipped_rows().first_skipped_lines,
+        skipped_lines,
+        "{content}"
+    );
+    let (mut identifiers, mut rejections) = (Vec::new(), Vec::new());
+    for result in reader {
+        match result.unwrap() {
+            Ok(parsed) => identifiers.extend(parsed.report.identifiers),
+            Err(rows) => rejections.extend(rows),
+        }
+    }
+    let actual_values = Vec::from_iter(identifiers.iter().map(|identifier| identifier.value()));
+    let actual_lines = Vec::from_iter(rejections.iter().map(|rejection| rejection.line));
+    assert_eq!(
+        (&*actual_values, &*actual_lines),
+        (values, rejected_lines),
+        "{content}\n{rejections:#?}"
+    );
+}
+
+#[track_caller]
+fn assert_refusal(content: &str, columns: &[&str], expected: &str) {
+    let error = open_reader(content, create_options(columns))
+        .err()
+        .expect(content);
+    assert!(error.to_string().contains(expected), "{content}\n{error}");
+}
+
+#[test]
+fn a_header_with_other_columns_stops_the_import_before_any_row() {
+    for content in [
+        "report_id,device\n1,d-1\nreport_id,device,expires_at\n2,d-2,2030-01-01\n",
+        "report_id,device,expires_at\n1,d-1,\nreport_id,device\n2,d-2\n",
+        "report_id,device,analyst\n1,d-1,ann\nreport_id,analyst,device\n2,bo,d-2\n",
+        "report_id,device\n1,d-1\nreport_id,analyst2,handset\n2,bo,d-2\n",
+        "device,analyst\nd-1,ann\nanalyst,device\nbo,d-2\n",
+        "device\nd-1\nanalyst;device\nbo;d-2\n",
+        "email\na@example.com\nreport_id;device\n2;d-2\n",
+    ] {
+        assert_refusal(
+            content,
+            &[],
+            "line 3 is a header with other columns than line 1",
+        );
+    }
+    let rows = "d-1,ann\n".repeat(50_000);
+    assert_refusal(
+        &format!("device,analyst\n{rows}analyst,device\n"),
+        &[],
+        "line 50002",
+    );
+}
+
+#[test]
+fn a_row_above_the_header_stops_the_import() {
+    for content in [
+        "case-1,d-1\nreport_id,device\nsale-2,d-2\n",
+        "a@example.com\nemail\nz@example.com\n",
+        "case-1,invalid,other\nreport_id,email,category\n",
+    ] {
+        assert_refusal(content, &[], "line 1 looks like a report");
+    }
+}
+
+#[test]
+fn titles_repeated_headers_and_footers_are_listed() {
+    assert_lines(
+        "Fraud devices of 2024\nDevice:,All\nAs of,2024-01-05\n\nanalyst,device_id\n-----\nann,d-1\n\u{c}Owner,Device\nbo,d-2\n(2 rows)\n",
+        &["d-1", "d-2"],
+        &[],
+        &[1, 2, 3, 6, 8, 10],
+    );
+    // The name of a field is also an ordinary value.
+    assert_lines(
+        "type,value,channel\ndevice,Kqzplm,web\ndevice,d-2,email\n",
+        &["Kqzplm", "d-2"],
+        &[],
+        &[],
+    );
+    assert_lines("device,channel\n,email\nd-2,phone\n", &["d-2"], &[2], &[]);
+}
+
+#[test]
+fn a_header_with_one_known_name_gives_its_delimiter() {
+    for content in [
+        "device_id;;\r\nd-1;;\r\n",
+        "\tdevice_id\n0\td-1\n",
+        "#|device\n1|d-1\n",
+        "device;id\nd-1;7\n",
+        "| device_id |\n| d-1       |\n",
+        "device\t,notes\nd-1\t,x\n",
+    ] {
+        assert_lines(content, &["d-1"], &[], &[]);
+    }
+    assert_refusal("email,notes;device\n", &[], "--delimiter");
+    assert_refusal("│ device_id │\n│ d-1 │\n", &[], "no header");
+}
+
+#[test]
+fn a_file_without_line_endings_is_refused() {
+    assert_refusal(
+        "report_id,device,notes c1,d-1,x c2,d-2,y",
+        &[],
+        "line break",
+    );
+    assert_lines("report_id,device,address1\n", &[], &[], &[]);
+}
+
+#[test]
+fn a_blank_surplus_cell_is_accepted_only_at_the_end_of_every_row() {
+    let header = "report_id,name,device,notes\n";
+    for (rows, values, rejected_lines) in [
+        ("a,Ann,d-1,\nb,Lind,Bo,d-2,\n", &["d-1"][..], &[3][..]),
+        ("b,Lind,Bo,d-2,\n", &[], &[2]),
+        ("a,Reed, Ann,d-1,\nb,Lind\\,Bo,d-2,\n", &[], &[2, 3]),
+        (
+            "a,Ann,d-1,x,\nb,Bo,d-2,,\nc,Lind,Bo,d-3,,\n",
+            &["d-1", "d-2"],
+            &[4],
+        ),
+    ] {
+        assert_lines(&format!("{header}{rows}"), values, rejected_lines, &[]);
+    }
+    let amounts = "device,currency,amount,notes\nd-1,GBP,18,250.50,\nd-2,GBP,1,000,\n";
+    assert_lines(amounts, &[], &[2, 3], &[]);
+}
+
+#[test]
+fn both_parts_of_a_row_with_an_unquoted_line_break_are_rejected() {
+    let header = "report_id,device,notes,expires_at\n";
+    assert_lines(
+        &format!("{header}a,d-1,one\ntwo,2030-06-01\nb,d-2,,\n"),
+        &["d-2"],
+        &[2, 3],
+        &[],
+    );
+    assert_lines(
+        &format!("{header}a,d-1,one\ntwo\n\nthree,2030-06-01\n"),
+        &[],
+        &[2, 3, 5],
+        &[],
+    );
+    assert_lines(
+        "report_id,notes,device\na,one\ntwo,d-1\n",
+        &[],
+        &[2, 3],
+        &[],
+    );
+    assert_lines(
+        &format!("{header}a,d-1\nb,d-2,x\nc,d-3\n"),
+        &["d-1", "d-2", "d-3"],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+fn a_report_beside_a_row_with_an_unreadable_id_is_rejected_whole() {
+    let header = "device,category,report_id\n";
+    for (rows, values, rejected_lines) in [
+        (
+            "d-1,other,a\nd-2,,\nd-3,card_fraud,b\nd-4,other,c\n",
+            &["d-4"][..],
+            &[2, 3, 4][..],
+        ),
+        (
+            "d-1,other,a\nd-2,other,\nd-3,card_fraud,b\n",
+            &["d-3"],
+            &[2, 3],
+        ),
+        ("d-1,other,a\nd-2,oth", &[], &[2, 3]),
+        ("d-1,other,a\nd-2,x,other,a\n", &[], &[2, 3]),
+    ] {
+        assert_lines(&format!("{header}{rows}"), values, rejected_lines, &[]);
+    }
+    assert_lines("report_id,device\ncase-1,d-1\ncase", &[], &[2, 3], &[]);
+
+    assert_lines(
+        "device,report_id\nd-1,a\nNo filters applied,\n",
+        &["d-1"],
+        &[3],
+        &[],
+    );
+
+    let first = r#"{"report_id":"a","device":"d-1"}"#;
+    for (damaged, values, rejected_lines) in [
+        (r#"{"report_id":"a","devi"#, &[][..], &[1, 2][..]),
+        (r#"{"device":"d-2","report_id":"#, &[], &[1, 2]),
+        (r#"{"report_id":"b","devi"#, &["d-1"], &[2]),
+    ] {
+        assert_lines(&format!("{first}\n{damaged}"), values, rejected_lines, &[]);
+    }
+    assert_lines(&format!("{{\"devi\n{first}"), &[], &[1, 2], &[]);
+}
+
+#[test]
+fn comments_totals_and_stray_quotes_are_found_in_any_layout() {
+    assert_lines(
+        "report_id,device,notes,owner\na,d-1\n#b,d-2,cleared\n",
+        &["d-1"],
+        &[3],
+        &[],
+    );
+    assert_lines("count,device\n3,d-1\n3,Total\n", &["d-1"], &[3], &[]);
+    assert_lines(
+        "report_id,device\na,d-1\n\"1 row added\nb,d-2\n",
+        &["d-1"],
+        &[3],
+        &[],
+    );
+    assert_lines(
+        "device,notes\nd-1,\"called\nthen, later, wrote\"\n",
+        &["d-1"],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+fn ids_that_a_spreadsheet_changed_are_rejected() {
+    let rows = "7412345678901230000,d-1\na,8812345678901230000\n=\"00123\",d-2\n'00124,d-3\n\"7412345678901240000\",\"8812345678901240000\"\n";
+    assert_lines(
+        &format!("report_id,device\n{rows}"),
+        &["8812345678901240000"],
+        &[2, 3, 4, 5],
+        &[],
+    );
+    let misdecoded =
+        b"{\"report_id\":\"M\xfcller\",\"identifiers\":[{\"type\":\"device\",\"value\":\"d-1\"}]}";
+    let mut reader = open_reader(misdecoded, create_options(&[])).unwrap();
+    assert!(reader.next().unwrap().unwrap().is_err());
+}
+
+#[test]
+fn json_keys_are_listed_and_checked_like_columns() {
+    let content = r#"{"email":"a@example.com","email2":"b@example.com"}
+{"expiry":"2030-01-01","identifiers":[{"type":"device","value":"d-1","region":"DE"}]}"#;
+    let reader = open_reader(content, create_options(&["email=email2"])).unwrap();
+    assert_eq!(
+        reader.column_summary().unwrap(),
+        r#""email" ignored, "email2" as email, "expiry" ignored, identifiers, "identifiers[].region" ignored"#
+    );
+    assert_refusal(content, &["report_id=caseID"], "which no row has");
+}
+
+#[test]
+fn a_country_outside_the_identifiers_is_not_replaced_by_the_default() {
+    let content = r#"{"country":"DE","identifiers":[{"type":"phone","value":"0171 5550108"}]}"#;
+    let read_row = |country: &str| {
+        let options = ReadOptions {
+            country: Some(country.to_owned()),
+            ..create_options(&[])
+        };
+        open_reader(content, options)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+    };
+    assert!(
+        read_row("GB").err().unwrap()[0]
+            .cause
+            .starts_with("country:")
+    );
+    assert_eq!(
+        read_row("DE").unwrap().report.identifiers[0].value(),
+        "+491715550108"
+    );
+}
+
+#[test]
+fn names_that_differ_in_punctuation_are_told_apart() {
+    let content = "ID,ID#\ncase-1,d-1\n";
+    let reader = open_reader(content, create_options(&["report_id=ID", "device=ID#"])).unwrap();
+    assert_eq!(
+        reader.column_summary().unwrap(),
+        r#""ID" as report_id, "ID#" as device"#
+    );
+    assert_refusal(content, &["device=ID#"], "also matches");
+    assert_refusal(
+        "device,Day\nd-1,2024-01-05\n",
+        &["confirmed_at=Day", "expires_at=Day"],
+        "two different fields",
+    );
+
+    let labels = [
+        "card_fraud=1.11",
+        "mule_account=11.1",
+        "card_fraud=A+",
+        "first_party=A-",
+        "other=B+",
+    ];
+    let options = ReadOptions {
+        category_labels: labels.map(|text| text.parse().unwrap()).to_vec(),
+        ..create_options(&[])
+    };
+    let reader = open_reader(
+        "device,category\nd-1,11.1\nd-2,a-\nd-3,111\nd-4,B-\n",
+        options,
+    )
+    .unwrap();
+    let categories = reader.map(|result| Some(result.unwrap().ok()?.report.category));
+    let expected = [
+        Some(Category::MuleAccount),
+        Some(Category::FirstParty),
+        None,
+        None,
+    ];
+    assert_eq!(Vec::from_iter(categories), expected);
+}
+
+/// Each row has the derived ID of what release 0.4.0 saved for it, so a rerun conflicts with that report.
+#[test]
+fn a_row_that_was_misread_keeps_its_derived_id() {
+    let read_report = |cells: &str| {
+        let options = ReadOptions {
+            category_labels: ["card_fraud=1.1", "first_party=11"]
+                .map(|text| text.parse().unwrap())
+                .to_vec(),
+            ..create_options(&[])
+        };
+        let content = format!("device,category,confirmed_at,expires_at\nd-1,{cells}\n");
+        open_reader(content, options)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .unwrap()
+            .report
+    };
+    for (cells, former_reading) in [
+        ("11,2024-01-25,", "card_fraud,2024-01-25,"),
+        (
+            "other,2024-01-25 10:30 PST -08:00,",
+            "other,2024-01-25T02:30:00Z,",
+        ),
+        (
+            "other,2024-01-25,2036-01-25 12:30 AEDT +11:00",
+            "other,2024-01-25,2036-01-25T23:30:00Z",
+        ),
+        (
+            "other,2024-01-25 10:30 (UTC+09:00),",
+            "other,2024-01-25T10:30:00Z,",
+        ),
+    ] {
+        let (report, former) = (read_report(cells), read_report(former_reading));
+        assert_eq!(report.report_id, former.report_id, "{cells}");
+        assert_ne!(report, former);
+    }
+    let expected = read_report("other,2024-01-25T09:30:00Z,");
+    for zone in ["+01:00", "GMT +01:00", "+0100 CET", "GMT+0100 (CET)"] {
+        assert_eq!(
+            read_report(&format!("other,2024-01-25 10:30 {zone},")),
+            expected
+        );
+    }
+    for never in ["31-DEC-99", "253402300799", "253402300799999"] {
+        assert_eq!(
+            read_report(&format!("other,2024-01-25T09:30:00Z,{never}")),
+            expected
+        );
+    }
+}

@@ -1,0 +1,242 @@
+//! The importer reads the product's own files, and agrees with the node about what is valid.
+
+use proptest::{
+    collection::vec, prelude::*, sample::select, strategy::ValueTree, test_runner::TestRunner,
+};
+
+use super::*;
+
+/// Returns the same `count` values of `strategy` in every run.
+fn generate_values<T>(strategy: impl Strategy<Value = T>, count: usize) -> Vec<T> {
+    let mut runner = TestRunner::deterministic();
+    Vec::from_iter((0..count).map(|_| strategy.new_tree(&mut runner).unwrap().current()))
+}
+
+fn create_report(report_id: &str, identifier_type: IdentifierType, value: &str) -> ReportRequest {
+    ReportRequest {
+        report_id: report_id.to_owned(),
+        identifiers: vec![Identifier::new(identifier_type, value)],
+        category: Category::Other,
+        confirmed_at: "2024-01-05T00:00:00Z".parse().unwrap(),
+        amount_minor: None,
+        currency: None,
+        expires_at: None,
+    }
+}
+
+/// Returns the summary, and the file of rejected rows.
+async fn import_text(client: &Client, content: impl AsRef<[u8]>) -> (ImportSummary, String) {
+    let directory = TempDir::new().unwrap();
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    fs::write(&job.input_path, content).unwrap();
+    let summary = run_job(client, &job).await.unwrap();
+    (
+        summary,
+        fs::read_to_string(&job.rejected_path).unwrap_or_default(),
+    )
+}
+
+async fn export_bytes(client: &Client, format: Format) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    export_reports(client, format, &mut bytes, |_| {})
+        .await
+        .unwrap();
+    bytes
+}
+
+#[tokio::test]
+async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
+    let special_ids = vec![
+        "NULL",
+        "-",
+        "NA",
+        "\\N",
+        "4711.0",
+        "2e+5",
+        "Total",
+        "report_id",
+        "//a",
+        "--a",
+        "#a",
+        " ",
+        "a\u{fffd}",
+        "=\"01\"",
+        "'01",
+        "7412345678901230000",
+        "(2 rows)",
+    ];
+    let report_ids = prop_oneof![
+        select(special_ids).prop_map(str::to_owned),
+        "[ \u{a0}]?[a-z0-9#=+@'\",;|.-]{3,8} {0,2}",
+    ];
+    let identifiers = prop_oneof![
+        "[A-Za-z0-9=+@'\",;|/ -]{6,12}".prop_map(|value| (IdentifierType::Device, value)),
+        "88[0-9]{13}0000".prop_map(|value| (IdentifierType::Device, value)),
+        "110000000[1-9]{6}0000".prop_map(|value| (IdentifierType::UsAccount, value)),
+        "[a-zé+-]{1,6}@bank\\.org".prop_map(|value| (IdentifierType::Email, value)),
+    ];
+    let currencies = select(vec!["GBP", "JPY", "NIL", "NAN"]);
+    let contents = (
+        vec(identifiers, 1..3),
+        proptest::option::of((any::<u64>(), currencies)),
+    );
+    let (client, member) = start_member().await;
+    for (report_id, (identifiers, loss)) in generate_values((report_ids, contents), 600) {
+        let request = ReportRequest {
+            identifiers: identifiers
+                .iter()
+                .map(|(identifier_type, value)| Identifier::new(*identifier_type, value))
+                .collect(),
+            amount_minor: loss.map(|(amount, _)| amount),
+            currency: loss.map(|(_, currency)| currency.to_owned()),
+            ..create_report(&report_id, IdentifierType::Device, "")
+        };
+        if let Ok(report) = request.validate() {
+            member.lock().reports.insert(report_id, Some(report.into()));
+        }
+    }
+    let expected = member.lock().reports.clone();
+    assert!(expected.len() > 250, "{}", expected.len());
+    for format in [Format::Csv, Format::JsonLines] {
+        let export = export_bytes(&client, format).await;
+        let (summary, rejected) = import_text(&client, &export).await;
+        assert_eq!(
+            (summary.reports.duplicates, &*rejected),
+            (expected.len() as u64, "")
+        );
+        let (other_client, other_member) = start_member().await;
+        import_text(&other_client, &export).await;
+        assert_eq!(other_member.lock().reports, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_exported_report_that_is_invalid_today_passes_only_where_it_is_saved() {
+    let (client, member) = start_member().await;
+    let future = ReportRequest {
+        confirmed_at: "2999-01-01T00:00:00Z".parse().unwrap(),
+        ..create_report("a", IdentifierType::Device, "d-1")
+    };
+    for report in [future, create_report("b", IdentifierType::Ip, "192.0.0.2")] {
+        member
+            .lock()
+            .reports
+            .insert(report.report_id.clone(), Some(report));
+    }
+    for format in [Format::Csv, Format::JsonLines] {
+        let export = export_bytes(&client, format).await;
+        let (summary, rejected) = import_text(&client, &export).await;
+        assert_eq!((summary.reports.duplicates, &*rejected), (2, ""));
+        let (summary, _) = import_text(&start_member().await.0, &export).await;
+        assert_eq!((summary.reports.created, summary.rejected_rows), (0, 2));
+    }
+}
+
+#[tokio::test]
+async fn an_id_that_an_earlier_import_trimmed_counts_once() {
+    let (client, member) = start_member().await;
+    let header = "report_id,device,category,confirmed_at\n";
+    let format_rows = |ids: &[&str]| {
+        let rows = ids.iter().map(|id| format!("{id},d-1,other,2024-01-05\n"));
+        format!("{header}{}", String::from_iter(rows))
+    };
+    import_text(&client, format_rows(&["kept  ", "retracted  "])).await;
+    client.retract_report("retracted").await.unwrap();
+    import_text(
+        &client,
+        format_rows(&["\"kept  \"", "\"retracted  \"", "\"new  \""]),
+    )
+    .await;
+    let reports = member.lock().reports.clone();
+    assert_eq!(
+        Vec::from_iter(reports.keys()),
+        ["kept", "new  ", "retracted"]
+    );
+    assert_eq!(reports["retracted"], None);
+}
+
+#[tokio::test]
+async fn an_uncorrected_rejected_row_is_rejected_again() {
+    let rows = select(vec![
+        "c@,other,2024-01-05,d-@,,\n",
+        "c@,other,01/02/2024,d-@,,\n",
+        "#c@,other,2024-01-05,d-@,cleared,\n",
+        "c@,other,2024-01-05,d-@,\"urgent,\nx@,other,2024-01-05,e-@,55\",\n",
+        "c@,other,2024-01-05,Lind,d-@,,\n",
+        "c@,other,2024-01-05,d-@,one\ntwo,2030-01-01\n",
+        ",other,2024-01-05,d-@,,\n",
+        "c@,other,2024-01-05,8812345678901230000,,\n",
+        ",,,No filters applied,,\n",
+        "Total,other,2024-01-05,@,,\n",
+    ]);
+    for (rows, delimiter) in generate_values((vec(rows, 1..6), select(vec![",", ";", "\t"])), 40) {
+        let rows =
+            (rows.iter().enumerate()).map(|(index, row)| row.replace('@', &index.to_string()));
+        let content = format!(
+            "report_id,category,confirmed_at,device,notes,expires_at\n{}z,other,2024-01-05,d-tr",
+            String::from_iter(rows)
+        );
+        let (client, _member) = start_member().await;
+        let (first, mut rejected) = import_text(&client, content.replace(',', delimiter)).await;
+        for _ in 0..2 {
+            let (summary, next) = import_text(&client, &rejected).await;
+            assert_eq!(
+                (summary.identifiers, summary.rejected_rows),
+                (0, first.rejected_rows),
+                "{rejected}"
+            );
+            rejected = next;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_corrected_rejected_row_is_saved() {
+    let (client, member) = start_member().await;
+    let json_row =
+        r#"{"report_id":"a ","device":"=d,1","category":"other","confirmed_at":"2024-02-31"}"#;
+    let csv_row = "report_id;device;category;confirmed_at\n\"b \";d-2;other;2024-02-31\n";
+    for content in [json_row, csv_row] {
+        let (_, rejected) = import_text(&client, content).await;
+        import_text(&client, rejected.replace("02-31", "02-29")).await;
+    }
+    let damaged = "line,cause,report_id,device,category,confirmed_at\n7,,c,d-3,other,2024-01-05\n";
+    import_text(&client, damaged).await;
+    assert!(member.lock().reports.keys().eq(["a ", "b ", "c"]));
+}
+
+#[test]
+fn the_node_accepts_every_report_that_the_importer_reads() {
+    let cells = "(JAN\\.PLÁŠŤ|KSIĘŻĄ|[A-Za-zÁŠŤĘŻĄÃÂ©¼’\u{200e}0-9.-]{1,8})";
+    let rows = generate_values(cells, 3000).into_iter().map(|text| {
+        format!("email,{text}@firma.cz,other,2024-01-05\ndevice,{text}-PC-12,other,2024-01-05\n")
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(
+        &file,
+        format!(
+            "type,value,category,confirmed_at\n{}",
+            String::from_iter(rows)
+        ),
+    )
+    .unwrap();
+    let reader = ReportReader::open(file.path(), ReadOptions::default()).unwrap();
+    let reports = Vec::from_iter(reader.filter_map(|result| result.unwrap().ok()));
+    assert!(reports.len() > 1000, "{}", reports.len());
+    for ParsedReport { report, .. } in reports {
+        assert_eq!(ReportRequest::from(report.clone()).validate(), Ok(report));
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_the_node_refuses_does_not_stop_the_import() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    member.lock().invalid_ids = vec!["r1500", "r1502"];
+    let summary = run_job(&client, &create_job(&directory)).await.unwrap();
+    let lines = summary
+        .first_rejections
+        .iter()
+        .map(|rejection| rejection.line);
+    assert_eq!(Vec::from_iter(lines), [2, 1502, 1504, 2402]);
+    assert_eq!(member.lock().reports.len(), 2496);
+}

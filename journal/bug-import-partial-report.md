@@ -1,0 +1,15 @@
+# A row with an unreadable ID left part of its report saved
+
+**Found by** an independent tester of the operator's tools, a model, and an independent tester of input formats, a model.
+
+**How it showed.** A JSON Lines file that ended within a report saved its first identifier, and the complete file then conflicted for ever.
+An empty `report_id` cell and an unquoted line break did the same.
+
+**Cause.** A row without an ID ended the group before it.
+
+**Fix.** The ID of an invalid JSON line is recovered if it is intact. Otherwise the reports before and after the row are rejected too, if it
+may belong to them. Two short CSV rows that may be one row are both rejected.
+
+**Cost.** One empty `report_id` can reject two correct neighbors that have its category and dates.
+
+**Tests.** `a_report_beside_a_row_with_an_unreadable_id_is_rejected_whole`, `both_parts_of_a_row_with_an_unquoted_line_break_are_rejected`.
