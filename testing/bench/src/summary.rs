@@ -320,6 +320,11 @@ impl fmt::Display for Summary {
         if !self.node_failures.is_empty() {
             write!(formatter, " node_failures={}", self.node_failures.len())?;
         }
-        write!(formatter, " violations={}", self.violations)
+        write!(formatter, " violations={}", self.violations)?;
+        let late_count = self.measurements.all.late;
+        if late_count > 0 {
+            write!(formatter, " (and {late_count} late, which breaks P1)")?;
+        }
+        Ok(())
     }
 }

@@ -49,6 +49,7 @@ fn history_of_version_2_checks_without_violations() {
         "complete=0.8947",
         "stolen=9.21",
         "lost.late_verdict=1 lost.quorum_unreachable=2",
+        "violations=0 (and 1 late, which breaks P1)",
     ] {
         assert!(line.contains(expected), "{line}");
     }
