@@ -91,3 +91,6 @@ class Builder:
 
     def list_broken_rules(self):
         return {violation.rule for violation in check_history(self.history).violations}
+
+    def list_expected_failures(self):
+        return {violation.rule for violation in check_history(self.history).expected_failures}

@@ -91,21 +91,36 @@ def test_internal_error_fails(builder):
         ([Downtime("node", 20.1, 20.2)], [], set()),
         ([Downtime("other", 20.1, 20.2)], [], {"late"}),
         ([Downtime("node", 18, 19.9)], [], {"late"}),
-        ([], [Stall(20.195, 20.25)], set()),
+        ([], [Stall(20.195, 20.25)], {"late_during_client_stall"}),
         ([], [Stall(20.05, 20.15)], {"late"}),
     ],
 )
-def test_late_answer_needs_downtime_or_client_stall(builder, downtimes, stalls, expected):
+def test_late_answer_needs_stopped_node(builder, downtimes, stalls, expected):
     builder.add_verdict(20, 0).received_s = 20.25
     builder.history.downtimes, builder.history.stalls = downtimes, stalls
     assert builder.list_broken_rules() == expected
 
 
 @pytest.mark.parametrize(("resumed_s", "expected"), [(20.3, set()), (20.1, {"late_after_pause"})])
-def test_deadline_starts_when_paused_node_resumes(builder, resumed_s, expected):
+def test_late_answer_at_paused_node_is_reported(builder, resumed_s, expected):
     builder.add_verdict(20, 0).received_s = 20.4
     builder.history.downtimes = [Downtime("node", 20.05, resumed_s, is_pause=True)]
     assert builder.list_broken_rules() == expected
+    assert builder.list_expected_failures() == (set() if expected else {"late_during_pause"})
+
+
+@pytest.mark.parametrize(("received_s", "expected"), [(25, set()), (21, {"late"})])
+def test_paused_node_may_time_out_but_not_close_connection(builder, received_s, expected):
+    builder.add_query(20, NO_RESPONSE, {}).received_s = received_s
+    builder.history.downtimes = [Downtime("node", 19, 27, is_pause=True)]
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(("is_consistent", "expected"), [(False, set()), (True, {"refused"})])
+def test_refusal_with_enough_members_is_reported(builder, is_consistent, expected):
+    builder.history.phases = [Phase("outage", 15, expects_consistency=is_consistent)]
+    builder.add_query(20, 200, REFUSAL | {"final": False})
+    assert builder.list_expected_failures() == expected
 
 
 @pytest.mark.parametrize("downtimes", [[], [Downtime("node", 19, 19.5, is_pause=True)]])
@@ -123,6 +138,7 @@ def test_closed_connection_at_running_node_fails(builder, downtimes):
         ([Downtime("node", 10, 14)], {"connection_failed"}),
         ([Downtime("node", 10, 19.5, is_pause=True)], set()),
         ([Downtime("node", 10, 18, is_pause=True)], {"connection_failed"}),
+        ([Downtime("node", 19.5, 19.51, is_pause=True)], {"connection_failed"}),
     ],
 )
 def test_running_node_must_accept_connections(builder, downtimes, expected):
@@ -131,13 +147,11 @@ def test_running_node_must_accept_connections(builder, downtimes, expected):
     assert builder.list_broken_rules() == expected
 
 
-@pytest.mark.parametrize(
-    ("started_s", "expected"), [(19, set()), (14, {"neither_verdict_nor_refusal"})]
-)
-def test_query_may_get_503_only_while_node_starts(builder, started_s, expected):
+@pytest.mark.parametrize("started_s", [19, 14])
+def test_503_after_start_fails(builder, started_s):
     builder.add_query(20, 503, {"code": "not_ready"})
     builder.history.downtimes = [Downtime("node", 10, started_s)]
-    assert builder.list_broken_rules() == expected
+    assert builder.list_broken_rules() == {"neither_verdict_nor_refusal"}
 
 
 def test_503_after_pause_fails(builder):
@@ -146,20 +160,47 @@ def test_503_after_pause_fails(builder):
     assert builder.list_broken_rules() == {"neither_verdict_nor_refusal"}
 
 
-def test_503_after_first_answer_fails(builder):
+def test_failed_connection_after_first_response_fails(builder):
     builder.add_verdict(19, 0)
-    builder.add_query(20, 503, {"code": "not_ready"})
+    builder.add_query(20, NOT_CONNECTED, {})
     builder.history.downtimes = [Downtime("node", 11, 18)]
-    assert builder.list_broken_rules() == {"neither_verdict_nor_refusal"}
+    assert builder.list_broken_rules() == {"connection_failed"}
+
+
+def create_skewed_id(timestamp_s):
+    return f"{timestamp_s * 1000:012x}-{SKEWED_ID_SUFFIX}"
+
+
+@pytest.mark.parametrize(
+    ("timestamp_s", "status", "expected"),
+    [
+        (100, 410, set()),
+        (100, 422, {"valid_id_rejected"}),
+        (14_000, 422, set()),
+        (14_000, 410, {"valid_id_rejected"}),
+    ],
+)
+def test_skewed_id_is_rejected_only_for_its_timestamp(builder, timestamp_s, status, expected):
+    code = "query_expired" if status == 410 else "query_id_in_future"
+    builder.add_query(7_000, status, {"code": code}, key=create_skewed_id(timestamp_s))
+    assert builder.list_broken_rules() == expected
+
+
+def test_decision_of_future_id_must_remain_at_majority(builder):
+    builder.add_verdict(20, 0, key=create_skewed_id(7_200))
+    builder.history.phases.append(Phase("audit", 100))
+    assert builder.list_broken_rules() == set()
+    builder.history.decisions.pop()
+    assert builder.list_broken_rules() == {"decision_lost"}
 
 
 def test_skewed_id_may_be_rejected_but_has_one_answer(builder):
-    key = f"id-{SKEWED_ID_SUFFIX}"
+    key = create_skewed_id(7_200)
     builder.add_verdict(20, 0, key=key)
     builder.add_query(30, 422, {"code": "query_id_in_future"}, key=key)
     assert builder.list_broken_rules() == set()
     builder.add_verdict(40, 0, key=key, covered=[2])
-    assert builder.list_broken_rules() == {"answer_changed"}
+    assert builder.list_broken_rules() == {"answer_changed", "two_values_chosen"}
 
 
 @pytest.mark.parametrize(
@@ -169,6 +210,7 @@ def test_skewed_id_may_be_rejected_but_has_one_answer(builder):
         (30, 422, False, {"valid_id_rejected"}),
         (30, 410, True, set()),
         (30, 422, True, set()),
+        (3618.5, 410, False, {"valid_id_rejected"}),
         (3620, 410, False, set()),
     ],
 )

@@ -14,7 +14,7 @@ from .history import Downtime, History, Phase, load_history, save_history
 from .padding import pad_log
 from .runs import run_local, run_remote
 from .scan import scan_node
-from .scenarios import SCENARIO_NAMES, SINGLE_RELEASE_SCENARIO_NAMES
+from .scenarios import SCENARIO_NAMES
 
 
 def parse_options() -> argparse.Namespace:
@@ -42,18 +42,14 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--audit-concurrency", type=int, default=8)
     local.add_argument("--binary", required=True, help="the nilhaven executable")
     local.add_argument("--previous-binary", help="an earlier release, which half of the nodes run")
-    local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES)
+    local.add_argument("--scenarios", nargs="+", choices=SCENARIO_NAMES, default=SCENARIO_NAMES)
     local.add_argument("cluster_options", nargs="*", help="options of `cluster up`, after --")
     record.add_argument("--duration-s", type=float, required=True)
     check.add_argument("--faults", type=Path, help="a JSON list; see docs/promise-check.md")
     check.add_argument("--heartbeats", type=Path, nargs="+", default=[], help="the hosts' logs")
     for command in (scan, heartbeat):
         command.add_argument("--host", required=True)
-    options = parser.parse_args()
-    if options.command == "local" and not options.scenarios:
-        excluded = SINGLE_RELEASE_SCENARIO_NAMES if options.previous_binary else ()
-        options.scenarios = [name for name in SCENARIO_NAMES if name not in excluded]
-    return options
+    return parser.parse_args()
 
 
 def add_faults(history: History, path: Path) -> None:

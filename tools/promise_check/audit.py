@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from .client import read_clock
 from .cluster import Node
-from .history import Decision, Exchange, Export
+from .history import Decision, Exchange, Export, get_timestamp_s
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
 from .workload import Workload
@@ -89,9 +89,11 @@ async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
     recorder.history.exports.append(export)
 
 
-async def fetch_decisions(recorder: Recorder, query_ids: set[str], start_s: float) -> None:
+async def fetch_decisions(recorder: Recorder, query_ids: set[str]) -> None:
+    timestamps_ms = (round(get_timestamp_s(query_id) * 1000) for query_id in query_ids)
+    page_starts_ms = sorted({time_ms - time_ms % DECISION_PAGE_MS for time_ms in timestamps_ms})
     for node in recorder.cluster.aggregators:
-        for from_ms in range(int(start_s * 1000), int(read_clock() * 1000), DECISION_PAGE_MS):
+        for from_ms in page_starts_ms:
             path = f"/v1/decisions?from_ms={from_ms}&to_ms={from_ms + DECISION_PAGE_MS}"
             for line in (await recorder.client.get_text(node, path)).splitlines():
                 entry = json.loads(line)
@@ -131,7 +133,7 @@ async def audit_cluster(recorder: Recorder, workload: Workload, concurrency: int
     first_finals = {exchange.key: exchange for exchange in reversed(finals)}
     query_ids = {exchange.parse_body()["query_id"] for exchange in first_finals.values()}
     # Before the retries, which write every value to the aggregators again.
-    await fetch_decisions(recorder, query_ids, history.phases[0].start_s)
+    await fetch_decisions(recorder, query_ids)
 
     recorder.record_phase("audit")
     subjects, step = workload.subjects, workload.subjects_per_query

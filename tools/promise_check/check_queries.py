@@ -1,10 +1,9 @@
 """Checks each response's form and latency (P1), and that a query ID has one answer (P2)."""
 
-from bisect import bisect_left
 from dataclasses import dataclass
 from typing import Any
 
-from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S
+from .client import CONNECT_TIMEOUT_S, IDLE_TIMEOUT_S, REQUEST_TIMEOUT_S
 from .cluster import MAX_LEVEL
 from .findings import Findings
 from .history import (
@@ -15,15 +14,16 @@ from .history import (
     Exchange,
     History,
     Setup,
+    get_timestamp_s,
 )
 
 DEADLINE_S = 0.2
-# A client stall counts only from here on, where it can delay reading a timely response.
-EARLIEST_EXCUSED_S = 0.19
-# How long a started node may take to listen, and to be able to authenticate a request.
+# From here on, a client stall can delay the reading of a timely response.
+EARLIEST_STALL_EFFECT_S = 0.19
+# How long a started node may take to listen.
 START_TIMEOUT_S = 5.0
 # Covers the client's clock error, and the connection attempt before an ID's first request.
-CLOCK_TOLERANCE_S = 2.0
+CLOCK_TOLERANCE_S = 1.0
 VERDICTS = ("clear", "suspicious", "known_fraud")
 UNAVAILABLE = {(NO_RESPONSE, "no_response"), (NOT_CONNECTED, "not_connected")}
 WRITE_ERRORS = UNAVAILABLE | {(503, "not_saved"), (503, "not_ready"), (429, "quota_exceeded")}
@@ -93,73 +93,88 @@ def find_broken_rule(setup: Setup, exchange: Exchange) -> str | None:
 
 
 def check_latencies(history: History, findings: Findings) -> None:
-    stall_ends_s = [stall.end_s for stall in history.stalls]
     for exchange in history.exchanges:
-        latency_s = exchange.received_s - exchange.sent_s
+        sent_s, received_s = exchange.sent_s, exchange.received_s
+        latency_s = received_s - sent_s
         is_lost = exchange.status == NO_RESPONSE
         if exchange.operation != "query" or (latency_s <= DEADLINE_S and not is_lost):
             continue
-        start_s = exchange.sent_s - (IDLE_TIMEOUT_S if is_lost else 0)
-        # At a paused node, the deadline starts when it resumes.
-        pauses = history.list_downtimes(exchange.node, exchange.sent_s, exchange.received_s)
-        running_since_s = max([exchange.sent_s, *(pause.end_s for pause in pauses)])
-        latency_s = exchange.received_s - running_since_s
-        is_restarted = history.list_restarts(exchange.node, start_s, exchange.received_s)
-        if is_restarted or (pauses and latency_s <= DEADLINE_S):
+        start_s = sent_s - (IDLE_TIMEOUT_S if is_lost else 0)
+        if history.list_restarts(exchange.node, start_s, received_s):
             findings.counts["late_at_stopped_node"] += 1
             continue
-        excused_from_s = running_since_s + EARLIEST_EXCUSED_S
-        for index in range(bisect_left(stall_ends_s, excused_from_s), len(stall_ends_s)):
-            stall = history.stalls[index]
-            if stall.start_s > exchange.received_s:
-                break
-            latency_s -= min(stall.end_s, exchange.received_s) - max(stall.start_s, excused_from_s)
-        if is_lost or latency_s > DEADLINE_S:
-            evidence = f"{latency_s * 1000:.0f} ms at {exchange.node}: {exchange.get_outcome()}"
-            rule = "late_after_pause" if pauses else "late"
-            findings.add_violation("P1", rule, exchange.sent_s, evidence)
+        evidence = f"{latency_s * 1000:.0f} ms at {exchange.node}: {exchange.get_outcome()}"
+        pauses = history.list_downtimes(exchange.node, sent_s, received_s)
+        # A pause explains a timeout, but not a closed connection.
+        is_closed = is_lost and latency_s < REQUEST_TIMEOUT_S - DEADLINE_S
+        if not pauses or is_closed:
+            has_client_stall = not is_lost and any(
+                stall.start_s < received_s and sent_s + EARLIEST_STALL_EFFECT_S < stall.end_s
+                for stall in history.stalls
+            )
+            rule = "late_during_client_stall" if has_client_stall else "late"
+            findings.add_violation("P1", rule, sent_s, evidence)
+        elif received_s - max(pause.end_s for pause in pauses) > DEADLINE_S:
+            findings.add_violation("P1", "late_after_pause", sent_s, evidence)
         else:
-            findings.counts["late_by_client_stall"] += 1
+            findings.add_expected_failure("P1", "late_during_pause", sent_s, evidence)
 
 
 def check_connections(history: History, findings: Findings) -> None:
-    """A process may reject connections and queries only until it first answers a query."""
-    answers: dict[str, list[Exchange]] = {}
+    """A process may reject connections only until its first response, and never a query."""
+    responses: dict[str, list[Exchange]] = {}
     for exchange in history.exchanges:
-        if (exchange.operation, exchange.status) == ("query", 200):
-            answers.setdefault(exchange.node, []).append(exchange)
+        if exchange.status > NO_RESPONSE:
+            responses.setdefault(exchange.node, []).append(exchange)
     for exchange in history.exchanges:
         node, sent_s = exchange.node, exchange.sent_s
-        if exchange.status == NOT_CONNECTED:
-            # `sent_s` is the end of the attempt, and a paused node completes no TLS handshake.
-            if history.list_downtimes(node, sent_s - CONNECT_TIMEOUT_S, sent_s):
-                continue
-            rule = "connection_failed"
-        elif (exchange.operation, exchange.status) == ("query", 503):
-            rule = "neither_verdict_nor_refusal"
-        else:
+        evidence = f"{node}: {exchange.body}"
+        if (exchange.operation, exchange.status) == ("query", 503):
+            findings.add_violation("P1", "neither_verdict_nor_refusal", sent_s, evidence)
+        if exchange.status != NOT_CONNECTED:
+            continue
+        # `sent_s` is the end of the attempt. A timeout needs a downtime of about its length.
+        downtimes = history.list_downtimes(node, sent_s - CONNECT_TIMEOUT_S, sent_s)
+        if any(item.end_s - item.start_s >= CONNECT_TIMEOUT_S - DEADLINE_S for item in downtimes):
             continue
         restarts = history.list_restarts(node, sent_s - START_TIMEOUT_S, exchange.received_s)
         is_starting = restarts and not any(
-            answer.sent_s > max(restart.end_s for restart in restarts)
-            and answer.received_s < sent_s
-            for answer in answers.get(node, [])
+            response.sent_s > max(restart.end_s for restart in restarts)
+            and response.received_s < sent_s
+            for response in responses.get(node, [])
         )
         if is_starting:
             findings.counts["rejected_at_starting_node"] += 1
         else:
-            findings.add_violation("P1", rule, sent_s, f"{node}: {exchange.body}")
+            findings.add_violation("P1", "connection_failed", sent_s, evidence)
+
+
+def check_refusals(history: History, findings: Findings) -> None:
+    """A phase that expects consistency has k live members and a majority of the aggregators."""
+    for exchange in history.exchanges:
+        is_answer = (exchange.operation, exchange.status) == ("query", 200)
+        if not is_answer or exchange.get_outcome() == "verdict":
+            continue
+        times_s = exchange.sent_s, exchange.received_s
+        if all(history.find_phase(time_s).expects_consistency for time_s in times_s):
+            evidence = f"{exchange.node}: {exchange.body}"
+            findings.add_expected_failure("availability", "refused", exchange.sent_s, evidence)
 
 
 def check_rejected_ids(history: History, findings: Findings) -> None:
-    """With right clocks, no query ID is in the future, and none expires before the retention."""
+    """With right clocks, 422 needs an ID from the future, and 410 one past the retention."""
     created_s: dict[str, float] = {}
     for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent_s):
-        if exchange.operation != "query" or exchange.key.endswith(SKEWED_ID_SUFFIX):
+        if exchange.operation != "query":
             continue
-        age_s = exchange.received_s - created_s.setdefault(exchange.key, exchange.sent_s)
-        is_retained = age_s < history.setup.retention_s - CLOCK_TOLERANCE_S
-        if exchange.status == 422 or (exchange.status == 410 and is_retained):
+        if exchange.key.endswith(SKEWED_ID_SUFFIX):
+            created_s[exchange.key] = get_timestamp_s(exchange.key)
+        timestamp_s = created_s.setdefault(exchange.key, exchange.sent_s)
+        is_future = timestamp_s > exchange.sent_s + CLOCK_TOLERANCE_S
+        is_retained = (
+            exchange.received_s - timestamp_s < history.setup.retention_s - CLOCK_TOLERANCE_S
+        )
+        if (exchange.status == 422 and not is_future) or (exchange.status == 410 and is_retained):
             times_s = exchange.sent_s, exchange.received_s
             if not any(history.find_phase(time_s).has_wrong_clocks for time_s in times_s):
                 findings.add_violation("P2", "valid_id_rejected", exchange.sent_s, exchange)

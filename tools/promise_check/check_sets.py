@@ -5,7 +5,7 @@ from fractions import Fraction
 
 from .check_queries import Answer
 from .findings import Findings
-from .history import SKEWED_ID_SUFFIX, Decision, History, Setup
+from .history import SKEWED_ID_SUFFIX, Decision, History, Setup, get_timestamp_s
 
 
 def apply_cohort_rule(setup: Setup, querier: int, answered: Iterable[int]) -> frozenset[int]:
@@ -64,11 +64,14 @@ def find_chosen_decisions(
     chosen = {}
     for answer in answers:
         query_id = answer.document["query_id"]
-        if query_id.endswith(SKEWED_ID_SUFFIX):  # The audit lists only the run's timestamps.
+        timestamp_s = answer.start_s
+        if query_id.endswith(SKEWED_ID_SUFFIX):
             findings.counts["final_skewed_ids"] += 1
-            continue
+            timestamp_s = min(timestamp_s, get_timestamp_s(query_id))
         decisions = listed.get(query_id, [])
-        was_retained = audit_s and 0 < audit_s - answer.start_s < history.setup.retention_s - 1
+        was_retained = (
+            audit_s and answer.start_s < audit_s < timestamp_s + history.setup.retention_s - 1
+        )
         if was_retained and len({decision.aggregator for decision in decisions}) < majority:
             evidence = f"{query_id} is only in {decisions}"
             findings.add_violation("P2", "decision_lost", answer.start_s, evidence)

@@ -5,6 +5,7 @@ from collections import Counter
 from .check_queries import (
     check_connections,
     check_latencies,
+    check_refusals,
     check_rejected_ids,
     check_responses,
     collect_answers,
@@ -25,6 +26,7 @@ def check_history(history: History) -> Findings:
     check_responses(history, findings)
     check_latencies(history, findings)
     check_connections(history, findings)
+    check_refusals(history, findings)
     check_rejected_ids(history, findings)
     reports = list_reports(history)
     check_reports(history, reports, findings)
@@ -57,17 +59,23 @@ def print_phases(history: History) -> None:
         print(f"{name}:", *(f"{outcome}={count}" for outcome, count in sorted(counts.items())))
 
 
-def print_findings(history: History, findings: Findings) -> None:
-    print_phases(history)
-    print(*(f"{name}={count}" for name, count in sorted(findings.counts.items())))
-
+def print_violations(history: History, label: str, violations: list[Violation]) -> None:
     groups: dict[str, list[Violation]] = {}
-    for violation in findings.violations:
+    for violation in violations:
         phase = history.find_phase(violation.time_s)
         name = f"{violation.promise} {violation.rule} in {phase.name}"
         groups.setdefault(name, []).append(violation)
-    for name, violations in groups.items():
-        print(f"VIOLATION {name}: {len(violations)}")
-        for violation in violations[:EXAMPLES_PER_GROUP]:
+    for name, group in groups.items():
+        print(f"{label} {name}: {len(group)}")
+        for violation in group[:EXAMPLES_PER_GROUP]:
             print(f"    {violation.time_s:.3f} {violation.evidence[:1000]}")
-    print(f"violations: {len(findings.violations)}")
+
+
+def print_findings(history: History, findings: Findings) -> None:
+    print_phases(history)
+    print(*(f"{name}={count}" for name, count in sorted(findings.counts.items())))
+    print_violations(history, "KNOWN ISSUE", findings.expected_failures)
+    print_violations(history, "VIOLATION", findings.violations)
+    print(
+        f"violations: {len(findings.violations)}, known issues: {len(findings.expected_failures)}"
+    )

@@ -15,6 +15,7 @@ from .history import NO_RESPONSE, NOT_CONNECTED
 # Bounds how long after a power loss a request can still be sent on a dead connection.
 IDLE_TIMEOUT_S = 2.0
 CONNECT_TIMEOUT_S = 1.0
+REQUEST_TIMEOUT_S = 5.0
 CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -65,7 +66,12 @@ class Client:
         return await asyncio.wait_for(connecting, CONNECT_TIMEOUT_S)
 
     async def send_request(
-        self, node: Node, method: str, path: str, document: Any = None, timeout_s: float = 5.0
+        self,
+        node: Node,
+        method: str,
+        path: str,
+        document: Any = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> Response:
         """Sends one request. A network error or a timeout gives a status of at most 0."""
         body = b"" if document is None else json.dumps(document).encode()

@@ -17,6 +17,11 @@ PAYMENT_PREFIX = "payment@"
 SKEWED_ID_SUFFIX = "000000000000"
 
 
+def get_timestamp_s(query_id: str) -> float:
+    """Returns the time in the UUIDv7 `query_id`."""
+    return int(query_id.replace("-", "")[:12], 16) / 1000
+
+
 @dataclass
 class Setup:
     """The run's name prefix, and the terms of the manifest."""

@@ -1,9 +1,11 @@
 """Starts, signals and damages the node processes of a cluster on this machine."""
 
 import asyncio
+import json
 import shutil
 import signal
 import subprocess
+import uuid
 from collections.abc import Sequence
 from math import inf
 from pathlib import Path
@@ -16,6 +18,14 @@ from .wall_clocks import WallClocks
 
 def get_backup_directory(node: Node) -> Path:
     return node.data_directory.with_name("old-data")
+
+
+def replace_boot_id(node: Node) -> None:
+    """Makes the observed time of the stopped member `node` one from an earlier boot."""
+    path = node.data_directory.with_name("manifests") / "clock.json"
+    document = json.loads(path.read_text())
+    document["content"]["boot_id"] = f"{uuid.uuid4()}\n"
+    path.write_text(json.dumps(document))
 
 
 def copy_directory(source: Path, destination: Path) -> None:

@@ -11,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 from .audit import wait_until_covered
 from .cluster import Node
 from .padding import pad_log
-from .processes import Processes
+from .processes import Processes, replace_boot_id
 from .recorder import Recorder
 from .report_model import VISIBILITY_S
 from .workload import Workload
@@ -33,14 +33,7 @@ CLOCK_SCENARIO_NAMES = (
     "skew_all_clocks",
     "restart_with_wrong_clocks",
     "purge_with_wrong_clocks",
-)
-# Faults that release 0.3.0 fails by itself.
-SINGLE_RELEASE_SCENARIO_NAMES = (
-    "skew_single_clocks",
-    "restart_with_wrong_clocks",
-    "empty_member_disks",
-    "roll_back_member_disks",
-    "purge_with_wrong_clocks",
+    "reboot_with_wrong_clocks",
 )
 # Longer than the 10 s for which siblings avoid an uplink node that has fallen silent.
 UPLINK_CYCLE_S = 12
@@ -453,6 +446,23 @@ class Scenarios:
             await self._purge_reports(LARGE_OFFSET_S)
             await asyncio.sleep(5)
         self._set_all_clocks(0)
+
+    async def reboot_with_wrong_clocks(self) -> None:
+        """Reboots all of member 1 while all clocks are past the reports' expiry.
+
+        The second time the committee restarts too, so that no uptime covers the member's downtime.
+        """
+        for other_nodes in ([], self._aggregators):
+            nodes = self._members[1] + other_nodes
+            await self._processes.kill_nodes(nodes)
+            self._set_all_clocks(LARGE_OFFSET_S)
+            for node in self._members[1]:
+                replace_boot_id(node)
+            self._processes.start_nodes(nodes)
+            await asyncio.sleep(2 * OUTAGE_S)
+            self._set_all_clocks(0)
+            await self._recorder.client.wait_until_ready(self._recorder.cluster.list_nodes())
+            await wait_until_covered(self._recorder)
 
 
 SCENARIO_NAMES = [name for name in vars(Scenarios) if not name.startswith("_")]
