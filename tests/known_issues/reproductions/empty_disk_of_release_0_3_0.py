@@ -4,11 +4,10 @@ The control keeps the disk.
 """
 
 import shutil
-import subprocess
 
 from support.consortium import (
     IS_CONTROL,
-    REPOSITORY_DIRECTORY,
+    build_release,
     run_scenario,
     start_nodes,
     stop_nodes,
@@ -17,9 +16,7 @@ from support.levels import get_sums, save_levels, wait_for_sums, wait_for_verdic
 
 
 def find_violation(consortium):
-    build_script = REPOSITORY_DIRECTORY / "scripts/build-previous-release"
-    current_executable = consortium.executable
-    consortium.executable = subprocess.check_output([build_script, "0.3.0"], text=True).strip()
+    current_executable, consortium.executable = consortium.executable, build_release("0.3.0")
     consortium.start_cluster()
     querier, owner = consortium.members[0], consortium.members[5]
     save_levels(owner, [4])
