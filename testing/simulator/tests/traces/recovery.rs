@@ -1,5 +1,8 @@
 //! Restarts with bad disks.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use nilhaven_protocol::message::RecoveryRequest::{Fence, ReadEpoch, ReadValues, SyncEpoch};
 use nilhaven_simulator::DiskFault::{Replaced, UnsyncedLost};
 
@@ -293,4 +296,37 @@ fn a_forgotten_vote_does_not_complete_a_quorum_later() {
     cluster.drop_held_frames();
     run_ballot_on(&mut cluster, A[0], request, &[A[0], A[3], A[4]]);
     assert_quorums(&cluster, request, 1);
+}
+
+/// Restarts a1 while `is_held` selects frames to hold. Returns whether its coordinator then uses the new epoch.
+fn is_new_epoch_used(mut cluster: Cluster, is_held: fn(&Frame) -> bool) -> bool {
+    let old_epoch = cluster.get_marks(A[1]).unwrap().epoch;
+    let highest_epoch = Arc::new(AtomicU32::new(0));
+    let prepared_epoch = highest_epoch.clone();
+    cluster.hold_frames(move |frame| {
+        if let Message::Acceptor(AcceptorMessage::Prepare(prepare)) = &frame.message {
+            prepared_epoch.fetch_max(prepare.ballot.epoch, Ordering::Relaxed);
+        }
+        is_held(frame)
+    });
+    cluster.restart_node(A[1], UnsyncedLost);
+    cluster.run_for(RECOVERY_TIME);
+    update_epoch(&mut cluster, A[1]);
+    cluster.propose_values(A[1], &[create_request(&cluster, 0)], 2, true);
+    cluster.run_for(BALLOT_TIME);
+    highest_epoch.load(Ordering::Relaxed) > old_epoch
+}
+
+/// An acceptor's own check of a new epoch conceals these rules from the traces above. That check accepts an
+/// epoch that is not yet synced, and release 0.4.0 makes none.
+#[test]
+fn an_epoch_is_used_only_after_every_source_has_synced_it_and_confirmed() {
+    assert!(is_new_epoch_used(start_cluster(1, 3600), |_| false));
+    let is_confirm = |frame: &Frame| get_recovery_request(frame) == Some(&RecoveryRequest::Confirm);
+    assert!(!is_new_epoch_used(start_cluster(1, 3600), is_confirm));
+    let mut cluster = start_cluster(1, 3600);
+    for &node in &A[2..] {
+        cluster.set_disk_stalled(node, true);
+    }
+    assert!(!is_new_epoch_used(cluster, |_| false));
 }
