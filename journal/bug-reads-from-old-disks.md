@@ -6,8 +6,10 @@
 
 **Cause.** These reads passed after 3 s without the witness if the store had any report, so that a search would need no aggregator.
 
-**Fix.** They follow the export's rule, and take its parameter `unverified=true`.
+**Fix.** They follow the export's rule, and take its parameter `unverified=true`. That rule trusted a marker in a group of three. A second tester, a model,
+showed that two nodes on earlier machines passed it, so it now also needs all three nodes as voters.
 
 **Cost.** While no majority of the aggregators answers, a node that has rebooted, or any restarted node of five, gives 503 without that parameter.
 
-**Test.** `without_aggregators_only_a_store_that_is_known_to_be_current_is_exported`.
+**Test.** `without_aggregators_only_a_store_that_is_known_to_be_current_is_exported`, and
+`majority_that_returns_to_earlier_machines_is_behind_until_the_third_node_replaces_it`.

@@ -96,7 +96,6 @@ pub async fn create_backup(
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
     let mut previous = PreviousBackup::open(path)?;
-    let history_id = fetch_history_id(client).await?;
     let mut pages = pin!(stream_pages(client).await?);
     let token_line = TokenLine::fetch(client).await?;
     let mut summary = BackupSummary {
@@ -138,22 +137,12 @@ pub async fn create_backup(
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
-    if let Some(history_id) = history_id
-        && (fetch_history_id(client).await?).is_some_and(|final_id| final_id != history_id)
-    {
-        return Err(ImportError::StoreReplaced);
-    }
     write_json_line(
         &mut file,
         &Entry::Blake3(hasher.finalize().to_hex().to_string()),
     )?;
     file.commit()?;
     Ok(summary)
-}
-
-async fn fetch_history_id(client: &Client) -> Result<Option<String>, ImportError> {
-    let store = client.get_status().await?.node.store;
-    Ok(store.and_then(|store| store.history_id))
 }
 
 /// Verifies the checksum of the backup at `path`, then adds its reports, retractions and API tokens
@@ -177,18 +166,21 @@ pub async fn restore_backup(
         }
         let on_entries = |completed_count| on_progress(completed_count, entry_count);
         let mut summary = restore_entries(&uploader, reader, concurrency, on_entries).await?;
-        if store.is_behind {
-            summary.new_history = accept_loss(&uploader.client, store.id.clone()).await?;
+        let mut later = uploader.identify_store().await?;
+        if later.is_behind && !store.is_behind {
+            break;
         }
-        if !summary.new_history {
-            let later = uploader.identify_store().await?;
-            if later.is_behind && !store.is_behind {
-                break;
+        let mut is_complete = !store.is_replaced_by(&later) && store.is_behind == later.is_behind;
+        if is_complete && store.is_behind {
+            summary.new_history = accept_loss(&uploader.client, store.id.clone()).await?;
+            is_complete = summary.new_history;
+            if !is_complete {
+                later = uploader.identify_store().await?;
             }
-            if store.is_behind || store.is_replaced_by(&later) {
-                store = later;
-                continue;
-            }
+        }
+        if !is_complete {
+            store = later;
+            continue;
         }
         // This is the last request, because it can revoke the token of `client`.
         if let Some(token_line) = token_line {
@@ -214,7 +206,11 @@ async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<b
             && store.scoring_error.is_none()
             && store.applied_index > applied_index;
         if !(error.is_transient() && is_scoring) {
-            return Err(ImportError::LossNotAccepted(error));
+            let option = (acceptance.generation_id).map(|id| format!(" --generation-id {id}"));
+            return Err(ImportError::LossNotAccepted {
+                option: option.unwrap_or_default(),
+                error,
+            });
         }
         applied_index = store.applied_index;
     }

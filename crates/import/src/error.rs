@@ -64,9 +64,9 @@ pub enum ImportError {
     )]
     TokensNotRestored,
     #[error(
-        "the reports are restored, but count only after `nilhaven accept-loss` with an admin token: {0}"
+        "the reports are restored, but count only after `nilhaven accept-loss{option}` with an admin token: {error}"
     )]
-    LossNotAccepted(ClientError),
+    LossNotAccepted { option: String, error: ClientError },
     #[error("the member's store is not current: {0}")]
     StoreNotCurrent(String),
     #[error(

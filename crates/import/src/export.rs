@@ -22,11 +22,27 @@ pub(crate) const CSV_HEADER: [&str; 8] = [
     "expires_at",
 ];
 
-/// Returns all pages, in the order of report IDs.
+/// Fails if a node names another history than `expected`, which is set if it is unknown.
+async fn compare_history(
+    client: &Client,
+    expected: &mut Option<String>,
+) -> Result<(), ImportError> {
+    let store = client.get_status().await?.node.store;
+    match store.and_then(|store| store.history_id) {
+        Some(id) if *expected.get_or_insert_with(|| id.clone()) != id => {
+            Err(ImportError::StoreReplaced)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns all pages, in the order of report IDs. It fails if they may be of different histories.
 pub(crate) async fn stream_pages(
     client: &Client,
 ) -> Result<impl Stream<Item = Result<ReportPage, ImportError>> + use<>, ImportError> {
-    let (client, _status) = create_bulk_client(client).await?;
+    let (client, status) = create_bulk_client(client).await?;
+    let history_id = status.node.store.and_then(|store| store.history_id);
+    let status_client = client.clone();
     let request_page = move |after: Option<String>| {
         let client = client.clone();
         tokio::spawn(async move {
@@ -37,9 +53,9 @@ pub(crate) async fn stream_pages(
     };
     // The next page is requested before the current one is written.
     Ok(futures::stream::try_unfold(
-        Some(request_page(None)),
-        move |request| {
-            let request_page = request_page.clone();
+        (Some(request_page(None)), history_id, true),
+        move |(request, mut history_id, is_first)| {
+            let (request_page, client) = (request_page.clone(), status_client.clone());
             async move {
                 let Some(request) = request else {
                     return Ok(None);
@@ -49,7 +65,11 @@ pub(crate) async fn stream_pages(
                     .next_after
                     .clone()
                     .map(|after| request_page(Some(after)));
-                Ok(Some((page, next_request)))
+                // A node that was unverified at the start knows its history by the first page.
+                if is_first || next_request.is_none() {
+                    compare_history(&client, &mut history_id).await?;
+                }
+                Ok(Some((page, (next_request, history_id, false))))
             }
         },
     ))

@@ -44,6 +44,11 @@ pub enum StoreError {
         "the scoring service has not yet scored every identifier of the store, and the member's holders answer for it until then; repeat the request"
     )]
     UnscoredRestore,
+    /// The revocation is in effect, in a store that the real volumes may replace.
+    #[error(
+        "the token is revoked on the running nodes, but their data may be old, and the real volumes would undo that; repeat the request once `store.history` in the status is `current`"
+    )]
+    ProvisionalRevocation,
     /// The store may lack acknowledged writes.
     #[error(transparent)]
     History(#[from] HistoryError),

@@ -4,18 +4,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::Instant;
 
 use crate::api_tokens::exchange::commit_known_tokens;
 use crate::error::{StoreError, Unavailability};
 use crate::node::Node;
-use crate::raft_types::{Operation, Outcome};
+use crate::raft_types::{Operation, Outcome, RaftId};
 use crate::recovery::history::{
     HistoryError, HistoryIdentity, HistoryRequirement, HistorySettings, Witness, WitnessSource,
     get_history_number,
 };
 use crate::recovery::rules;
+use crate::replica::Replica;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
 use crate::storage::schema::Progress;
 use crate::store::Store;
@@ -70,13 +72,10 @@ impl Store {
     /// Without the witness, it passes if this node has held every write since it last had the witness.
     pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
-        let holds_every_write =
-            rules::get_required_copy_count(node.group.len()) == node.group.len();
         match node.wait_for_history_check().await {
-            Err(HistoryError::NoWitness) => (holds_every_write
-                && node.directory.attestor.has_verified_history())
-            .then_some(())
-            .ok_or(HistoryError::UnverifiedRead.into()),
+            Err(HistoryError::NoWitness) => {
+                (holds_every_write(node).then_some(())).ok_or(HistoryError::UnverifiedRead.into())
+            }
             result => Ok(result?),
         }
     }
@@ -254,6 +253,22 @@ impl Store {
             .then_some(outcomes)
             .ok_or(Unavailability::Recovering)
     }
+}
+
+/// The marker shows only that the disk is unaltered. If the node has since voted on another machine,
+/// the disks that know it keep this run from voting together with every node.
+fn holds_every_write(node: &Node) -> bool {
+    let votes_with_every_node = |replica: Arc<Replica>| {
+        let count_nodes = |progress: &Progress| {
+            let voters = progress.membership.voter_ids();
+            voters.map(RaftId::get_node).unique().count()
+        };
+        replica.is_voter()
+            && replica.storage.machine.inspect_progress(count_nodes) == node.group.len()
+    };
+    rules::get_required_copy_count(node.group.len()) == node.group.len()
+        && node.directory.attestor.has_verified_history()
+        && node.get_replica().is_ok_and(votes_with_every_node)
 }
 
 fn inspect_progress<T>(node: &Node, inspect: fn(&Progress) -> T) -> Result<T, Unavailability> {

@@ -35,6 +35,7 @@ struct Member {
     /// Whether the replacement is behind.
     is_replacement_behind: bool,
     store_number: u32,
+    refuses_acceptance: bool,
     is_behind: bool,
 }
 
@@ -145,12 +146,15 @@ async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
 async fn accept_loss(
     State(member): State<SharedMember>,
     Json(request): Json<LossAcceptanceRequest>,
-) -> Json<LossAcceptanceReceipt> {
+) -> Result<Json<LossAcceptanceReceipt>, StatusCode> {
     let mut member = member.lock();
+    if member.refuses_acceptance {
+        return Err(StatusCode::FORBIDDEN);
+    }
     let new_history =
         (request.generation_id).is_none_or(|id| id == member.store_number.to_string());
     member.is_behind &= !new_history;
-    Json(LossAcceptanceReceipt { new_history })
+    Ok(Json(LossAcceptanceReceipt { new_history }))
 }
 
 /// Returns pages of 700 IDs, or a permanent error if the store is behind.
@@ -626,4 +630,37 @@ async fn a_backup_is_not_replaced_by_one_that_lacks_a_report_or_a_retraction() {
         }
         assert!(fs::read(&path).unwrap() == contents);
     }
+}
+
+#[tokio::test]
+async fn a_restore_advises_an_acceptance_only_for_a_store_with_every_report() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let path = create_backup_file(&directory, &client).await;
+    *member.lock() = Member {
+        is_behind: true,
+        is_replacement_behind: true,
+        refuses_acceptance: true,
+        replacing_id: Some("r999".to_owned()),
+        ..Member::default()
+    };
+    let error = restore_backup(&client, &path, 1, |_, _| {})
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("accept-loss --generation-id 1`"),
+        "{error}"
+    );
+    assert_eq!(member.lock().reports.len(), 2498);
+}
+
+#[tokio::test]
+async fn an_export_fails_if_the_history_changes_between_its_pages() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    run_job(&client, &create_job(&directory)).await.unwrap();
+    let replace_store = |_| member.lock().store_number += 1;
+    let result = export_reports(&client, Format::Csv, &mut Vec::new(), replace_store).await;
+    assert!(
+        matches!(result, Err(ImportError::StoreReplaced)),
+        "{result:?}"
+    );
 }

@@ -1,5 +1,8 @@
 //! `nilhaven accept-loss`: has a member whose store is behind continue from its present contents.
 
+use anyhow::ensure;
+use nilhaven_client::api::LossAcceptanceRequest;
+
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::print_result;
 
@@ -8,6 +11,9 @@ pub const NEW_HISTORY_MESSAGE: &str =
 
 #[derive(clap::Args)]
 pub struct AcceptLossArgs {
+    /// Fail unless the store has this ID, which `nilhaven restore` prints, and so has kept the restored reports.
+    #[arg(long, value_name = "ID")]
+    generation_id: Option<String>,
     /// Print the response of the HTTP API.
     #[arg(long)]
     json: bool,
@@ -17,7 +23,13 @@ pub struct AcceptLossArgs {
 
 pub fn run_accept_loss(args: AcceptLossArgs) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
-    let receipt = block_on(async { Ok(client.accept_loss().await?) })?;
+    let generation_id = args.generation_id;
+    let acceptance = LossAcceptanceRequest { generation_id };
+    let receipt = block_on(async { Ok(client.accept_loss_of(&acceptance).await?) })?;
+    ensure!(
+        receipt.new_history || acceptance.generation_id.is_none(),
+        "the store has another generation ID now, and may lack restored reports; repeat the restore"
+    );
     let text = if receipt.new_history {
         NEW_HISTORY_MESSAGE
     } else {

@@ -109,19 +109,21 @@ impl Store {
     }
 
     /// Revokes a token permanently, with the durability of a save. It waits for no other member.
+    /// In a store that may be old it takes effect, and fails. The caller's runtime needs a timer.
     pub async fn revoke_api_token(
         &self,
         name: TokenName,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
-        let history = self.check_history();
+        let history = self.check_history_for_read().await;
         let result = self
             .change_api_token(name, TokenChange::Revoke(name))
             .await?;
-        if result == Err(TokenError::NotFound) {
-            // The real disks may have the token.
-            history?;
+        // The real volumes would replace the nodes' files too, and may have a token that these lack.
+        match (result, history) {
+            (Ok(_), Err(_)) => Err(StoreError::ProvisionalRevocation),
+            (Err(TokenError::NotFound), Err(error)) => Err(error),
+            (result, _) => Ok(result),
         }
-        Ok(result)
     }
 
     /// Returns the tokens by name. The result reflects every change acknowledged before the call.
@@ -170,7 +172,7 @@ impl Store {
         change: TokenChange,
     ) -> Result<Result<TokenInfo, TokenError>, StoreError> {
         let is_revoked = matches!(change, TokenChange::Revoke(_));
-        // Every history inherits a revocation from the nodes, so it needs no other organization.
+        // A revocation must take effect without any other organization.
         let requirement = match is_revoked {
             true => HistoryRequirement::Any,
             false => HistoryRequirement::Current,

@@ -8,6 +8,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 
+use tokio::time::Instant;
+
 use super::rules::{self, FrozenReport, LogReport, NodeReport};
 use crate::error::Unavailability;
 use crate::lease::LEASE_DURATION;
@@ -25,11 +27,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
 /// A group without a leader waits this long for missing nodes, and for an election.
 const MISSING_NODE_TIMEOUT_MS: u64 = 3_000;
-/// Any participant starts a generation after this much more time for each lower-numbered node.
-const TAKEOVER_STEP_MS: u64 = 4_000;
+/// Any participant starts a generation once it could have for this long, times the number of lower nodes.
+const TAKEOVER_STEP: Duration = Duration::from_secs(4);
 
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 const LOSS_REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Since when one run has found the same participants in each attempt, without being the lowest.
+struct Takeover {
+    raft_id: RaftId,
+    participants: BTreeSet<u8>,
+    started_at: Instant,
+}
 
 pub(crate) fn create_log_report(
     node: &Node,
@@ -70,14 +79,17 @@ pub(crate) async fn create_node_report(
 }
 
 /// Runs on every node, and acts first on the lowest-numbered participant. If two act at once, the later
-/// freeze of a node that they share makes the other attempt fail.
+/// freeze of a node that they share makes the other attempt fail, and the next may need every node.
 pub(crate) async fn run_coordinator(node: &Node) {
+    let mut takeover = None;
     loop {
         node.renewal_failures.notified().await;
-        let delay = recover_group(node).await.unwrap_or_else(|cause| {
-            tracing::debug!(%cause, "cannot check or recover the store group yet");
-            RETRY_INTERVAL
-        });
+        let delay = recover_group(node, &mut takeover)
+            .await
+            .unwrap_or_else(|cause| {
+                tracing::debug!(%cause, "cannot check or recover the store group yet");
+                RETRY_INTERVAL
+            });
         tokio::time::sleep(delay).await;
     }
 }
@@ -130,7 +142,11 @@ fn publish_wait(node: &Node, local: &NodeReport, logs: &[&LogReport]) {
 }
 
 /// Makes one attempt, and returns the time to wait before the next.
-async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
+async fn recover_group(
+    node: &Node,
+    takeover: &mut Option<Takeover>,
+) -> Result<Duration, Unavailability> {
+    let previous_takeover = takeover.take();
     let reports = probe_nodes(node).await;
     let local = reports
         .iter()
@@ -184,12 +200,22 @@ async fn recover_group(node: &Node) -> Result<Duration, Unavailability> {
         return Ok(RETRY_INTERVAL);
     };
     node.directory.attestor.clear_wait();
-    // A lower participant may not reach the nodes that this one does.
-    let lower_node_count = node.group.range(..node.number).count() as u64;
-    let is_takeover_due = participants.contains(&node.number)
-        && local.leaderless_ms > MISSING_NODE_TIMEOUT_MS + lower_node_count * TAKEOVER_STEP_MS;
-    if participants.first() != Some(&node.number) && !is_takeover_due {
-        return Ok(RETRY_INTERVAL);
+    if participants.first() != Some(&node.number) {
+        // A lower participant may not reach the nodes that this one does.
+        let started_at = previous_takeover
+            .filter(|previous| {
+                previous.raft_id == local.raft_id && previous.participants == participants
+            })
+            .map_or_else(Instant::now, |previous| previous.started_at);
+        let delay = TAKEOVER_STEP * node.group.range(..node.number).count() as u32;
+        if !participants.contains(&node.number) || started_at.elapsed() < delay {
+            *takeover = Some(Takeover {
+                raft_id: local.raft_id,
+                participants,
+                started_at,
+            });
+            return Ok(RETRY_INTERVAL);
+        }
     }
     if let Some(report) = reports.iter().find(|report| report.group != node.group) {
         tracing::error!(

@@ -77,7 +77,7 @@ impl Witness {
     }
 
     /// Returns whether `current` has the entry, or was started to replace exactly this witness. Any
-    /// other witness shows that the old history has continued. It blocks.
+    /// other witness but the default shows that the old history has continued. It blocks.
     fn is_satisfied_by(
         self,
         current: &AppliedState,
@@ -87,7 +87,8 @@ impl Witness {
         let number = get_history_number(progress.epoch);
         if number != get_history_number(self.epoch) {
             return Ok(self.precedes_history_of(progress.epoch)
-                && progress.epoch == self.compute_replacement_epoch(number, settings));
+                && (self == Self::default()
+                    || progress.epoch == self.compute_replacement_epoch(number, settings)));
         }
         let applied_index = progress.applied.map(|applied| applied.index);
         let (last_index, leader_count) = match (self.leader, self.index) {
@@ -252,6 +253,8 @@ struct Run {
     identity: Option<HistoryIdentity>,
     /// The term in which this node led when it asked for `witness`.
     witness_term: Option<u64>,
+    /// The witness whose loss was accepted while this run was behind.
+    replaced_witness: Option<Witness>,
     /// The log index of the sweep that must end before this node accepts a loss.
     restore_sweep_index: Option<u64>,
     /// The ID of the run, if its disk should found a generation.
@@ -266,6 +269,7 @@ impl Run {
             witness: None,
             identity: None,
             witness_term: None,
+            replaced_witness: None,
             restore_sweep_index: None,
             founder: None,
         }
@@ -431,11 +435,7 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
 }
 
 /// Keeps `witness` until the group starts a later history. A leader of release 0.3.0 would publish over it.
-async fn wait_until_satisfied(
-    node: &Node,
-    replica: &Replica,
-    mut witness: Witness,
-) -> io::Result<()> {
+async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) -> io::Result<()> {
     let (history, storage) = (&node.history, &replica.storage);
     while read_current_state(node, replica, true).await.is_err() {
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -449,26 +449,28 @@ async fn wait_until_satisfied(
         history.run.lock().restore_sweep_index = None;
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
-        loop {
-            let is_later =
-                |current: &AppliedState| witness.precedes_history_of(current.progress.epoch);
-            storage.machine.wait_for_state(is_later).await;
-            if is_in_applied_state(node, replica, witness).await? {
-                break;
+        // An acceptance during this run counts whatever its epoch: release 0.4.0 names no witness.
+        let number = identity.number.max(get_history_number(witness.epoch));
+        let is_accepted =
+            |current: &AppliedState| get_history_number(current.progress.epoch) > number;
+        // An earlier acceptance counts once it is published, or with the witness that it has read.
+        let reread = async {
+            if identity.number <= get_history_number(witness.epoch) {
+                std::future::pending::<()>().await;
             }
-            // The node that accepted the loss may have read another witness than this one.
-            let epoch = storage.machine.inspect_progress(|progress| progress.epoch);
-            let reread = async {
+            loop {
                 tokio::time::sleep(WITNESS_REREAD_INTERVAL).await;
-                history.read_witness().await
-            };
-            tokio::select! {
-                newest = reread => witness = newest,
-                _ = storage.machine.wait_for_state(|current| current.progress.epoch != epoch) => {}
+                let witness = history.read_witness().await;
+                history.run.lock().witness = Some(witness);
+                if is_in_applied_state(node, replica, witness).await? {
+                    return io::Result::Ok(());
+                }
             }
-            history.run.lock().witness = Some(witness);
-            if is_in_applied_state(node, replica, witness).await? {
-                break;
+        };
+        tokio::select! {
+            result = reread => result?,
+            _ = storage.machine.wait_for_state(is_accepted) => {
+                history.run.lock().replaced_witness = Some(witness);
             }
         }
         tracing::warn!(
@@ -494,6 +496,9 @@ async fn read_identity(replica: &Replica) -> io::Result<HistoryIdentity> {
 }
 
 async fn is_in_applied_state(node: &Node, replica: &Replica, witness: Witness) -> io::Result<bool> {
+    if node.history.run.lock().replaced_witness == Some(witness) {
+        return Ok(true);
+    }
     let (current, settings) = (
         replica.storage.machine.get_current(),
         node.history.get_settings(),

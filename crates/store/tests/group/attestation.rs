@@ -1,5 +1,7 @@
 //! Generations that start while nodes are missing.
 
+use std::time::{Duration, Instant};
+
 use nilhaven_store::StoreConfig;
 
 use crate::harness::{Group, create_reports, look_up, save_with_retries, wait_until};
@@ -95,4 +97,26 @@ async fn replacement_votes_again_after_the_replaced_machine_has_run() {
     faults.set_partition(false, false);
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
     wait_until("the replacement votes again", || replacement.is_ready()).await;
+}
+
+/// Two coordinators that act at once can leave a prepared generation, which needs every node.
+#[tokio::test]
+async fn takeover_waits_from_when_a_recovery_becomes_possible() {
+    let mut group = Group::start(3).await;
+    group.kill_all();
+    group.erase_disk(0);
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let start_store = |node: usize| {
+        let mut config = group.create_config(node);
+        if node != 1 {
+            config.peers[2 - node].1 = silent.local_addr().unwrap().to_string();
+        }
+        group.start_store(config)
+    };
+    let stores = [0, 1].map(start_store);
+    // Node 1 has then been without a leader for longer than any delay of its takeover.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    let (started_at, _last_store) = (Instant::now(), start_store(2));
+    wait_until("node 1 is ready", || stores[1].is_ready()).await;
+    assert!(started_at.elapsed() >= Duration::from_secs(4));
 }

@@ -551,7 +551,15 @@ async fn majority_that_returns_to_earlier_machines_is_behind_until_the_third_nod
     member.group.set_partition(2, true, true);
     drop(moved);
 
+    let witness = member.group.witness.send_replace(None);
     member.group.start_stopped_nodes();
+    let store = member.group.get_store(0);
+    wait_until("nodes 0 and 1 vote", || {
+        matches!(store.get_status().role, Role::Leader | Role::Follower)
+    })
+    .await;
+    assert!(store.check_history_for_read().await.is_err());
+    member.group.witness.send_replace(witness);
     wait_until("nodes 0 and 1 are behind", || {
         (0..2).all(|node| {
             let store = member.group.get_store(node);
@@ -629,4 +637,53 @@ async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_
         .await
         .unwrap();
     assert_eq!(look_up_level(store, 0), Some(4));
+}
+
+#[tokio::test]
+async fn replacement_history_is_current_without_any_witness() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    member.group.get_store(0).accept_loss(None).await.unwrap();
+    member.group.kill_all();
+    member.group.witness.send_replace(Some(Default::default()));
+    member.group.start_all().await;
+}
+
+/// For the other nodes the acceptance names another witness than theirs, as one by release 0.4.0 does.
+#[tokio::test]
+async fn running_nodes_follow_an_acceptance_that_does_not_name_their_witness() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let leader = member.group.find_leader().await;
+    let acceptor = (leader + 1) % 3;
+    member.group.kill_node(acceptor);
+    member.group.history_settings.secret = [1; 32];
+    member.group.start_node(acceptor);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(acceptor);
+    let accept_loss = async { while store.accept_loss(None).await.is_err() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), accept_loss)
+        .await
+        .unwrap();
+    member.group.wait_until_ready().await;
+}
+
+#[tokio::test]
+async fn revocation_in_a_store_that_is_behind_takes_effect_without_an_acknowledgement() {
+    let mut member = Member::start(3).await;
+    let store = member.group.get_store(0);
+    let secret = create_token(store, "payments").await.unwrap();
+    let file = store.read_api_tokens().await.unwrap();
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(0);
+    store.add_known_api_tokens(&file);
+    let result = store.revoke_api_token("payments".parse().unwrap()).await;
+    assert!(
+        matches!(result, Err(StoreError::ProvisionalRevocation)),
+        "{result:?}"
+    );
+    assert!(!is_token_valid(&member.group, &secret).await);
 }
