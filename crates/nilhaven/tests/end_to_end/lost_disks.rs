@@ -283,6 +283,16 @@ fn member_rebuilt_from_files_counts_only_once_it_accepts_the_loss() {
         );
         assert_eq!(get_store_status(&cluster, node)["history"], "behind");
     }
+    // Release 0.3.0 saved the second row like the first, because it could not read the address.
+    for ip in ["", "/81.2.69.140"] {
+        let text = format!("device,ip,category,confirmed_at\nthird,{ip},other,2024-01-05\n");
+        fs::write(&path, text).unwrap();
+        let output = run_command(&cluster, &["import", "--rebuild", path.to_str().unwrap()]);
+        assert!(
+            output.as_ref().unwrap().contains("1 identifiers"),
+            "{output:?}"
+        );
+    }
     run_command(&cluster, &["accept-loss"]).unwrap();
     for device in ["first", "second"] {
         cluster.wait_for_flags("m00-0", device, 6, 1);

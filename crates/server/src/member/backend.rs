@@ -287,6 +287,15 @@ impl MemberBackend for Node {
         Ok(record.map_err(convert_read_error)?.map(convert_record))
     }
 
+    async fn get_report_for_restore(
+        &self,
+        report_id: &str,
+    ) -> Result<Option<SavedReport>, Unavailable> {
+        (self.select_write_path(true).await).map_err(|error| Unavailable(error.to_string()))?;
+        let record = self.store.get_report(report_id).await;
+        Ok(record.map_err(convert_read_error)?.map(convert_record))
+    }
+
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
         self.select_write_path(false).await?;
         convert_retraction(self.store.retract_report(report_id).await)
