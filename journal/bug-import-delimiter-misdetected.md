@@ -6,6 +6,6 @@
 
 **Cause.** Names ignore punctuation, so the unsplit line was a known name, and the comma won the tie.
 
-**Fix.** A name with an unquoted delimiter does not count. Then the split with more cells wins, and a remaining tie is an error.
+**Fix.** A name with a delimiter does not count. Then the split with more cells wins, and a remaining tie is an error.
 
 **Tests.** `a_header_with_one_known_name_gives_its_delimiter`.

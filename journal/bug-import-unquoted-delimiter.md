@@ -10,6 +10,10 @@
 space after the delimiter, a backslash before it, or digits after an amount. If every row has one unquoted delimiter without such a sign,
 the file still cannot be told from one with trailing delimiters.
 
+The first two signs also reject a row in a file whose rows omit their empty last cells. Under a header with one column, a device with a tab or
+a final semicolon is rejected.
+
 **Cost.** A single row with a trailing delimiter after an empty or ignored cell is rejected.
 
-**Tests.** `a_blank_surplus_cell_is_accepted_only_at_the_end_of_every_row`.
+**Tests.** `a_blank_surplus_cell_is_accepted_only_at_the_end_of_every_row`,
+`a_misplaced_cell_is_rejected_even_if_the_number_of_cells_fits`.

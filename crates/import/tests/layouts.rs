@@ -156,6 +156,15 @@ fn a_blank_surplus_cell_is_accepted_only_at_the_end_of_every_row() {
 }
 
 #[test]
+fn a_misplaced_cell_is_rejected_even_if_the_number_of_cells_fits() {
+    let short_rows = "report_id,name,device,notes\na,Ann,d-1\nb,Lind, Bo,d-2\nc, Cy, d-3\n";
+    assert_lines(short_rows, &["d-1", "d-3"], &[3], &[]);
+    assert_lines("device\nd-1;;\n7\td-2\nd-3\n", &["d-3"], &[2, 3], &[]);
+    assert_lines("device,d-1\ndevice,d-2\n", &[], &[2], &[]);
+    assert_refusal("\"device_id;;\"\n\"d-1;;\"\n", &[], "no header");
+}
+
+#[test]
 fn both_parts_of_a_row_with_an_unquoted_line_break_are_rejected() {
     let header = "report_id,device,notes,expires_at\n";
     assert_lines(

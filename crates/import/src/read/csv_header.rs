@@ -74,24 +74,19 @@ impl Header {
             Reverse(self.count_known_names(options)),
             record.starts_with_label(),
             record.line,
-            (0..record.cells.len()).any(|index| has_unquoted_delimiter(record, index)),
+            (record.cells.iter().enumerate())
+                .any(|(index, cell)| !record.is_quoted(index) && has_delimiter(cell)),
             Reverse(record.cells.len()),
         )
     }
 
     /// Names ignore punctuation, so a line that is split at the wrong delimiter can look like one.
     fn count_known_names(&self, options: &ReadOptions) -> usize {
-        let is_known = |&(index, name): &(usize, &String)| {
+        let is_known = |name: &&String| {
             let is_mapped = (options.columns.iter()).any(|mapping| mapping.column == name.trim());
-            (is_mapped || !has_unquoted_delimiter(&self.record, index))
-                && resolve_column(name, &options.columns).is_some()
+            (is_mapped || !has_delimiter(name)) && resolve_column(name, &options.columns).is_some()
         };
-        self.record
-            .cells
-            .iter()
-            .enumerate()
-            .filter(is_known)
-            .count()
+        self.record.cells.iter().filter(is_known).count()
     }
 
     /// Returns the first line between `start_line` and `end_line` that is data under this header.
@@ -165,13 +160,13 @@ pub(super) fn has_data_character(text: &str) -> bool {
     text.contains(|c: char| c.is_numeric() || c == '@')
 }
 
-fn has_unquoted_delimiter(record: &Record, index: usize) -> bool {
+fn has_delimiter(cell: &str) -> bool {
     // Some SQL clients draw their tables with box-drawing characters.
     let is_delimiter = |c: char| {
         DELIMITERS.map(char::from).contains(&c)
             || matches!(c, '~' | '^' | '¦' | '\u{1}' | '\u{1f}' | '─'..='╿')
     };
-    !record.is_quoted(index) && record.cells[index].trim().contains(is_delimiter)
+    cell.trim().contains(is_delimiter)
 }
 
 fn list_delimiters(options: &ReadOptions) -> &[u8] {

@@ -50,6 +50,8 @@ pub(super) struct CsvLayout {
     header_cell_count: usize,
     /// The same for the rows, if they all end with more delimiters than the header.
     row_cell_count: usize,
+    /// Whether the rows omit their empty last cells, so that a shifted row has no surplus cell.
+    omits_empty_cells: bool,
     /// Whether every row starts like `#1001`, so that the marker is part of the data.
     has_marked_ids: bool,
     /// The indexes of the columns that accept nearly any text as an identifier.
@@ -92,6 +94,7 @@ impl CsvLayout {
             delimiter: *delimiter,
             header_cell_count: record.cells.len(),
             row_cell_count: 0,
+            omits_empty_cells: false,
             has_marked_ids: false,
             device_columns: (0..fields.len()).filter(is_device_column).collect(),
             is_export: record.cells == CSV_HEADER && record.quoted_indexes.is_empty(),
@@ -118,6 +121,7 @@ impl CsvLayout {
                     .is_some_and(|id| id.starts_with(char::is_alphanumeric))
             });
         let full_rows = Vec::from_iter(rows.iter().filter(|row| row.cells.len() >= column_count));
+        self.omits_empty_cells = 2 * full_rows.len() <= rows.len();
         // One row cannot show whether an empty or ignored last cell was shifted there.
         let ends_with_value = |row: &Record| {
             self.fields.last().is_some_and(Option::is_some)
@@ -209,6 +213,11 @@ impl CsvLayout {
         if self.has_surplus_cells(record) {
             return describe_count("check for an unquoted delimiter");
         }
+        if self.has_misplaced_cell(record) {
+            return Some(
+                "the row may have a cell in the wrong column; check for an unquoted or different delimiter, and for a missing header".to_owned(),
+            );
+        }
         if let merged_row_count @ 1.. = self.count_merged_rows(record) {
             return Some(format!(
                 "a quoted cell contains {merged_row_count} lines that look like rows, and were not imported; check for an unclosed quote"
@@ -235,8 +244,7 @@ impl CsvLayout {
     fn has_surplus_cells(&self, record: &Record) -> bool {
         let cells = &record.cells;
         let is_split = |(pair, field): (&[String], &Option<Field>)| {
-            pair[0].ends_with('\\')
-                || pair[1].starts_with(' ') && !pair[1].trim().is_empty() && !self.is_padded()
+            self.is_split_text(pair)
                 || matches!(field, Some(Field::Amount | Field::AmountMinor))
                     && self.delimiter == b','
                     && pair[1].split('.').next().is_some_and(|digits| {
@@ -247,6 +255,33 @@ impl CsvLayout {
             || cells.len() > self.header_cell_count
                 && (cells.len() > self.row_cell_count
                     || cells.windows(2).zip(&self.fields).any(is_split))
+    }
+
+    /// Returns whether the two cells of `pair` look like `Lind, Bo` or `Lind\,Bo`.
+    fn is_split_text(&self, pair: &[String]) -> bool {
+        pair[0].ends_with('\\')
+            || pair[1].starts_with(' ') && !pair[1].trim().is_empty() && !self.is_padded()
+    }
+
+    /// Finds the damage that leaves the number of cells plausible.
+    fn has_misplaced_cell(&self, record: &Record) -> bool {
+        let cells = &record.cells;
+        let mapped_count =
+            (self.fields.iter().rposition(Option::is_some)).map_or(0, |last| last + 1);
+        let is_row_padded = cells[1..].iter().all(|cell| cell.starts_with(' '));
+        let is_shifted = self.omits_empty_cells
+            && !is_row_padded
+            && (cells.windows(2).take(mapped_count)).any(|pair| self.is_split_text(pair));
+        // A header with one column does not show the delimiter.
+        let has_other_delimiter = self.header.len() == 1
+            && !record.is_quoted(0)
+            && (cells[0].trim().ends_with(';') || cells[0].trim().contains('\t'));
+        let has_name_as_device = (self
+            .device_columns
+            .iter()
+            .filter_map(|&index| cells.get(index)))
+        .any(|cell| Field::from_name(cell.trim()).is_some());
+        is_shifted || has_other_delimiter && self.device_columns == [0] || has_name_as_device
     }
 
     /// Returns whether the header has spaces after its delimiters.
