@@ -24,6 +24,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A delay is at least this multiple of the time that the refused call took, so that an identifier
 /// on which the service hangs leaves most of the time to the others.
 const DELAY_PER_CALL_DURATION: u32 = 10;
+const MAX_DELAY_AFTER_SLOW_CALL: Duration = Duration::from_secs(600);
 
 /// When each refused item is sent again. An item whose reports have changed is a new one.
 #[derive(Default)]
@@ -41,7 +42,8 @@ impl RetrySchedule {
     pub(crate) fn record_refusal(&mut self, item: &Item, call_duration: Duration) {
         let (now, hash) = (Instant::now(), self.hash_item(item));
         let delay = (self.0.get(&hash)).map_or(MIN_RETRY_DELAY, |(_, delay)| *delay * 2);
-        let delay = (delay.min(MAX_RETRY_DELAY)).max(call_duration * DELAY_PER_CALL_DURATION);
+        let min_delay = MAX_DELAY_AFTER_SLOW_CALL.min(call_duration * DELAY_PER_CALL_DURATION);
+        let delay = delay.min(MAX_RETRY_DELAY).max(min_delay);
         self.0.insert(hash, (now + delay, delay));
     }
 

@@ -130,8 +130,12 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
     let mut cursors = [false, true].map(Cursor::new);
     let mut next_warning_at = Instant::now();
     let mut wrote_last_reply = false;
+    let get_request_index = || machine.inspect_progress(|progress| progress.service.request_index);
+    let mut request_index = get_request_index();
     loop {
-        service.request_sweep_if_due(node, replica).await;
+        if service.request_sweep_if_due(node, replica).await {
+            request_index = get_request_index();
+        }
         if !machine.inspect_progress(has_work) {
             (*service.error.lock(), wrote_last_reply) = (None, false);
             *service.retries.lock() = RetrySchedule::default();
@@ -153,6 +157,13 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         // Changes and the sweep alternate, so that neither delays the other by more than a batch.
         let current = machine.get_current();
         cursors.reverse();
+        // An operator asks for a sweep after a repair, so no refused identifier waits any longer. They
+        // go first, since the sweep would have to isolate again each one on which the service hangs.
+        let latest_request_index = current.progress.service.request_index;
+        if std::mem::replace(&mut request_index, latest_request_index) != latest_request_index {
+            *service.retries.lock() = RetrySchedule::default();
+            cursors = [false, true].map(Cursor::new);
+        }
         let started_at = Instant::now();
         let is_due =
             |cursor: &Cursor| cursor.has_work(&current.progress) && cursor.retry_at <= started_at;
@@ -228,14 +239,15 @@ impl ScoringService {
         self.error.lock().clone()
     }
 
-    async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) {
+    /// Returns whether it has requested one.
+    async fn request_sweep_if_due(&self, node: &Node, replica: &Replica) -> bool {
         let AppliedState { state, progress } = replica.storage.machine.get_current();
         if !progress.uses_service()
             || progress.service.sweep.is_some()
             || !replica.raft.is_leader()
             || !node.is_up_to_date()
         {
-            return;
+            return false;
         }
         let mut interval_ms = match self.sweep_interval_s {
             Some(interval_s) => u64::from(interval_s) * 1000,
@@ -252,14 +264,14 @@ impl ScoringService {
             interval_ms = interval_ms.min(age_ms.max(FIRST_REPEAT_INTERVAL_MS));
         }
         // The absolute difference keeps a clock that was set back from suspending sweeps.
-        if (node.get_unix_time_ms())
-            .is_some_and(|time_ms| time_ms.abs_diff(requested_at_ms) >= interval_ms)
-        {
-            // A failure is retried on the next pass.
-            let _ = replica
+        let is_due = (node.get_unix_time_ms())
+            .is_some_and(|time_ms| time_ms.abs_diff(requested_at_ms) >= interval_ms);
+        // A failure is retried on the next pass.
+        is_due
+            && (replica
                 .commit_operation(node, Operation::RequestSweep)
-                .await;
-        }
+                .await)
+                .is_ok()
     }
 
     /// Returns a level for each of `items`, or `None` if the service refuses it and scores others.

@@ -36,6 +36,8 @@ pub type TimeRangeSource = Arc<dyn Fn() -> Option<RangeInclusive<i64>> + Send + 
 #[derive(Default)]
 pub(crate) struct ExpiryCheck {
     time_range_source: RwLock<Option<TimeRangeSource>>,
+    /// How far the leader's clock may be behind this node's, although both are right.
+    leader_offset_ms: AtomicU64,
     /// The boot time since which the check has failed, or 0.
     failing_since_ms: AtomicU64,
 }
@@ -58,6 +60,13 @@ impl Store {
         *self.inner.node.expiry_check.time_range_source.write() = Some(source);
     }
 
+    /// Sets how far another node's clock may be behind that of [`Self::set_unix_clock`] while the two
+    /// agree. The leader expires reports by its own clock, so a follower allows for that much.
+    pub fn set_leader_clock_offset(&self, offset_ms: u64) {
+        let check = &self.inner.node.expiry_check;
+        check.leader_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
     /// Returns whether a report's expiry is overdue, or its state or level depends on a time that
     /// is in doubt. The node then is not ready and answers no lookup, and as leader builds no shard.
     pub fn is_expiry_uncertain(&self) -> bool {
@@ -70,10 +79,13 @@ pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
     let source = check.time_range_source.read().clone();
     let (time_range, time_ms) = (source.and_then(|read| read()), node.get_unix_time_ms());
-    let lag_ms = match node.is_ready() {
+    let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,
         false => MAX_INITIAL_EXPIRY_LAG_MS,
     };
+    if !replica.raft.is_leader() {
+        lag_ms += check.leader_offset_ms.load(Ordering::Relaxed) as i64;
+    }
     let is_certain = replica
         .storage
         .machine

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nilhaven_config::files::{Access, Document};
 use nilhaven_protocol::member::{MAX_CLOCK_DIFFERENCE_MS, MemberNode};
-use nilhaven_protocol::time::MILLISECOND;
+use nilhaven_protocol::time::{MILLISECOND, Now};
 use nilhaven_store::{Store, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -156,6 +156,7 @@ impl AgreedClock {
         });
         let reader = Arc::clone(&clock);
         (clock.store).set_time_range_source(Arc::new(move || {
+            (reader.store).set_leader_clock_offset(reader.read_sibling_offset_ms());
             let (earliest_ms, latest_ms) = reader.read_possible_times()?.into_inner();
             let convert_time = |time_ms| i64::try_from(time_ms).unwrap_or(i64::MAX);
             Some(convert_time(earliest_ms)..=convert_time(latest_ms))
@@ -276,6 +277,15 @@ impl AgreedClock {
         Some(WallClocks {
             agreed_ms: node.get_agreed_unix_ms(now)?,
             local_ms: now.unix_ms,
+        })
+    }
+
+    /// Returns how far the agreed time of a sibling with the slowest clock is behind this node's.
+    fn read_sibling_offset_ms(&self) -> u64 {
+        let (node, now) = (self.driver.lock_node(), read_clocks());
+        let earliest_ms = node.get_agreed_unix_ms(Now { unix_ms: 0, ..now });
+        (node.get_agreed_unix_ms(now).zip(earliest_ms)).map_or(0, |(own_ms, earliest_ms)| {
+            own_ms.saturating_sub(earliest_ms)
         })
     }
 

@@ -158,3 +158,20 @@ async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expir
     .await;
     assert_eq!(first_level, Some(0));
 }
+
+#[tokio::test]
+async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind() {
+    let group = Group::start(3).await;
+    let follower = group.get_store((group.find_leader().await + 1) % 3);
+    (0..3).for_each(|node| set_time(group.get_store(node), DAY_MS - 1));
+    let mut report = create_report("case-1", &[1]);
+    report.content.expires_at_ms = Some(DAY_MS);
+    save_with_retries(follower, vec![report]).await;
+    set_time(follower, DAY_MS + 10_000);
+    wait_until("expiry is overdue", || follower.is_expiry_uncertain()).await;
+    follower.set_leader_clock_offset(10_001);
+    wait_until("the follower answers", || {
+        look_up_level(follower, 1) == Some(1)
+    })
+    .await;
+}

@@ -337,7 +337,8 @@ async fn identifier_on_which_the_service_hangs_is_not_sent_between_the_batches_o
         store.get_status().rescored_index >= log_index
     })
     .await;
-    assert_eq!(call_count.load(Ordering::Relaxed), count_before_sweep);
+    // The request itself causes one more attempt, and none of the sweep's batches does.
+    assert_eq!(call_count.load(Ordering::Relaxed), 2 * count_before_sweep);
 }
 
 #[tokio::test]
@@ -403,4 +404,46 @@ async fn rescoring_fails_at_a_node_whose_service_is_not_in_use() {
         matches!(result, Err(nilhaven_store::StoreError::UnusedService)),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn requested_sweep_sends_an_identifier_whose_retry_is_delayed() {
+    let is_repaired = Arc::new(AtomicBool::new(false));
+    let service = TestService::start({
+        let is_repaired = is_repaired.clone();
+        move |request| {
+            let hangs = !is_repaired.load(Ordering::Relaxed)
+                && (request.items.iter()).any(|item| item.report_ids == ["report-1"]);
+            async move {
+                if hangs {
+                    std::future::pending::<()>().await;
+                }
+                Ok(vec![3; request.items.len()])
+            }
+        }
+    });
+    let mut group = Group::new(1);
+    // Three timeouts of this length delay the retry by 90 s.
+    group.scorers[0] = ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 3000,
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    });
+    group.start_all().await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(0..1)).await;
+    group.wait_for_level(0, 3).await;
+    save_with_retries(store, create_reports(1..2)).await;
+    wait_until("the identifier counts as refused", || {
+        (store.get_status().scoring_error).is_some_and(|error| error.contains("refuses"))
+    })
+    .await;
+
+    is_repaired.store(true, Ordering::Relaxed);
+    let log_index = store.request_rescoring().await.unwrap();
+    wait_until("the sweep ends", || {
+        store.get_status().rescored_index >= log_index
+    })
+    .await;
+    assert_eq!(look_up_level(store, 1), Some(3));
 }
