@@ -40,6 +40,8 @@ REPRODUCTIONS = [
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
     expect_failure("polling_scorer_misses_new_report"),
+    expect_failure("crash_after_new_scorer_keeps_old_levels", is_race=True),
+    expect_failure("rescore_hides_refusals_of_paused_node", is_race=True),
     expect_failure("removal_omits_cohort_mate", is_race=True),
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),
@@ -55,7 +57,9 @@ REPRODUCTIONS = [
     expect_failure("replaced_aggregator_blocks_retry"),
     expect_failure("maintenance_advice_reserves_nothing"),
     expect_failure("refusing_scorer_blocks_switch"),
+    expect_failure("batch_above_quota_never_saved"),
     expect_failure("paused_gateway_answers_late"),
+    expect_failure("restored_retraction_gives_404"),
 ]
 
 

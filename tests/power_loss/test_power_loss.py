@@ -20,6 +20,7 @@ from support.consortium import (
     Consortium,
     create_identifier,
     create_query,
+    create_report,
     start_nodes,
     stop_nodes,
     wait_until,
@@ -55,12 +56,7 @@ class Clients:
         self.report_ids, self.verdicts = [], []
 
     def save_report(self, identifier):
-        report = {
-            "report_id": create_identifier(),
-            "identifiers": [{"type": "device", "value": identifier}],
-            "category": "mule_account",
-            "confirmed_at": "2026-01-01T00:00:00Z",
-        }
+        report = create_report([identifier])
         is_saved = self.owner.nodes[0].send_request("POST", "/v1/reports", report)[0] == 201
         if is_saved:
             self.report_ids.append(report["report_id"])

@@ -167,3 +167,14 @@ proptest! {
         prop_assert_eq!(scorer.score_all(&[None, Some(features)], today), [Level::NONE, level]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the largest amount does not reach a valid threshold")]
+fn known_issue_an_amount_threshold_above_14_digits_is_never_reached() {
+    let features = Features::from_report(0, 0, Some(u64::MAX));
+    let scorer = parse_scorer("kind = 'amount'\nthresholds = [1000, 1e6, 1e15]");
+    assert!(
+        !scorer.is_ok_and(|scorer| scorer.score(&features, TODAY.into()).value() < 4),
+        "the largest amount does not reach a valid threshold"
+    );
+}

@@ -3,7 +3,7 @@
 import threading
 import time
 
-from .consortium import VISIBILITY_DELAY_S, create_identifier, poll_until, wait_until
+from .consortium import VISIBILITY_DELAY_S, create_identifier, create_report, poll_until, wait_until
 
 # The number of reports that gives each level under the default scorer.
 REPORT_COUNTS = [0, 1, 2, 3, 5]
@@ -21,21 +21,19 @@ IDENTIFIERS = [create_identifier() for _ in LEVELS[0]]
 POLL_INTERVAL_S = 0.05
 
 
+def save_reports(member, reports):
+    request = ("POST", "/v1/reports/batch", {"reports": reports})
+    wait_until(lambda: member.nodes[0].send_request(*request)[0] == 200, f"{member.name} saves")
+
+
 def save_levels(member, levels, **report_fields):
     """Saves the reports that give `member` these `levels` for IDENTIFIERS."""
     reports = [
-        {
-            "report_id": create_identifier(),
-            "identifiers": [{"type": "device", "value": identifier}],
-            "category": "mule_account",
-            "confirmed_at": "2026-01-01T00:00:00Z",
-            **report_fields,
-        }
+        create_report([identifier]) | report_fields
         for identifier, level in zip(IDENTIFIERS, levels, strict=False)
         for _ in range(REPORT_COUNTS[level])
     ]
-    request = ("POST", "/v1/reports/batch", {"reports": reports})
-    wait_until(lambda: member.nodes[0].send_request(*request)[0] == 200, f"{member.name} saves")
+    save_reports(member, reports)
 
 
 def save_all_levels(consortium):

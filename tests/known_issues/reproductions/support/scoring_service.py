@@ -17,7 +17,7 @@ messages, services = grpc.protos_and_services("scoring.proto")
 
 @contextlib.contextmanager
 def switch_to_service(member, score_item):
-    """Restarts the only node of `member` with a service. `score_item` returns None to refuse."""
+    """Restarts the nodes of `member` with a service. `score_item` returns None to refuse."""
 
     def score_batch(request, context):
         levels = [score_item(item) for item in request.items]
@@ -31,9 +31,11 @@ def switch_to_service(member, score_item):
     server.add_insecure_port(address)
     server.start()
     try:
-        path = member.nodes[0].directory / "node.toml"
-        settings = re.sub(r"(?ms)^\[scorer\].*?(?=^\[|\Z)", "", path.read_text())
-        path.write_text(f'{settings}\n[scorer]\nkind = "grpc"\nurl = "http://{address}"\n')
+        table = f'[scorer]\nkind = "grpc"\nurl = "http://{address}"\nsweep_interval_s = 86400\n'
+        for node in member.nodes:
+            path = node.directory / "node.toml"
+            settings = re.sub(r"(?ms)^\[scorer\].*?(?=^\[|\Z)", "", path.read_text())
+            path.write_text(f"{settings}\n{table}")
         stop_nodes(member.nodes)
         start_nodes(member.nodes)
         yield
