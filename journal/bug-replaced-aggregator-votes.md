@@ -21,9 +21,14 @@ It promised without its replacement's votes, and 23 and 27 of 60 retries got ano
 The first version failed four scripted traces: nodes that were no source learned an epoch too late to check it. An epoch is now announced as soon as it
 is usable, and one that is named during a recovery is checked at its end.
 
+The version that landed first had a regression, found by an independent tester of the fixes, a model. Without a voting quorum the assumption stayed. With one of three nodes
+down, a missed rolling restart or a second crash during a recovery then stopped a healthy voter until an operator attested it. The marker now keeps each node's last recovery
+epoch, so only a start without an intact marker assumes anything.
+
 **Cost.** One round trip after each recovery, in which a query may wait. A node that reaches fewer than t − 1 peers cannot enter a new epoch.
-A node that missed an epoch recovers again if most of the others then restart. Two running processes take turns to recover.
+A node that missed an epoch recovers again, and may need an attestation, if most of the others then reboot or run 0.4.0. Two running processes take turns to recover.
 A majority that returns to earlier machines still forms a quorum by itself, and an old process of release 0.4.0 makes no check.
 
 **Tests.** `replaced_process_votes_only_after_it_has_recovered_the_replacements_values`, `replaced_process_is_no_source_of_a_recovery`,
-`source_refuses_an_epoch_that_another_process_of_the_node_may_enter`, `node_that_has_missed_restarts_of_its_peers_votes_without_a_recovery`.
+`source_refuses_an_epoch_that_another_process_of_the_node_may_enter`, `node_that_has_missed_restarts_of_its_peers_votes_without_a_recovery`,
+`voter_that_has_missed_attested_recoveries_completes_a_quorum`, `crash_before_the_voters_have_checked_a_new_epoch_stops_none_of_them`.

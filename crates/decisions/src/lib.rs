@@ -132,6 +132,7 @@ impl DiskStore {
             DiskEvidence {
                 state: marker.get_state(),
                 manifest_version: marker.get_summary().manifest_version,
+                recovery_epochs: marker.get_summary().recovery_epochs,
             }
         };
         let marks = loaded.summary.marks;
@@ -293,6 +294,7 @@ impl DecisionStore for DiskStore {
         self.evidence = evidence;
         self.log.marker.lock().update(|state, synced| {
             (*state, synced.manifest_version) = (evidence.state, evidence.manifest_version);
+            synced.recovery_epochs = evidence.recovery_epochs;
         })
     }
 

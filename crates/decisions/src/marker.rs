@@ -4,6 +4,7 @@ use std::io;
 
 use nilhaven_attestation::{DiskState, Marker};
 use nilhaven_protocol::decision_store::Marks;
+use nilhaven_protocol::message::RecoveryEpochs;
 use serde::{Deserialize, Serialize};
 
 use crate::load::LoadedLog;
@@ -20,6 +21,7 @@ pub(crate) struct SyncedLog {
     pub manifest_version: u32,
     /// The marks that were last written into a header in place, which changes no digest.
     pub marks: Marks,
+    pub recovery_epochs: Option<RecoveryEpochs>,
 }
 
 /// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.

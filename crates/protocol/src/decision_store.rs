@@ -6,6 +6,7 @@ use std::io;
 pub use nilhaven_attestation::DiskState;
 use serde::{Deserialize, Serialize};
 
+use crate::message::RecoveryEpochs;
 use crate::query::QueryKey;
 use crate::value::{Accepted, Ballot, Proposal};
 
@@ -33,6 +34,8 @@ pub struct DiskEvidence {
     pub state: DiskState,
     /// The newest manifest version that the acceptor has had. Manifests are in another directory.
     pub manifest_version: u32,
+    /// What the acceptor knew of each node's last recovery. Release 0.4.0 does not record it.
+    pub recovery_epochs: Option<RecoveryEpochs>,
 }
 
 /// A summary of the registers in one time bucket, by which two acceptors find their differences.

@@ -12,6 +12,7 @@ use crate::support::{TestStore, create_key, create_proposal, list_segments};
 const INTACT: DiskEvidence = DiskEvidence {
     state: DiskState::Intact,
     manifest_version: 4,
+    recovery_epochs: Some([u32::MAX; _]),
 };
 
 struct Machine {

@@ -4,15 +4,16 @@ use std::io;
 
 use nilhaven_crypto::MAX_AGGREGATORS;
 
+use super::registers::Registers;
 use crate::decision_store::{DecisionStore, DiskEvidence, DiskState};
 use crate::message::{Attestation, RecoveryEpochs};
 
 /// The part of attestation that ends with one run of the acceptor.
 pub(super) struct Attestor {
     pub is_attested_by_operator: bool,
-    /// The epoch of each node's last recovery that this run has served or heard of.
+    /// The epoch of each node's last recovery that the acceptor has served or heard of.
     recovery_epochs: RecoveryEpochs,
-    /// The same for every node, until a quorum of voting peers has supplied what earlier runs knew.
+    /// Stands in for those after a start without a marker, until a quorum of voting peers has supplied what earlier runs knew.
     pub assumed_epochs: RecoveryEpochs,
     /// For each node, the highest epoch that one of its processes may act in on this acceptor's word, with
     /// the ID of the request if a recovery has introduced it.
@@ -21,11 +22,20 @@ pub(super) struct Attestor {
 
 impl Attestor {
     pub fn new(store: &impl DecisionStore) -> Self {
+        let (evidence, disk_epoch) = (store.get_evidence(), store.get_marks().epoch);
+        let (recovery_epochs, assumed_epochs) = match evidence.recovery_epochs {
+            // An epoch that the disk lacks was never reported as synced.
+            Some(epochs) if evidence.state == DiskState::Intact => (
+                epochs.map(|epoch| epoch.min(disk_epoch)),
+                RecoveryEpochs::default(),
+            ),
+            // The disk does not say whose recovery introduced its epoch.
+            _ => (RecoveryEpochs::default(), [disk_epoch; _]),
+        };
         Self {
             is_attested_by_operator: false,
-            recovery_epochs: RecoveryEpochs::default(),
-            // The disk does not say whose recovery introduced its epoch.
-            assumed_epochs: [store.get_marks().epoch; _],
+            recovery_epochs,
+            assumed_epochs,
             claims: Default::default(),
         }
     }
@@ -74,21 +84,25 @@ impl Attestor {
     }
 }
 
-/// Records `manifest_version`, and that the disk is intact if the acceptor `has_recovered` in this run.
+/// Records `manifest_version`, the known recoveries, and that the disk is intact if the acceptor `has_recovered` in this run.
 pub(super) fn refresh_evidence(
-    store: &mut impl DecisionStore,
+    registers: &mut Registers<impl DecisionStore>,
     has_recovered: bool,
     manifest_version: u32,
 ) -> io::Result<()> {
+    let recovery_epochs = Some(registers.attestor.get_recovery_epochs());
+    let store = &mut registers.store;
     let previous = store.get_evidence();
     let evidence = if has_recovered {
         DiskEvidence {
             state: DiskState::Intact,
             manifest_version,
+            recovery_epochs,
         }
     } else {
         DiskEvidence {
             manifest_version: manifest_version.max(previous.manifest_version),
+            recovery_epochs,
             ..previous
         }
     };

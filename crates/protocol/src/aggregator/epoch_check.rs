@@ -20,7 +20,7 @@ use crate::timing::{MIN_MARGIN, QUERY_LIFETIME};
 const REQUEST_INTERVAL: Micros = MIN_MARGIN;
 /// How long an epoch stays pending after the last message that needs it. It may never reach a quorum.
 const PENDING_TIMEOUT: Micros = 2 * SECOND;
-/// How long the objection of a peer that does not vote is ignored. After a start such a peer assumes that
+/// How long the objection of a peer that does not vote is ignored. After a reboot such a peer assumes that
 /// any node may have introduced the epoch on its disk.
 const OBJECTION_DELAY: Micros = SECOND;
 /// The most messages that wait for a check. Beyond it the oldest is dropped, like a frame on a full link.
@@ -145,15 +145,20 @@ impl EpochCheck {
         let (local, confirmed_epoch) = (self.position.aggregator, self.confirmed_epoch);
         let has_objection =
             |state: &SourceState| state.recovery_epochs[usize::from(local)] > confirmed_epoch;
-        if has_objection(&state)
-            && (state.is_voting || now >= *pending.objected_at.get_or_insert(now) + OBJECTION_DELAY)
-        {
-            return Ok(Err(Superseded));
+        pending.states.insert(sender, state);
+        let has_all_replies =
+            pending.states.len() + 1 == usize::from(self.position.aggregator_count);
+        if has_objection(&state) {
+            let is_due = now >= *pending.objected_at.get_or_insert(now) + OBJECTION_DELAY;
+            // Only then can this peer be a source of the recovery that follows.
+            let is_source = state.attestation.is_some() || has_all_replies;
+            if state.is_voting || (is_due && is_source) {
+                return Ok(Err(Superseded));
+            }
         }
         if state.is_voting {
             registers.attestor.merge_recoveries(state.recovery_epochs);
         }
-        pending.states.insert(sender, state);
 
         // As in a recovery, a peer whose disk may be bad counts only if every peer has replied.
         let consenting = pending

@@ -107,3 +107,54 @@ fn unfinished_recovery_does_not_renew_a_superseded_marker() {
     cluster.start_node(A[0]);
     assert_a0_waits(&mut cluster, request);
 }
+
+#[test]
+fn rebooted_nodes_do_not_count_a_marker_that_was_left_on_another_machine() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = vote_on_second_machine(&mut cluster);
+    kill_nodes(&mut cluster, &A[1..3]);
+    for &node in &A[3..] {
+        cluster.restart_node(node, UnsyncedLost);
+    }
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert!(A[3..].iter().all(|&node| cluster.attest_disk(node)));
+    cluster.start_node(A[0]);
+    assert_a0_waits(&mut cluster, request);
+}
+
+#[test]
+fn voter_that_has_missed_attested_recoveries_completes_a_quorum() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = create_request(&cluster, 0);
+    kill_nodes(&mut cluster, &A[3..4]);
+    cluster.hold_frames(|frame| [frame.sender, frame.receiver].contains(&A[4]));
+    for node in [A[2], A[0]] {
+        cluster.restart_node(node, ProcessKilled);
+        cluster.run_for(ATTESTED_RECOVERY_TIME);
+    }
+    kill_nodes(&mut cluster, &A[2..3]);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    update_epoch(&mut cluster, A[0]);
+    cluster.propose_values(A[0], &[request], 2, true);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert_voting(&cluster, &[A[0], A[1], A[4]]);
+    assert_quorums(&cluster, request, 1);
+}
+
+#[test]
+fn crash_before_the_voters_have_checked_a_new_epoch_stops_none_of_them() {
+    let mut cluster = start_cluster(1, 3600);
+    kill_nodes(&mut cluster, &A[3..]);
+    cluster.hold_frames(|frame| {
+        frame.sender != A[0] && get_recovery_request(frame) == Some(&RecoveryRequest::ReadEpoch)
+    });
+    cluster.restart_node(A[0], ProcessKilled);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    kill_nodes(&mut cluster, &A[..1]);
+    cluster.drop_held_frames();
+    cluster.hold_frames(|_| false);
+    cluster.start_node(A[0]);
+    cluster.run_for(2 * ATTESTED_RECOVERY_TIME);
+    assert_voting(&cluster, &A[..3]);
+}
