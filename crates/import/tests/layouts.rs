@@ -400,3 +400,39 @@ fn a_row_that_was_misread_keeps_its_derived_id() {
         );
     }
 }
+
+/// Asserts that the import refuses `content`, or reads no identifier whose value is `misread`.
+#[track_caller]
+fn assert_not_misread(content: &str, misread: &str) {
+    let Ok(reader) = open_reader(content, create_options(&[])) else {
+        return;
+    };
+    for parsed in reader.flatten().flatten() {
+        let mut values = parsed.report.identifiers.iter().map(|item| item.value());
+        assert!(
+            values.all(|value| value != misread),
+            "{misread} is saved as an identifier"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "is saved as an identifier")]
+fn known_issue_a_second_header_without_a_known_name_is_read_as_a_report() {
+    assert_not_misread(
+        "device,analyst\nd-1,ann\nanalyst1,handset\nbo7,d-2\n",
+        "bo7",
+    );
+}
+
+#[test]
+#[should_panic(expected = "is saved as an identifier")]
+fn known_issue_an_unquoted_delimiter_in_every_row_shifts_the_columns() {
+    assert_not_misread("analyst,device,note\nLind,Bo7,d-1\nBerg,Al7,d-2\n", "Bo7");
+}
+
+#[test]
+#[should_panic(expected = "is saved as an identifier")]
+fn known_issue_an_index_column_before_a_space_joins_the_identifier() {
+    assert_not_misread("device\n0 d-1\n1 d-2\n", "1 d-2");
+}
