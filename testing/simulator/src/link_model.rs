@@ -127,6 +127,8 @@ pub(crate) struct LinkModel {
     hardware: Hardware,
     /// Added to every frame between organizations.
     pub extra_delay: Micros,
+    /// Added to the round trip between two nodes, by sender and receiver.
+    pub slow_links: HashMap<[NodeId; 2], Micros>,
     /// By pair of organizations, each named by its first node.
     round_trips: HashMap<[NodeId; 2], Micros>,
     pub weigher: FrameWeigher,
@@ -173,6 +175,7 @@ impl LinkModel {
             delays,
             hardware,
             extra_delay: 0,
+            slow_links: HashMap::default(),
             round_trips,
             interfaces: nodes.iter().map(create_interface).collect(),
             weigher: FrameWeigher::new(hardware.scale),
@@ -210,7 +213,8 @@ impl LinkModel {
         let wide_area = self
             .round_trips
             .get(&segment.packet.link.map(get_first_node));
-        let round_trip = wide_area.map_or(LOCAL_ROUND_TRIP, |time| time + 2 * self.extra_delay);
+        let round_trip = wide_area.map_or(LOCAL_ROUND_TRIP, |time| time + 2 * self.extra_delay)
+            + self.slow_links.get(&segment.packet.link).unwrap_or(&0);
         let is_lost = wide_area.is_some() && rng.random_bool(self.delays.loss_probability);
         if let Some(served_at) = served_at.filter(|_| !is_lost) {
             let jitter = wide_area.map_or(0, |_| rng.random_range(0..=self.delays.jitter));

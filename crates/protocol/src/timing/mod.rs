@@ -39,6 +39,8 @@ pub const MAX_MARGIN: Micros = QUERY_DEADLINE / 4;
 pub const STALL_TIMEOUT: Micros = QUERY_DEADLINE / 2;
 /// A delay that a query can absorb once, and that is no sign of a failure.
 pub const MAX_SLACK: Micros = QUERY_DEADLINE / 8;
+/// How much slower than another a node may be before the other does its work. It exceeds the usual jitter.
+pub const MAX_ROUND_TRIP_EXCESS: Micros = 2 * MIN_MARGIN;
 
 /// How often a request and its reply wait at an aggregator node: for its interface and its thread, each way.
 pub const WAITS_PER_ROUND_TRIP: Micros = 4;

@@ -25,9 +25,11 @@ impl Node {
                     .get_coordinator()
                     .get_member_health(members[index].id, now)
             };
-            let live = (0..members.len())
-                .filter(|&index| get_health(index).is_answering())
-                .collect();
+            let is_live = |&index: &usize| {
+                let health = get_health(index);
+                health.is_answering() && !health.misses_cut_off
+            };
+            let live = (0..members.len()).filter(is_live).collect();
             let is_linked = |&index: &usize| get_health(index).linked_node_count > 0;
             (live, (0..members.len()).filter(is_linked).collect())
         };

@@ -145,6 +145,21 @@ impl Cluster {
         }
     }
 
+    /// Adds `delay` to the round trip of each link for which `is_slow` holds in either order of its two nodes.
+    pub(crate) fn delay_round_trips(
+        &mut self,
+        delay: Micros,
+        is_slow: impl Fn(NodeId, NodeId) -> bool,
+    ) {
+        let nodes = self.list_nodes();
+        let links = itertools::iproduct!(nodes.clone(), nodes).filter(|&(first, second)| {
+            first != second && (is_slow(first, second) || is_slow(second, first))
+        });
+        if let Some(model) = &mut self.network.link_model {
+            model.slow_links = links.map(|link| (link.into(), delay)).collect();
+        }
+    }
+
     /// Corrupts each later frame with `probability`. That is outside the fault model, so the history
     /// is no longer recorded; what remains to check is that no node panics.
     pub fn corrupt_frames(&mut self, probability: f64) {

@@ -4,7 +4,7 @@ mod named;
 mod run;
 mod summary;
 
-use nilhaven_manifest::MemberId;
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use nilhaven_scoring::ScoringInjection;
@@ -12,10 +12,8 @@ use nilhaven_scoring::ScoringInjection;
 pub use self::named::list_named_loads;
 pub use self::run::{run_load, run_seeds};
 pub use self::summary::{LoadResult, QueryRecord, Summary};
+use crate::cluster::LOAD_NODES_PER_MEMBER;
 use crate::{Delays, Hardware, RoundTrips};
-
-/// The extra reply delay of a slow member.
-const SLOW_MEMBER_DELAY: Micros = 300 * MILLISECOND;
 
 /// What happens one query deadline into the measured interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +38,50 @@ pub enum Failure {
     PauseGateways(usize),
     /// Every link becomes slower by this much, in each direction.
     DelayLinks(Micros),
+    /// The round trip of these links grows by this much.
+    DelayRoundTrips(SlowLinks, Micros),
+    /// Every sync of aggregator 0 takes this much longer.
+    SlowDisk(Micros),
+}
+
+/// A set of links of member 0 or of aggregator 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlowLinks {
+    /// Between every node of the member and the aggregators.
+    Member,
+    /// Between the member's node 0 and the aggregators.
+    UplinkNode,
+    /// Between that node and its siblings.
+    Siblings,
+    /// Between the member and the aggregator.
+    MemberToAggregator,
+    /// Every link of the aggregator.
+    Aggregator,
+    /// Between the aggregator and its peers.
+    AggregatorToPeers,
+    /// Between the aggregator and the members.
+    AggregatorToMembers,
+}
+
+impl SlowLinks {
+    /// Returns whether the set has the link between `first` and `second`, for one order of the two.
+    pub(crate) fn contains_link(self, first: NodeId, second: NodeId) -> bool {
+        let is_member = matches!(first, NodeId::Member { member, .. } if member.0 == 0);
+        let is_uplink = is_member && matches!(first, NodeId::Member { node: 0, .. });
+        let is_aggregator = matches!(first, NodeId::Aggregator { aggregator: 0, .. });
+        let is_to_aggregator = matches!(second, NodeId::Aggregator { .. });
+        match self {
+            Self::Member => is_member && is_to_aggregator,
+            Self::UplinkNode => is_uplink && is_to_aggregator,
+            Self::Siblings => is_uplink && !is_to_aggregator,
+            Self::MemberToAggregator => {
+                is_member && matches!(second, NodeId::Aggregator { aggregator: 0, .. })
+            }
+            Self::Aggregator => is_aggregator,
+            Self::AggregatorToPeers => is_aggregator && is_to_aggregator,
+            Self::AggregatorToMembers => is_aggregator && !is_to_aggregator,
+        }
+    }
 }
 
 /// Pauses of whole processes at random times.
@@ -69,8 +111,12 @@ pub struct Load {
     pub member_count: u16,
     /// How many members stop before the traffic begins, after they have published their tables.
     pub absent_member_count: usize,
-    /// How many other members reply 300 ms late.
+    /// How many other members reply late.
     pub slow_member_count: u16,
+    /// How many nodes of each of them do so, from node 0.
+    pub slow_node_count: u8,
+    /// How late they reply.
+    pub slow_reply_delay: Micros,
     /// How many aggregators stop before the traffic begins.
     pub absent_aggregator_count: usize,
     /// The traffic before the measured interval.
@@ -110,6 +156,8 @@ impl Default for Load {
             member_count: 40,
             absent_member_count: 0,
             slow_member_count: 0,
+            slow_node_count: LOAD_NODES_PER_MEMBER,
+            slow_reply_delay: 300 * MILLISECOND,
             absent_aggregator_count: 0,
             warm_up: vec![phase],
             measured: phase,
@@ -167,8 +215,8 @@ impl Load {
         };
         (
             scoring,
-            if self.is_slow(member) {
-                SLOW_MEMBER_DELAY
+            if self.is_slow(member) && node < self.slow_node_count {
+                self.slow_reply_delay
             } else {
                 0
             },

@@ -173,6 +173,15 @@ impl<'a> Run<'a> {
             Failure::KillGateways(count) => self.stop_gateways(count, None),
             Failure::PauseGateways(count) => self.stop_gateways(count, Some(end + QUERY_DEADLINE)),
             Failure::DelayLinks(delay) => self.cluster.delay_links(delay),
+            Failure::DelayRoundTrips(links, delay) => (self.cluster)
+                .delay_round_trips(delay, |first, second| links.contains_link(first, second)),
+            Failure::SlowDisk(delay) => {
+                let node = NodeId::Aggregator {
+                    aggregator: 0,
+                    committee: 0,
+                };
+                self.cluster.delay_syncs(node, delay);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ impl Coordinator {
     pub(super) fn measure_reach(&self, now: Micros) -> Reach {
         let mut reach = Reach::default();
         for member in &self.versions.get_newest().manifest.members {
-            let is_linked = self.responders.get_round_trip(member.id, now).is_some();
+            let is_linked = self.responders.is_within_reach(member.id, now);
             reach.linked_count += u16::from(is_linked);
             reach.responsive_count += u16::from(self.responders.is_responsive(member.id, now));
             let is_coverable = self.cover_plan.find_cover(member.id, now).is_some();

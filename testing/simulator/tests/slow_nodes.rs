@@ -1,0 +1,142 @@
+//! Nodes and links that are slow but connected, for longer than every estimator's window.
+
+use nilhaven_manifest::{MemberId, NodeId};
+use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
+use nilhaven_scoring::ScoringInjection;
+use nilhaven_simulator::{Failure, Load, QueryRecord, RoundTrips, SlowLinks, run_seeds};
+
+const MEMBER_COUNT: u16 = 12;
+const SEED_COUNT: u64 = 2;
+/// The longest window is that of a round trip: up to 16 s.
+const DURATION: Micros = 24 * SECOND;
+/// The time after a fault's start in which queries may be lost.
+const DETECTION_TIME: Micros = 2 * SECOND;
+/// The least fraction of queries that get a complete verdict in time, at each member.
+const MIN_COMPLETE_FRACTION: f64 = 0.99;
+/// From a delay that a query can absorb to one that exceeds its deadline.
+const DELAYS_MS: [Micros; 5] = [40, 70, 110, 220, 600];
+/// The round trips of one data centre, and of one region.
+const ROUND_TRIPS_MS: [[Micros; 2]; 2] = [[1, 2], [10, 40]];
+
+/// Whose queries a fault must not harm.
+#[derive(Clone, Copy, PartialEq)]
+enum Queriers {
+    All,
+    /// All but member 0, which has no fast path to a quorum.
+    Others,
+}
+
+fn create_load(round_trips_ms: [Micros; 2]) -> Load {
+    let mut load = Load {
+        member_count: MEMBER_COUNT,
+        ..Load::default().with_rate(60.0)
+    };
+    load.measured.duration = DURATION;
+    load.delays.round_trips = RoundTrips::Uniform(round_trips_ms.map(|time| time * MILLISECOND));
+    load.delays.scoring = ScoringInjection {
+        median_ms: 1.0,
+        sigma: 0.5,
+        ..ScoringInjection::default()
+    };
+    load
+}
+
+fn is_complete(query: &QueryRecord) -> bool {
+    (query.get_verdict()).is_some_and(|(_, counts)| counts.counted == MEMBER_COUNT)
+}
+
+/// Runs each delay on each network, with the fault that `add_fault` makes of it.
+#[track_caller]
+fn check_fault(queriers: Queriers, add_fault: impl Fn(&mut Load, Micros)) {
+    let mut failures = Vec::new();
+    for (round_trips_ms, delay_ms) in itertools::iproduct!(ROUND_TRIPS_MS, DELAYS_MS) {
+        let mut load = create_load(round_trips_ms);
+        add_fault(&mut load, delay_ms * MILLISECOND);
+        let results = run_seeds(&load, 0..SEED_COUNT).unwrap();
+        let queries = results.iter().flat_map(|result| {
+            let queries = result.queries.iter();
+            queries.filter(|query| query.started_at >= result.failed_at + DETECTION_TIME)
+        });
+        let (own_queries, other_queries): (Vec<_>, Vec<_>) = queries.partition(
+            |query| matches!(query.gateway, NodeId::Member { member, .. } if member == MemberId(0)),
+        );
+        let mut groups = vec![("other members", other_queries)];
+        groups.extend((queriers == Queriers::All).then_some(("member 0", own_queries)));
+        for (name, queries) in groups {
+            let complete_count = queries.iter().filter(|query| is_complete(query)).count();
+            let lost_count = queries.iter().filter(|query| query.is_lost()).count();
+            if (complete_count as f64) < MIN_COMPLETE_FRACTION * queries.len() as f64 {
+                failures.push(format!(
+                    "{delay_ms} ms on links of {round_trips_ms:?} ms: of {} queries of {name}, \
+                     {complete_count} are complete and {lost_count} have no verdict",
+                    queries.len()
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+#[track_caller]
+fn check_slow_links(queriers: Queriers, links: SlowLinks) {
+    check_fault(queriers, |load, delay| {
+        load.failure = Failure::DelayRoundTrips(links, delay);
+    });
+}
+
+#[test]
+fn a_member_with_slow_links_is_covered() {
+    check_slow_links(Queriers::Others, SlowLinks::Member);
+}
+
+#[test]
+fn siblings_replace_an_uplink_node_with_slow_links() {
+    check_slow_links(Queriers::All, SlowLinks::UplinkNode);
+}
+
+#[test]
+fn siblings_with_slow_links_to_their_uplink_node_run_their_own_queries() {
+    check_slow_links(Queriers::All, SlowLinks::Siblings);
+}
+
+#[test]
+fn a_slow_link_between_a_member_and_an_aggregator_is_avoided() {
+    check_slow_links(Queriers::All, SlowLinks::MemberToAggregator);
+}
+
+#[test]
+fn an_aggregator_with_slow_links_is_avoided() {
+    check_slow_links(Queriers::All, SlowLinks::Aggregator);
+}
+
+#[test]
+fn an_aggregator_with_slow_links_to_its_peers_is_avoided() {
+    check_slow_links(Queriers::All, SlowLinks::AggregatorToPeers);
+}
+
+#[test]
+fn an_aggregator_with_slow_links_to_the_members_is_avoided() {
+    check_slow_links(Queriers::All, SlowLinks::AggregatorToMembers);
+}
+
+#[test]
+fn an_aggregator_with_a_slow_disk_is_outvoted() {
+    check_fault(Queriers::All, |load, delay| {
+        load.failure = Failure::SlowDisk(delay);
+    });
+}
+
+#[test]
+fn a_member_that_replies_late_is_covered() {
+    check_fault(Queriers::All, |load, delay| {
+        (load.slow_member_count, load.slow_reply_delay) = (1, delay);
+    });
+}
+
+#[test]
+fn siblings_replace_a_node_that_replies_late() {
+    check_fault(Queriers::All, |load, delay| {
+        (load.slow_member_count, load.slow_reply_delay) = (1, delay);
+        load.slow_node_count = 1;
+    });
+}
