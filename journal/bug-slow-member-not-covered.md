@@ -17,6 +17,12 @@ time until after the cut-off, so neither siblings nor holders were asked. Gatewa
 - A member's nodes are ranked by round trip before number.
 - A gateway counts a delay of both of an aggregator's last two pings, less 16 ms, as that aggregator's delay.
 
+**The admission window.** These changes moved several of the simulator's timing tests just past their limits. Nearly all of the losses were refusals by windows that had no cause, or that outlasted it:
+
+- A forwarding node's only samples of delay were its timeouts, so a few of them looked like a queue. Its answers are now samples too.
+- A node that became the uplink node took its siblings' queries for a surge. That now needs a queue in hops 1 and 2.
+- A new window was sized for queries without any delay, and did not grow while the delay stayed near its target, although nothing timed out. It now starts with room for the target delay, and grows until it first meets timeouts.
+
 **Cost.** A member over 50 ms farther than the rest causes a cover in most batches. One that is over 150 ms farther is not waited for, even if it has no cover.
 
 **Tests.** `testing/simulator/tests/slow_nodes.rs`. Four of its ten tests failed before this fix and that of the [uplink node](bug-slow-uplink-blocks-member.md).

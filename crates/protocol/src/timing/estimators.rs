@@ -67,12 +67,17 @@ impl StandingDelay {
         self.sampled_at = now;
     }
 
-    /// Returns 0 if there has been no sample within a deadline.
+    /// Returns whether there has been a sample within a deadline.
+    pub fn is_measured(&self, now: Micros) -> bool {
+        now < self.sampled_at + QUERY_DEADLINE
+    }
+
+    /// Returns 0 unless [`Self::is_measured`].
     pub fn get(&self, now: Micros) -> Micros {
         let recent = self.recent.get();
         let times = recent.zip(self.baseline.get());
         times
-            .filter(|_| now < self.sampled_at + QUERY_DEADLINE)
+            .filter(|_| self.is_measured(now))
             .map_or(0, |(recent, baseline)| recent.saturating_sub(baseline))
     }
 }

@@ -27,6 +27,8 @@ const MAX_TIMEOUT_FRACTION: f64 = 0.05;
 const FATAL_LOAD: f64 = 2.4;
 /// A query's seven hops wait in queues at most this many times as long as its first two.
 const MAX_DELAY_RATIO: Micros = 4;
+/// The least standing delay of those two hops that shows a queue.
+const MIN_QUEUE_DELAY: Micros = MIN_MARGIN / 4;
 
 /// The part of a surge's rate that a new window leaves.
 const INITIAL_FRACTION: f64 = 0.7;
@@ -63,6 +65,8 @@ pub(crate) struct CongestionController {
     /// Of all seven hops.
     query_delay: StandingDelay,
     admissions: Rate,
+    /// Those of them that siblings have forwarded.
+    forwarded_admissions: Rate,
     timeouts: Rate,
     /// The admitted rate over about half a second without congestion.
     served_rate: f64,
@@ -88,6 +92,7 @@ impl CongestionController {
             step_wait: 0,
             query_delay: StandingDelay::default(),
             admissions: Rate::default(),
+            forwarded_admissions: Rate::default(),
             timeouts: Rate::default(),
             served_rate: 0.0,
             peak_count: 0,
@@ -150,6 +155,11 @@ impl CongestionController {
         true
     }
 
+    /// Takes an admitted query that a sibling has forwarded.
+    pub fn observe_forwarded_admission(&mut self) {
+        self.forwarded_admissions.count += 1;
+    }
+
     /// Tells the filter how many queries it may pass until the next step.
     pub fn update_filter(&mut self, query_count: usize, now: Micros) {
         let vacancy_count = self.count_vacancies(query_count, now);
@@ -189,6 +199,7 @@ impl CongestionController {
         }
         self.updated_at = now;
         self.admissions.update(elapsed);
+        self.forwarded_admissions.update(elapsed);
         self.timeouts.update(elapsed);
         let rate = self.admissions.per_second;
         let timeout_fraction = self.timeouts.per_second / rate.max(1.0);
@@ -201,7 +212,12 @@ impl CongestionController {
         let query_delay = self.query_delay.get(now).max(evaluation_delay);
         // Slow members and slow disks delay only the later hops, and refusing queries does not cure them.
         let queue_delay = query_delay.min(MAX_DELAY_RATIO * evaluation_delay);
-        let is_overload_likely = has_timeouts && (is_surge || self.window.is_some());
+        // Siblings' queries that leave the first two hops without any queue have only moved here from another node.
+        let is_harmless = rate - self.forwarded_admissions.per_second <= usual_rate
+            && self.evaluation_delay.is_measured(now)
+            && evaluation_delay < MIN_QUEUE_DELAY;
+        let is_overload_likely =
+            has_timeouts && ((is_surge && !is_harmless) || self.window.is_some());
         self.delay = if is_overload_likely {
             query_delay
         } else {
@@ -229,7 +245,9 @@ impl CongestionController {
         } else if is_fatal || (has_timeouts && now >= self.uncongested_at + DRAIN_TIME) {
             self.timeouts = Rate::default();
             let initial_rate = self.served_rate.clamp(INITIAL_FRACTION * rate, rate);
-            self.window = Some(Window::new(initial_rate * path_seconds, now));
+            // The window must hold that rate at the delay that it tolerates.
+            let query_seconds = path_seconds + convert_to_seconds(self.target);
+            self.window = Some(Window::new(initial_rate * query_seconds, now));
         } else {
             self.served_rate += (rate - self.served_rate) * if is_congested { 0.01 } else { 0.05 };
         }

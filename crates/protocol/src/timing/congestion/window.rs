@@ -77,9 +77,9 @@ impl Window {
             self.full_at = now;
         }
         let headroom = 1.0 - feedback.load;
+        let has_timeouts = feedback.timeout_fraction > MIN_TIMEOUT_FRACTION;
         let mut change = if headroom < 0.0 {
             // Noisy machines add a delay that no window removes, and that is harmless while queries finish in time.
-            let has_timeouts = feedback.timeout_fraction > MIN_TIMEOUT_FRACTION;
             DELAY_GAIN * headroom * f64::from(has_timeouts)
         } else if self.size < feedback.usual_size {
             MAX_GROWTH
@@ -91,6 +91,10 @@ impl Window {
             let exponent = if self.is_in_slow_start { 1 } else { 4 };
             (MAX_GROWTH * headroom.powi(exponent)).clamp(MIN_PROBE_GROWTH, MAX_PROBE_GROWTH)
         };
+        // A delay without timeouts must not hold a window that has never reached the capacity at its first size.
+        if self.is_in_slow_start && feedback.has_refused && !has_timeouts {
+            change = change.max(MAX_PROBE_GROWTH);
+        }
         if headroom < 0.5 {
             change -= TIMEOUT_GAIN * feedback.timeout_fraction;
         }
