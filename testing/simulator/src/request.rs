@@ -25,6 +25,8 @@ pub struct Request {
     pub key: QueryKey,
     /// Selects one of the two lists of identifiers that are sent under `key`.
     is_conflict: bool,
+    /// Whether it only looks for an existing answer.
+    pub is_retry_only: bool,
 }
 
 impl Request {
@@ -37,6 +39,7 @@ impl Request {
                 member: MemberId(member),
             },
             is_conflict: false,
+            is_retry_only: false,
         }
     }
 
@@ -45,6 +48,7 @@ impl Request {
         let mut requests = [false, true].into_iter().map(|is_conflict| Self {
             key: entry.key,
             is_conflict,
+            is_retry_only: false,
         });
         requests.find(|request| request.compute_fingerprint() == entry.fingerprint)
     }
@@ -86,7 +90,7 @@ impl Request {
             query_id,
             identifiers: self.list_indices().map(create_identifier).collect(),
             timeout: None,
-            is_retry_only: false,
+            is_retry_only: self.is_retry_only,
         }
     }
 

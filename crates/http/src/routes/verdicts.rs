@@ -35,7 +35,6 @@ pub(super) struct VerdictRoutes<B> {
     resolver: QueryIdResolver,
     metrics: Arc<RequestMetrics>,
     pub(super) traffic: TrafficLog,
-    started_at: Instant,
 }
 
 impl<B: MemberBackend> VerdictRoutes<B> {
@@ -46,7 +45,6 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             resolver,
             metrics,
             traffic: TrafficLog::new(Instant::now()),
-            started_at: Instant::now(),
         }
     }
 
@@ -121,11 +119,9 @@ impl<B: MemberBackend> VerdictRoutes<B> {
             .resolver
             .resolve_query_id(&request, || now_unix_ms)
             .ok()?;
-        // An earlier release decided nothing at this node after this process started.
-        let start_unix_ms =
-            u128::from(now_unix_ms).saturating_sub(self.started_at.elapsed().as_millis());
+        // A sibling may have run an earlier release for any time after this node's upgrade.
         let may_be_retry = (request.query_id.is_some() || request.payment_id.is_some())
-            && query_id.as_u128() >> 80 <= start_unix_ms + MAX_ID_LEAD_MS;
+            && query_id.as_u128() >> 80 <= u128::from(now_unix_ms) + MAX_ID_LEAD_MS;
         if !may_be_retry {
             return None;
         }

@@ -81,3 +81,14 @@ async fn an_answer_of_release_0_4_is_repeated_for_a_value_that_is_now_invalid() 
     assert_eq!(node.send_request(ROUTE, &query).await.status, 200);
     assert_eq!(take_queries(&node), [("192.0.2.1".into(), true)]);
 }
+
+/// A sibling that still ran the earlier release may have decided an ID from long after this node's start.
+#[tokio::test]
+async fn the_newest_possible_id_gets_its_earlier_answer_long_after_the_start() {
+    let node = TestNode::start_member().await;
+    // The backend's clock stands still, so this moves the node's start into its past.
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    let query = create_device_query("<NA>", COMMITTEE_UNIX_MS + 120_000);
+    assert_eq!(node.send_request(ROUTE, &query).await.status, 200);
+    assert_eq!(take_queries(&node), [("<NA>".into(), true)]);
+}

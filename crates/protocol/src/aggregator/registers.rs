@@ -22,6 +22,8 @@ const PROMISE_LIFETIME: Micros = 5 * SECOND;
 struct PromisedBallot {
     ballot: Ballot,
     promised_at: Micros,
+    /// Whether its coordinator proposes no new value, so that no other needs to wait for it.
+    is_retry_only: bool,
 }
 
 /// All registers of one acceptor.
@@ -140,6 +142,7 @@ impl<S: DecisionStore> Registers<S> {
         );
         let is_in_flight_elsewhere = promised.is_some_and(|promise| {
             promise.ballot.incarnation != ballot.incarnation
+                && !promise.is_retry_only
                 && now < promise.promised_at + IN_FLIGHT_TIME
         });
         if ballot < highest || (is_in_flight_elsewhere && prepare.kind != PrepareKind::Preempting) {
@@ -148,6 +151,7 @@ impl<S: DecisionStore> Registers<S> {
         let promise = PromisedBallot {
             ballot,
             promised_at: now,
+            is_retry_only: prepare.kind == PrepareKind::RetryOnly,
         };
         self.promises.insert(*key, promise);
         Ok(accepted.map(PromiseException::Accepted))

@@ -200,3 +200,30 @@ fn queries_that_share_an_identifier_get_its_sum_after_a_stall_of_any_length() {
     }
     assert!(resumed_count > 0);
 }
+
+/// The fingerprints select the same coordinator for some IDs, and different ones for others.
+#[test]
+fn a_request_that_only_looks_for_an_answer_does_not_disturb_a_new_query_of_its_id() {
+    let mut cluster = start_system(1);
+    for (serial, gap_ms) in itertools::iproduct!(0..8, [0, 2, 4, 8, 30]) {
+        let request = create_request(&cluster, serial);
+        let mut retry = request.create_conflict();
+        retry.is_retry_only = true;
+        cluster.submit_request(retry, 0);
+        cluster.run_for(gap_ms * MILLISECOND);
+        cluster.submit_request(request, 0);
+        cluster.run_for(QUERY_DEADLINE);
+        assert_eq!(cluster.answers.len(), 2);
+        for answer in std::mem::take(&mut cluster.answers) {
+            let is_expected = match answer.outcome {
+                Outcome::Verdict { .. } => answer.request == request,
+                Outcome::Conflict | Outcome::Rejected(Rejection::NotDecided) => {
+                    answer.request == retry
+                }
+                _ => false,
+            };
+            assert!(is_expected, "after {gap_ms} ms: {answer:?}");
+        }
+    }
+    assert_eq!(cluster.check_history(), Ok(()));
+}

@@ -163,3 +163,18 @@ fn a_burst_of_refusals_is_split_into_valid_prepares_and_accepts() {
     assert_eq!(proposed, entries);
     assert_eq!(largest_key_count, MAX_PREPARE_KEYS);
 }
+
+#[test]
+fn an_ordinary_query_replaces_one_that_only_looks_for_a_value() {
+    let mut proposer = Proposer::new(POSITION, 0, StdRng::seed_from_u64(0));
+    let (ordinary, mut retry) = (create_submit(0), create_submit(0));
+    retry.is_retry_only = true;
+    proposer.start_retry(KEY, 0, &retry, 0);
+    assert!(proposer.join_query(KEY, 1, &retry));
+    assert!(!proposer.join_query(KEY, 2, &ordinary));
+    proposer.start_query(KEY, 2, &ordinary, 0);
+    assert!(proposer.join_query(KEY, 0, &retry));
+    let query = &proposer.queries[&KEY];
+    assert_eq!((query.gateways, query.value.is_none()), (0b111, true));
+    assert_eq!(proposer.count_queries(KEY.member), (1, 1));
+}
