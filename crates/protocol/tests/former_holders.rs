@@ -34,6 +34,8 @@ fn holder_answers_under_an_earlier_kind_only_while_it_stays_a_holder() {
         holder_nodes: (1..6).map(|id| (MemberId(id), 1)).collect(),
         key_holders: [2, 3, 4].map(MemberId).into(),
         valid_until: 0,
+        min_responders: 0,
+        cohort_size: 0,
     };
     let expected = Holders {
         table: vec![1],

@@ -55,9 +55,19 @@ pub struct OwnerCover {
     pub key_holders: Vec<MemberId>,
     /// When the version may no longer be used, in local monotonic microseconds.
     pub valid_until: u64,
+    /// The least k that the owner is known to have approved.
+    pub min_responders: u16,
+    /// The same for the cohort size.
+    pub cohort_size: u16,
 }
 
 impl OwnerCover {
+    /// Returns whether the owner may be covered under a manifest with these values. An absent owner cannot
+    /// approve lower ones.
+    pub fn allows_privacy(&self, min_responders: u16, cohort_size: u16) -> bool {
+        min_responders >= self.min_responders && cohort_size >= self.cohort_size
+    }
+
     /// Returns which part of the version `member` has, if any.
     pub fn get_kind(&self, member: MemberId) -> Option<HolderKind> {
         if self.key_holders.contains(&member) {

@@ -11,7 +11,7 @@ use crate::query::MAX_IDENTIFIERS;
 pub enum SiblingMessage {
     /// The sender's heartbeat.
     Ping {
-        /// Whether the sender reaches the aggregators that a query needs.
+        /// Whether the sender reaches the aggregators that the queries of some committee need.
         has_quorums: bool,
     },
     /// A query that the sender cannot submit. The receiver does not pass it on.

@@ -8,6 +8,7 @@ use nilhaven_standby::{HolderKind, OwnerCover, VersionId};
 use super::inventories::{HolderNode, count_holders, group_by_member};
 use super::reads::Reads;
 use crate::coverage::HolderCounts;
+use crate::minimum::Minimum;
 use crate::timing::{MINIMUM_LEASE, Micros};
 
 /// A version with less of its lease left is chosen only if there is no other. This leaves time for
@@ -23,6 +24,7 @@ pub(super) struct Choice {
 /// Chooses, among the allowed versions, the one that most holders have, and then the newest.
 pub(super) fn choose_version(
     owner: MemberId,
+    minimum: Option<&Minimum>,
     nodes: &[HolderNode],
     reads: &Reads,
     now: Micros,
@@ -60,6 +62,8 @@ pub(super) fn choose_version(
                 .map(|group| group[0].id.member)
                 .collect(),
             valid_until,
+            min_responders: minimum.map_or(0, |minimum| minimum.min_responders),
+            cohort_size: minimum.map_or(0, |minimum| minimum.cohort_size),
         },
         holder_counts,
     })

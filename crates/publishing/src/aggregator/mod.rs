@@ -396,7 +396,14 @@ impl StandbyAggregator {
                     || node.kind == assigned_kind
                     || node.kind == HolderKind::Table
             });
-            Some((owner, choose_version(owner, &nodes, &self.reads, now)?))
+            let minimum = self
+                .minimums
+                .get_minimum(owner)
+                .map(|signed| &signed.minimum);
+            Some((
+                owner,
+                choose_version(owner, minimum, &nodes, &self.reads, now)?,
+            ))
         });
         self.choices = choices.collect();
         self.has_new_choices = true;

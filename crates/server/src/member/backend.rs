@@ -141,7 +141,7 @@ impl NodeBackend for Node {
 
     fn can_serve_queries(&self) -> bool {
         let (state, now) = (self.driver.lock_node(), read_clocks());
-        (state.has_quorums(now) || state.has_working_sibling(now.monotonic))
+        (state.reaches_any_committee(now) || state.has_working_sibling(now.monotonic))
             && !state.is_draining()
             && self.store.has_confirmed_api_tokens()
     }

@@ -227,3 +227,30 @@ fn a_request_that_only_looks_for_an_answer_does_not_disturb_a_new_query_of_its_i
     }
     assert_eq!(cluster.check_history(), Ok(()));
 }
+
+#[test]
+fn a_committee_without_a_majority_stops_only_its_own_queries() {
+    let scenario = Scenario {
+        mode: Mode::System,
+        aggregator_count: 3,
+        committee_count: 2,
+        retention_s: 3600,
+    };
+    let mut cluster = Cluster::new(scenario, 1);
+    (cluster.list_nodes().into_iter()).for_each(|node| cluster.install_manifest(node, 2));
+    cluster.run_for(8 * SECOND);
+    B[..2].iter().for_each(|&node| cluster.kill_node(node));
+    cluster.run_for(2 * SECOND);
+    let mut counts = [0; 2];
+    for serial in 0..16 {
+        let request = create_request(&cluster, serial);
+        let committee = (request.key).select_committee(cluster.fixture.get_manifest(2));
+        counts[usize::from(committee)] += 1;
+        cluster.submit_request(request, serial as u8 % 2);
+        let (outcome, _) = wait_for_answer(&mut cluster);
+        let is_verdict = matches!(outcome, Outcome::Verdict { .. });
+        assert_eq!(is_verdict, committee == 0, "{outcome:?}");
+    }
+    assert!(!counts.contains(&0), "{counts:?}");
+    assert_eq!(cluster.check_history(), Ok(()));
+}

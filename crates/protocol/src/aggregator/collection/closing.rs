@@ -144,7 +144,7 @@ impl Collection {
 
     /// Ends queries that cannot get k live members. Only a refusal that any coordinator would give is final.
     pub(super) fn refuse_queries(&self, queries: &[OpenQuery], context: &mut Context<'_>) {
-        if context.may_refuse {
+        if context.shortfall_version == Some(self.batch.manifest_version) {
             let entries = queries
                 .iter()
                 .map(|query| query.create_entry(PerIdentifier::new()));
