@@ -79,6 +79,11 @@ pub trait MemberBackend: NodeBackend {
     /// Returns the committee's Unix time, which becomes the timestamp of a new query ID.
     fn get_unix_ms(&self) -> u64;
 
+    /// Returns false while that time is only the node's own wall clock, by which nothing may be rejected.
+    fn has_committee_time(&self) -> bool {
+        true
+    }
+
     /// Returns a secret that all of the member's nodes share, that no other organization knows
     /// and that does not rotate. Called once; the server derives its own key from it, with which
     /// it maps payment references to query IDs.

@@ -126,6 +126,10 @@ impl<B: MemberBackend> ReportRoutes<B> {
     ) -> Result<(), Rejection> {
         match self.backend.get_report(&report.report_id, false).await {
             Ok(Some(_)) => Ok(()),
+            Ok(None) if !self.backend.has_committee_time() => {
+                let cause = "the node has not reached a majority of aggregators since its start";
+                Err(ReportError::NotSaved(cause.into()).into())
+            }
             Ok(None) => Err(error.into()),
             Err(cause) => Err(ReportError::NotSaved(cause.0).into()),
         }

@@ -24,6 +24,7 @@ pub struct MockBackend {
     pub member_secret: [u8; 32],
     pub status: Mutex<NodeStatus>,
     pub is_token_revoked: AtomicBool,
+    pub lacks_committee_time: AtomicBool,
     pub token_check_count: AtomicUsize,
     /// Token checks that need the store do not complete while a test holds the write lock.
     pub lease_lock: RwLock<()>,
@@ -95,6 +96,10 @@ impl NodeBackend for MockBackend {
 impl MemberBackend for MockBackend {
     fn get_unix_ms(&self) -> u64 {
         COMMITTEE_UNIX_MS
+    }
+
+    fn has_committee_time(&self) -> bool {
+        !(self.lacks_committee_time).load(std::sync::atomic::Ordering::Relaxed)
     }
 
     fn has_used_normalization_version_1(&self) -> bool {

@@ -237,3 +237,13 @@ async fn null_equals_an_omitted_field_of_a_batch() {
     assert_eq!(reply.status, 200, "{}", reply.text);
     assert_eq!(*node.backend.allowances.lock(), [Allowance::Live]);
 }
+
+#[tokio::test]
+async fn a_node_that_knows_only_its_own_clock_rejects_no_report_for_its_date() {
+    let node = TestNode::start_member().await;
+    (node.backend.lacks_committee_time).store(true, std::sync::atomic::Ordering::Relaxed);
+    let mut report = create_report("future", "d-1");
+    report["confirmed_at"] = json!("2100-01-01T00:00:00Z");
+    let reply = node.send_request(SAVE, &report).await;
+    reply.assert_problem(503, "not_saved", None);
+}

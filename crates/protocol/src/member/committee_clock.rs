@@ -1,5 +1,7 @@
 //! The wall clock of a majority of aggregator organizations, and the time by which reports expire.
 
+use smallvec::SmallVec;
+
 use super::links::{Link, Links, list_organization_maxima};
 use crate::time::{MILLISECOND, Micros, Now, select_median_clock};
 
@@ -7,38 +9,53 @@ use crate::time::{MILLISECOND, Micros, Now, select_median_clock};
 /// choice among agreeing clocks revives no report.
 pub const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
-/// The median of the aggregators' wall clocks, as of `computed_at`.
+/// The median of the aggregators' wall clocks.
 #[derive(Clone, Copy, Default)]
 pub(super) struct CommitteeClock {
-    computed_at: Micros,
-    unix_ms: Option<u64>,
+    /// The last median, and the local time of its computation. It outlasts the links, so that a wrong local
+    /// wall clock does not take its place.
+    reading: Option<(u64, Micros)>,
+    is_known: bool,
 }
 
 impl CommitteeClock {
-    pub fn new(links: &[Link], threshold: usize, now: Micros) -> Self {
-        let readings = list_organization_maxima(links.iter().filter_map(|link| {
-            let (status, heard_at) = link.get_status(now)?;
-            let age_ms = now.saturating_sub(heard_at) / MILLISECOND;
-            Some((link, status.now.unix_ms.saturating_add(age_ms)))
-        }));
-        Self {
-            computed_at: now,
-            unix_ms: select_median_clock(readings.into_iter(), threshold),
-        }
+    pub fn update_reading(&mut self, links: &[Link], threshold: usize, now: Micros) {
+        let readings = list_clock_readings(links.iter(), now);
+        let median_ms = select_median_clock(readings.into_iter(), threshold);
+        self.is_known = median_ms.is_some();
+        self.reading = median_ms.map(|unix_ms| (unix_ms, now)).or(self.reading);
     }
 
     /// Returns whether a majority is heard.
     pub fn is_known(&self) -> bool {
-        self.unix_ms.is_some()
+        self.is_known
     }
 
-    /// Returns the committee's time, or the local clock's while no majority is heard. Only
+    /// Returns whether a majority has been heard since the node's start.
+    pub fn has_reading(&self) -> bool {
+        self.reading.is_some()
+    }
+
+    /// Returns the committee's time, or the local clock's until a majority has been heard. Only
     /// availability may depend on it.
     pub fn get_unix_ms(&self, now: Now) -> u64 {
-        let age_ms = now.monotonic.saturating_sub(self.computed_at) / MILLISECOND;
-        self.unix_ms
-            .map_or(now.unix_ms, |unix_ms| unix_ms.saturating_add(age_ms))
+        self.reading.map_or(now.unix_ms, |(unix_ms, computed_at)| {
+            unix_ms.saturating_add(now.monotonic.saturating_sub(computed_at) / MILLISECOND)
+        })
     }
+}
+
+/// Returns the current wall-clock time of each organization that is heard.
+fn list_clock_readings<'a>(
+    links: impl Iterator<Item = &'a Link>,
+    now: Micros,
+) -> SmallVec<[u64; 8]> {
+    list_organization_maxima(links.filter_map(|link| {
+        let (status, _) = link.get_status(now)?;
+        // Measured on the sender's clock, the age includes a wait in a paused node's socket.
+        let age = link.convert_time(now).saturating_sub(status.now.monotonic);
+        Some((link, status.now.unix_ms.saturating_add(age / MILLISECOND)))
+    }))
 }
 
 impl Links {
@@ -53,12 +70,7 @@ impl Links {
 
     /// See [`super::MemberNode::get_agreed_unix_ms`].
     pub fn get_agreed_unix_ms(&self, now: Now) -> Option<u64> {
-        let mut readings = list_organization_maxima(self.iter().filter_map(|link| {
-            let (status, _) = link.get_status(now.monotonic)?;
-            // Measured on the sender's clock, the age includes a wait in a paused node's socket.
-            let age = (link.convert_time(now.monotonic)).saturating_sub(status.now.monotonic);
-            Some((link, status.now.unix_ms.saturating_add(age / MILLISECOND)))
-        }));
+        let mut readings = list_clock_readings(self.iter(), now.monotonic);
         readings.sort_unstable();
         select_agreed_time(now.unix_ms, &readings, self.threshold)
     }

@@ -207,6 +207,10 @@ impl MemberBackend for Node {
         .unwrap_or_else(|| self.driver.lock_node().get_committee_unix_ms(read_clocks()))
     }
 
+    fn has_committee_time(&self) -> bool {
+        self.queries.state_copy.has_committee_time() || self.driver.lock_node().has_committee_time()
+    }
+
     fn has_used_normalization_version_1(&self) -> bool {
         let versions = self.manifests.get_versions();
         versions.get_newest().manifest.normalization_version == 1

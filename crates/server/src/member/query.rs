@@ -3,7 +3,7 @@
 use nilhaven_api::limits::MAX_REPORT_IDENTIFIERS;
 use nilhaven_api::{IdentifierResult, RefusalCause};
 use nilhaven_crypto::Token;
-use nilhaven_http::{QueryError, QueryOutcome, ValidQuery};
+use nilhaven_http::{MemberBackend as _, QueryError, QueryOutcome, ValidQuery};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::member::{Identifier, Outcome, Query};
 use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
@@ -96,6 +96,7 @@ impl Node {
             is_retry_only: query.is_retry_only,
         };
         let received_at = convert_to_micros(query.received_at);
+        let had_committee_time = self.has_committee_time();
         let ((sender, receiver), queries) = (oneshot::channel(), self.queries.clone());
         self.driver.queue_update(move |state, now| {
             let is_admitted =
@@ -151,6 +152,10 @@ impl Node {
             }
             Outcome::Rejected(Rejection::Overloaded) => refuse(RefusalCause::Overloaded),
             Outcome::Rejected(Rejection::QuotaExceeded) => Err(QueryError::QuotaExceeded),
+            // This node may have created the ID, from a wrong wall clock.
+            Outcome::Rejected(Rejection::Expired) | Outcome::FutureId if !had_committee_time => {
+                refuse(RefusalCause::QuorumUnreachable)
+            }
             Outcome::Rejected(Rejection::Expired) => Err(QueryError::Expired),
             Outcome::Conflict | Outcome::Rejected(Rejection::NotDecided) => {
                 Err(QueryError::Conflict)

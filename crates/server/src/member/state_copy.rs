@@ -22,11 +22,19 @@ impl StateCopy {
     pub fn copy_state(&self, state: &MemberNode, now: Now) {
         let manifest = &state.get_versions().get_newest().manifest;
         self.min_responders.store(manifest.min_responders, Relaxed);
+        if !state.has_committee_time() {
+            return;
+        }
         let unix_ms = state.get_committee_unix_ms(now);
         self.clock_offset_ms
             .store(unix_ms.wrapping_sub(now.monotonic / MILLISECOND), Relaxed);
         self.valid_until
             .store(now.monotonic + REFRESH_INTERVAL, Release);
+    }
+
+    /// Returns whether the node knew the committee's time at any copy so far.
+    pub fn has_committee_time(&self) -> bool {
+        self.valid_until.load(Acquire) != 0
     }
 
     /// Returns k.

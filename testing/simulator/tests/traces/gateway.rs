@@ -254,3 +254,39 @@ fn a_committee_without_a_majority_stops_only_its_own_queries() {
     assert!(!counts.contains(&0), "{counts:?}");
     assert_eq!(cluster.check_history(), Ok(()));
 }
+
+#[test]
+fn a_cut_off_node_with_a_wrong_clock_passes_fresh_ids_to_its_sibling() {
+    for (offset_ms, is_restarted) in itertools::iproduct!([-7_200_000, 7_200_000], [false, true]) {
+        let mut cluster = start_system(1);
+        cluster.set_clock_offset(FORWARDER, offset_ms);
+        cluster.hold_frames(|frame| frame.receiver == FORWARDER && frame.sender != UPLINK);
+        if is_restarted {
+            cluster.kill_node(FORWARDER);
+            cluster.start_node(FORWARDER);
+        }
+        cluster.run_for(2 * SECOND);
+        let result = run_query_at_forwarder(&mut cluster, 1);
+        assert!(
+            matches!(result, (true, Outcome::Verdict { .. })),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn a_submitted_query_whose_opening_has_not_begun_or_has_stopped_is_refused_with_a_margin() {
+    for voters in [&A[..0], &A[..1]] {
+        let mut cluster = start_system(1);
+        cluster.hold_frames(move |frame| {
+            matches!(
+                frame.message,
+                Message::Aggregator(AggregatorMessage::Shares(_))
+            ) && !voters.contains(&frame.sender)
+        });
+        cluster.submit_request(create_request(&cluster, 1), 0);
+        let (outcome, time) = wait_for_answer(&mut cluster);
+        assert_eq!(outcome, UNAVAILABLE);
+        assert!(time <= QUERY_DEADLINE - 14 * MILLISECOND, "{time}");
+    }
+}
