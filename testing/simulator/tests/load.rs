@@ -18,12 +18,12 @@ static PARTIAL_PARTITION: LazyLock<Vec<LoadResult>> =
     LazyLock::new(|| run_seeds(&create_load(Failure::PartitionAggregators(2, 27)), 0..16).unwrap());
 
 /// Four cores serve 5,500 queries/s.
-static TWICE_THE_CAPACITY: LazyLock<LoadResult> = LazyLock::new(|| {
+fn create_double_load() -> Load {
     let mut load = Load::default().with_rate(11_000.0);
     load.warm_up.clear();
     load.hardware.cores = Cores::Shared(4);
-    run_load(&load, 0).unwrap()
-});
+    load
+}
 
 fn get_mean_loss_count(results: &[LoadResult]) -> f64 {
     results.iter().flat_map(LoadResult::list_losses).count() as f64 / results.len() as f64
@@ -91,7 +91,8 @@ fn known_issue_verdicts_omit_running_members_during_a_partial_partition() {
 #[test]
 #[should_panic(expected = "queries have no response within the deadline")]
 fn known_issue_responses_are_late_at_twice_the_capacity() {
-    let queries = TWICE_THE_CAPACITY.queries.iter();
+    let results = run_seeds(&create_double_load(), 0..6).unwrap();
+    let queries = results.iter().flat_map(|result| &result.queries);
     let late_count = queries.filter(|query| query.response.is_none()).count();
     assert!(
         late_count == 0,
@@ -101,7 +102,7 @@ fn known_issue_responses_are_late_at_twice_the_capacity() {
 
 #[test]
 fn twice_the_capacity_is_refused_instead_of_queued() {
-    let result = &*TWICE_THE_CAPACITY;
+    let result = run_load(&create_double_load(), 0).unwrap();
     let verdict_count = result.queries.len() - result.list_losses().count();
     assert!(verdict_count >= 3_500, "{verdict_count}");
 }

@@ -22,11 +22,7 @@ const SEED_COUNT: u64 = 8;
 const OVERLOAD_SEED_COUNT: u64 = 4;
 
 /// The runs at 45,000 queries/s, which one committee must serve.
-static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| {
-    let mut load = get_load("near-capacity", SCALE);
-    load.measured.duration = 800 * MILLISECOND;
-    measure_load(&load, 6)
-});
+static NEAR_CAPACITY: LazyLock<Summary> = LazyLock::new(|| measure_near_capacity(6));
 
 /// The committee's best verdict rate. It is reached a little above the rate at which the committee saturates.
 static BEST_VERDICT_RATE: LazyLock<f64> =
@@ -48,6 +44,12 @@ fn get_load(name: &str, scale: f64) -> Load {
 
 fn measure_load(load: &Load, seed_count: u64) -> Summary {
     Summary::new(load, &run_seeds(load, 0..seed_count).unwrap())
+}
+
+fn measure_near_capacity(seed_count: u64) -> Summary {
+    let mut load = get_load("near-capacity", SCALE);
+    load.measured.duration = 800 * MILLISECOND;
+    measure_load(&load, seed_count)
 }
 
 fn measure_verdict_rate(mut load: Load, rate: f64) -> f64 {
@@ -201,10 +203,11 @@ fn slow_members_and_slow_disks_cause_no_overloaded_refusal() {
     }
 }
 
+/// A few seeds in twenty cause most of the losses.
 #[test]
 #[should_panic(expected = "expected a verdict fraction of 0.999 and a recall of 0.995")]
 fn known_issue_a_high_load_misses_its_target() {
-    check_service(&NEAR_CAPACITY, 0.999, 0.995);
+    check_service(&measure_near_capacity(18), 0.999, 0.995);
 }
 
 #[test]
