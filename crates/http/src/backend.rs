@@ -102,9 +102,9 @@ pub trait MemberBackend: NodeBackend {
         None
     }
 
-    /// Returns the provisional refusal for a query whose `credential` [`NodeBackend::find_caller`]
-    /// could not confirm, if the node's own table grants it the scope query.
-    fn refuse_unconfirmed_query(&self, _credential: Credential<'_>) -> Option<QueryOutcome> {
+    /// Returns the provisional refusal for a query whose token [`NodeBackend::find_caller`] could not
+    /// check. The node's own table may be too old to have a valid token.
+    fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {
         None
     }
 

@@ -166,8 +166,8 @@ impl<B: NodeBackend> Authorizer<B> {
 }
 
 impl<B: MemberBackend> Authorizer<B> {
-    /// Returns `None` if a query may run, or a provisional refusal if only the node's own table has
-    /// its token. The connection then stays unauthenticated, because the token may be revoked.
+    /// Returns `None` if a query may run, or a provisional refusal if the node cannot yet check
+    /// its token. The connection then stays unauthenticated.
     pub(super) async fn authorize_query(
         &self,
         token: &[u8],
@@ -175,8 +175,7 @@ impl<B: MemberBackend> Authorizer<B> {
         match (self.check_access(token, Access::WithoutStore(Scope::Query))).await {
             Ok(_) => Ok(None),
             Err(rejection) if rejection.get_code() == NotReady => {
-                let credential = self.classify_token(token);
-                let refusal = self.backend.refuse_unconfirmed_query(credential);
+                let refusal = self.backend.refuse_unconfirmed_query();
                 refusal.map(Some).ok_or(rejection)
             }
             Err(rejection) => Err(rejection),

@@ -73,8 +73,11 @@ fn restarted_node_refuses_queries_provisionally_and_clients_fail_over() {
     });
     let response = send_query(config_token, &payment_query);
     assert_eq!(response.json, build_refusal(&json!(Uuid::nil())));
+    // The table of m00-0 may be too old to show that these tokens are valid.
     for name in ["auditors", "unknown"] {
-        send_query(&build_token(name), &decided_query).assert_problem(503, "not_ready");
+        let response = send_query(&build_token(name), &decided_query);
+        let expected = build_refusal(&decided_query["query_id"]);
+        assert_eq!((response.status, response.json), (200, expected));
     }
     wait_until("status 401 for the revoked token", || {
         let response = send_query(&build_token("leaked"), &decided_query);

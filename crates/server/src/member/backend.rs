@@ -7,9 +7,9 @@ use crate::clock::{convert_to_ms, read_clocks, read_monotonic};
 use bytes::Bytes;
 use nilhaven_api::{
     AggregatorLink, Caller, Credential, FieldError, Injection, ManifestReceipt, NodeStatus,
-    NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, Scope, StoreState,
-    TokenBackup, TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt,
-    TokenSecret, ValidReport,
+    NormalizedIdentifier, QueryExplanation, RefusalCause, ReportOutcome, StoreState, TokenBackup,
+    TokenError, TokenFreshness, TokenInfo, TokenName, TokenRestoreReceipt, TokenSecret,
+    ValidReport,
 };
 use nilhaven_attestation::AttestationError;
 use nilhaven_http::{
@@ -235,16 +235,14 @@ impl MemberBackend for Node {
         Some(self.create_refusal(RefusalCause::Overloaded))
     }
 
-    fn refuse_unconfirmed_query(&self, credential: Credential<'_>) -> Option<QueryOutcome> {
-        let caller = self.store.find_unconfirmed_caller(credential)?;
+    fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {
         // There is no copy of `min_responders` before the first admitted query.
         let versions = self.manifests.get_versions();
-        let refusal = QueryOutcome::Refusal {
+        Some(QueryOutcome::Refusal {
             cause: RefusalCause::QuorumUnreachable,
             is_final: false,
             min_responders: versions.get_newest().manifest.min_responders,
-        };
-        caller.scopes.permits(Scope::Query).then_some(refusal)
+        })
     }
 
     async fn explain_query(&self, query_id: Uuid) -> QueryExplanation {

@@ -76,15 +76,6 @@ impl Store {
             .map(|record| record.holder))
     }
 
-    /// Returns the holder of `credential` by this node's own table, which may lack its revocation.
-    pub fn find_unconfirmed_caller(&self, credential: Credential<'_>) -> Option<Caller> {
-        let tokens = &self.inner.node.api_tokens;
-        let (record, _) = tokens.find_record(&hash_credential(credential));
-        record
-            .filter(|record| !record.is_revoked)
-            .map(|record| record.holder)
-    }
-
     /// Returns whether [`Self::find_caller`] can answer with [`TokenFreshness::Confirmed`].
     pub fn has_confirmed_api_tokens(&self) -> bool {
         self.inner.node.api_tokens.is_confirmed()
