@@ -5,8 +5,8 @@ a miss, because the output then said "0 violations". The strict forms are back. 
 
 | check | it excused | now |
 |---|---|---|
-| simulator: high load, an isolated coordinator, packet loss | results below the targets | `known_issue_` tests assert the targets on the same runs, and fail. |
-| simulator: two silent coordinators | 2 lost queries, although 0.3.0 lost 0.86 | A `known_issue_` test asserts 0.86 on 192 seeds, and finds 1.44. |
+| simulator: high load, an isolated coordinator, packet loss | results below the targets | `known_issue_` tests assert the targets, and fail. |
+| simulator: two silent coordinators | 2 lost queries, although 0.3.0 lost 0.86 | A `known_issue_` test asserts 0.86 on 192 seeds, and found 1.44. |
 | simulator: a partial partition | everything but one seed | 16 seeds pass. |
 | promise check: 503 | any in 5 s after a start | a violation |
 | promise check: a failed connection | any in 1 s after any downtime | It needs a downtime of 0.8 s, or a started process without a response yet. |

@@ -45,6 +45,7 @@ REPRODUCTIONS = [
     expect_failure("removal_omits_cohort_mate", is_race=True),
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),
+    expect_failure("upgrade_after_reboot_omits_member"),
     expect_failure("rolling_upgrade_omits_members", is_race=True),
     expect_failure("withheld_approval_isolates_member"),
     expect_failure("regrouping_covers_absent_member"),

@@ -2,7 +2,7 @@
 //! test of a limit except `an_overload_from_the_first_second_leaves_most_verdicts`.
 //!
 //! A limit is the product's target where the simulated machines meet that. These are regression limits, and a
-//! `known_issue_` test, which is expected to fail, checks each target on the same runs:
+//! `known_issue_` test, which is expected to fail, checks each target:
 //!
 //! | test | target | limit |
 //! |---|---|---|
