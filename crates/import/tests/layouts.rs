@@ -436,3 +436,38 @@ fn known_issue_an_unquoted_delimiter_in_every_row_shifts_the_columns() {
 fn known_issue_an_index_column_before_a_space_joins_the_identifier() {
     assert_not_misread("device\n0 d-1\n1 d-2\n", "1 d-2");
 }
+
+#[test]
+#[should_panic(expected = "is saved as an identifier")]
+fn known_issue_the_rest_of_an_unquoted_line_break_is_read_as_a_report() {
+    let content = "report_id,device,note\n1,d-1,called\ntwice,no answer\n2,d-2,x\n3,d-3\n4,d-4\n";
+    assert_not_misread(content, "no answer");
+}
+
+/// Asserts that the import reads a report from `content`.
+#[track_caller]
+fn assert_imported(content: &str) {
+    let reader = open_reader(content, create_options(&[]));
+    assert!(
+        reader.is_ok_and(|reader| reader.flatten().any(|row| row.is_ok())),
+        "a valid row is not imported"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a valid row is not imported")]
+fn known_issue_a_title_row_with_a_digit_stops_the_import() {
+    assert_imported("H,FRAUDEXT,20240201,000001\nreport_id,device,name,note\n1,d-1,Jo,x\n");
+}
+
+#[test]
+#[should_panic(expected = "a valid row is not imported")]
+fn known_issue_a_row_that_names_an_identifier_type_stops_the_import() {
+    assert_imported("name,channel,email,phone\nAl,web,al@mulebank.org,\nJo Lind,Phone,,\n");
+}
+
+#[test]
+#[should_panic(expected = "a valid row is not imported")]
+fn known_issue_a_trailing_delimiter_after_a_small_integer_rejects_every_row() {
+    assert_imported("device,currency,amount,score\nd-1,EUR,1250.50,87,\nd-2,EUR,10.50,12,\n");
+}
