@@ -151,6 +151,8 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
         if try_join_all(writes).await.is_err() {
             return;
         }
+        // A backlog can outlast every pass of the maintenance, and the shards still have its reports.
+        discard_uncertain_shards(node, replica).await;
         command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
     }
 }

@@ -19,8 +19,11 @@ use crate::clock::{read_boot_time, read_clocks};
 use crate::driver::Driver;
 
 const FILE_NAME: &str = "clock.json";
-const WRITE_INTERVAL_MS: u64 = 60_000;
+/// The file's age counts as a gap after a reboot, so it is written at each regular update.
+const WRITE_INTERVAL_MS: u64 = 9_000;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
+const _: () =
+    assert!(WRITE_INTERVAL_MS + (UPDATE_INTERVAL.as_millis() as u64) < MAX_CLOCK_DIFFERENCE_MS);
 /// The longest interval while the wall clocks disagree with the observation.
 const DISPUTED_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Covers the update interval of a sibling of release 0.4.0.

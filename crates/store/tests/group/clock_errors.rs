@@ -1,6 +1,7 @@
 //! The correction of a state that a leader wrote under a wrong clock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
@@ -174,4 +175,46 @@ async fn follower_answers_while_only_an_agreeing_clock_of_the_leader_is_behind()
         look_up_level(follower, 1) == Some(1)
     })
     .await;
+}
+
+#[tokio::test]
+async fn shards_are_discarded_while_the_leader_never_catches_up_with_its_clock() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    set_time(store, 0);
+    let mut report = create_report("case-1", &[1]);
+    report.content.expires_at_ms = Some(DAY_MS);
+    save_with_retries(store, vec![report]).await;
+    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
+
+    // Each reading is a day later, so each command leaves another due, as a mass expiry does.
+    let day = AtomicU64::new(2);
+    store.set_unix_clock(Arc::new(move || {
+        Some(day.fetch_add(1, Ordering::Relaxed) * DAY_MS as u64)
+    }));
+    store.set_time_range_source(Arc::new(|| Some(0..=2 * DAY_MS)));
+    let wait_for_discard = async {
+        while store.read_changes(0).await.unwrap().shards != [(0..BUCKET_COUNT, None)] {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let timeout = std::time::Duration::from_secs(60);
+    (tokio::time::timeout(timeout, wait_for_discard).await).expect("the shard is kept");
+}
+
+#[tokio::test]
+async fn purge_stops_at_a_report_whose_expiry_is_not_proven() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    set_time(store, 10 * DAY_MS);
+    let mut reports = create_reports(0..2);
+    reports[0].content.expires_at_ms = Some(2 * DAY_MS);
+    reports[1].content.expires_at_ms = Some(8 * DAY_MS);
+    save_with_retries(store, reports).await;
+    let purge_from = |after| store.purge_reports(i64::MAX, 5 * DAY_MS, after);
+    let (purged_count, next_after) = purge_from(None).await.unwrap();
+    assert!(purged_count == 1 && next_after.is_some());
+    let error = purge_from(next_after).await.unwrap_err().to_string();
+    assert!(error.contains("nilhaven confirm-time"), "{error}");
 }
