@@ -10,3 +10,7 @@
 copy if the exchange lacks the file. Keeping the state instead would have kept the secret polynomial.
 
 **Test.** `lost_files_of_a_finished_ceremony_or_refresh_are_published_again` in `crates/setup/tests/steps/refresh.rs`.
+
+**A regression, and its fix.** The independent tester of the fix, a model, emptied the exchange to start a new refresh, and `round1` published the old one.
+It now restores its file only while another participant's shows the same refresh
+(`a_new_refresh_is_refused_while_a_share_is_staged_although_the_exchange_is_emptied`).

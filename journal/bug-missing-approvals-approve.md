@@ -9,8 +9,9 @@
 **Fix.** `config generate` and `config renew` write the accepted version into the file, and a missing file approves nothing. The node no longer
 writes the file before each installation.
 
-**Cost.** A node that an earlier release generated after a weaker version, and that has installed no version since, has no file. It asks for
-approval after the upgrade, unless `config renew` or `manifest approve` ran first.
+**A regression, and its fix.** The independent tester of these fixes, a model, found that the first version stopped members at the upgrade: a node that
+0.4.0 had generated after a weaker version has no file, and the [stricter rule for holders](bug-holder-substitution-skips-approval.md) judged old
+versions anew. A node now stores, once, what 0.4.0 took as approved, and marks its directory. Only after that does a missing file approve nothing.
 
-**Test.** `node_without_the_file_has_approved_nothing` in `crates/server/src/manifest_approval.rs`, which replaces the test of the opposite
-behaviour, and `a_generated_node_has_approved_the_accepted_version_and_no_later_one` in `crates/setup/tests/steps/nodes.rs`.
+**Test.** `node_that_has_lost_the_file_has_approved_nothing` and the two tests of the upgrade in `crates/server/src/manifest_approval.rs`, and
+`a_generated_node_has_approved_the_accepted_version_and_no_later_one` in `crates/setup/tests/steps/nodes.rs`.

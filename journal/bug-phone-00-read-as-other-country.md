@@ -11,3 +11,6 @@ chosen. No accepted value changes its token. `Rules::Release0_4` keeps the forme
 
 **Test.** `a_number_with_00_for_its_plus_is_never_read_as_another` in `crates/identifier/tests/misread_values.rs` tries ten numbers under every
 country, and `an_answer_of_release_0_4_is_repeated_for_a_value_that_is_now_invalid` in `crates/http/tests/server/normalization.rs` the retry.
+
+**Second pass.** The independent tester of the fix, a model, found that `+0057...` still passed, and that rewording an existing error changed the bytes of
+final answers with a skipped identifier. The check has its own error now, and runs after those of 0.4.0.

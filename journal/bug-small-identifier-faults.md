@@ -12,3 +12,6 @@
 found, retracted and restored, and their derived IDs are unchanged.
 
 **Test.** `crates/identifier/tests/misread_values.rs`, which also lists the similar values that stay valid.
+
+**Second pass.** The independent tester of the fix, a model, found three correct spellings that it refused: Java's IPv6 form with a zone and a port, a
+half-width dot in a domain, and Italian landlines of nine digits after `(0)`. They are accepted again, and a letter of another script after `.com` is refused.

@@ -12,3 +12,6 @@
 while a log shipper is down. A killed process loses the lines that are still queued.
 
 **Test.** `stalled_reader_blocks_no_writer_and_gets_the_queued_lines_later` in `crates/nilhaven/src/logging.rs`.
+
+**Second pass.** The independent tester of the fix, a model, found that such a node did not exit, because its last lines were written from the main thread.
+A node now waits 5 s for them (`failing_node_exits_while_its_standard_error_is_full` in `crates/nilhaven/tests/end_to_end/stalled_output.rs`).

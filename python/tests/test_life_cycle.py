@@ -17,7 +17,7 @@ from nilhaven import Client, Identifier, RetryPolicy
 faulthandler.dump_traceback_later(60, exit=True)
 client = Client(sys.argv[1], "token", query_policy=RetryPolicy(20, 60))
 device = [Identifier("device", "d-17")]
-submit = asyncio.run_coroutine_threadsafe
+submit = asyncio.BaseEventLoop.call_soon_threadsafe
 """
 
 
@@ -37,11 +37,11 @@ def test_a_process_that_is_forked_during_a_submission_can_query(run_script):
     script = """
 is_submitting, is_forked = threading.Event(), threading.Event()
 def submit_after_fork(*arguments):
-    asyncio.run_coroutine_threadsafe = submit
+    asyncio.BaseEventLoop.call_soon_threadsafe = submit
     is_submitting.set()
     is_forked.wait()
     return submit(*arguments)
-asyncio.run_coroutine_threadsafe = submit_after_fork
+asyncio.BaseEventLoop.call_soon_threadsafe = submit_after_fork
 thread = threading.Thread(target=client.query, args=[device])
 thread.start()
 is_submitting.wait()
@@ -59,13 +59,35 @@ assert os.wait()[1] == 0
 def test_close_in_a_signal_handler_lets_the_interrupted_call_finish(run_script):
     script = """
 def submit_after_signal(*arguments):
+    asyncio.BaseEventLoop.call_soon_threadsafe = submit
     signal.raise_signal(signal.SIGTERM)
     return submit(*arguments)
 signal.signal(signal.SIGTERM, lambda *_: client.close())
-asyncio.run_coroutine_threadsafe = submit_after_signal
+asyncio.BaseEventLoop.call_soon_threadsafe = submit_after_signal
 print(client.query(device).verdict, "nilhaven" in [thread.name for thread in threading.enumerate()])
 """
     assert run_script(script) == "clear False\n"
+
+
+def test_a_signal_handler_may_query_at_any_line_of_an_interrupted_call(run_script):
+    script = """
+def interrupt_at_line(frame, event, argument):
+    global remaining_count
+    remaining_count -= event == "line"
+    if event == "line" and remaining_count == 0:
+        signal.raise_signal(signal.SIGTERM)
+    return interrupt_at_line
+signal.signal(signal.SIGTERM, lambda *_: client.query(device))
+for line_number in range(1, 1000):
+    remaining_count = line_number
+    sys.settrace(interrupt_at_line)
+    verdict = client.query(device).verdict
+    sys.settrace(None)
+    if remaining_count > 0:
+        break
+print(verdict, line_number > 10)
+"""
+    assert run_script(script) == "clear True\n"
 
 
 def test_a_worker_resolves_host_names_after_the_main_thread_has_returned(run_script):

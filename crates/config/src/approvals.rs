@@ -7,9 +7,11 @@ use nilhaven_manifest::{MemberId, SignedManifest, Weakening, list_unapproved_ver
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
-use crate::files::{Access, Document};
+use crate::files::{Access, Document, replace_file};
 
 const FILE_NAME: &str = "approvals.json";
+/// An empty file that says that [`Approvals::migrate`] has run.
+const MARKER_NAME: &str = "approvals-2";
 
 /// The hashes of the approved manifests, in hexadecimal. They need not be installed yet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +36,51 @@ impl Approvals {
             true => Self::read_from(&path),
             false => Ok(Self::default()),
         }
+    }
+
+    /// Once for each directory, stores what release 0.4.0 or an earlier one took as approved: without
+    /// a file the newest version, and otherwise the changes of holders that it did not ask about.
+    pub fn migrate(
+        manifest_directory: &Path,
+        chain: &[SignedManifest],
+        member: MemberId,
+    ) -> Result<(), ConfigError> {
+        let marker_path = manifest_directory.join(MARKER_NAME);
+        if marker_path.exists() {
+            return Ok(());
+        }
+        let mut approvals = Self::load(manifest_directory)?;
+        if !manifest_directory.join(FILE_NAME).exists() {
+            approvals
+                .0
+                .extend(chain.last().map(|newest| hex::encode(newest.hash())));
+        }
+        while let Some(hash) = approvals.find_unasked_version(chain, member) {
+            approvals.insert_hash(hash);
+        }
+        approvals.save(manifest_directory)?;
+        replace_file(&marker_path, b"", Access::Public)
+    }
+
+    /// Returns the hash of the first unapproved version that release 0.4.0 took as approved.
+    fn find_unasked_version(&self, chain: &[SignedManifest], member: MemberId) -> Option<[u8; 32]> {
+        let unapproved = self.list_unapproved(chain, member);
+        let mut approved = chain.first()?.manifest();
+        for signed in chain {
+            let manifest = signed.manifest();
+            let Some((_, weakenings)) = unapproved.iter().find(|entry| entry.0 == manifest.version)
+            else {
+                approved = manifest;
+                continue;
+            };
+            if (weakenings.iter())
+                .all(|weakening| matches!(weakening, Weakening::NewNamedHolder(_)))
+                && !manifest.has_new_holder_in_release_0_4(approved, member)
+            {
+                return Some(signed.hash());
+            }
+        }
+        None
     }
 
     /// Stores the approvals durably in a node's manifest directory.

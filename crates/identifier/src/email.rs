@@ -66,16 +66,23 @@ pub(crate) fn check_no_adjacent_text(
     let is_symbol = |c: char| {
         !c.is_ascii() && !word.contains(CodePointMapData::<GeneralCategory>::new().get(c))
     };
+    let has_foreign_suffix = |label: &str| {
+        label.starts_with(|c: char| c.is_ascii_alphabetic())
+            && label.contains(|c: char| {
+                !c.is_ascii() && !matches!(c, '\u{c0}'..='\u{17f}' | '\u{300}'..='\u{36f}')
+            })
+    };
     // The conversion to ASCII turns some symbols into letters, so this reads the written domain.
     let (_, written_domain) = spelling.rsplit_once('@').unwrap_or_default();
     let written_domain = written_domain.split('?').next().unwrap_or_default();
     let written_top_level = written_domain
-        .trim_end_matches(['.', '。'])
-        .rsplit(['.', '。'])
+        .trim_end_matches(['.', '。', '｡'])
+        .rsplit(['.', '。', '｡'])
         .next();
     let top_level = domain.rsplit('.').next().unwrap_or_default();
     if local_part.starts_with(is_symbol)
-        || written_top_level.is_some_and(|label| label.contains(is_symbol))
+        || written_top_level
+            .is_some_and(|label| label.contains(is_symbol) || has_foreign_suffix(label))
         || !(top_level.starts_with("xn--")
             || top_level.bytes().all(|byte| byte.is_ascii_alphabetic()))
     {

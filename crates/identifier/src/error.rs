@@ -78,9 +78,13 @@ pub enum InvalidIdentifier {
     #[error("the phone number has the wrong length or prefix for its country")]
     PhoneLayout,
     #[error(
-        "the digits may be a national number, or another number that lost its + or 0, or has 00 for +; write + and the calling code, without (0)"
+        "the digits may be a national number, or another number that lost its + or 0; write + and the calling code"
     )]
     PhoneAmbiguous,
+    #[error(
+        "the phone number has two readings, because 00 may stand for +, or (0) may be a trunk prefix; write + and the calling code, without (0)"
+    )]
+    PhoneLeadingZeros,
     #[error(
         "the phone number is negative, as when a spreadsheet evaluates +1-202... as a subtraction; export the column as text"
     )]

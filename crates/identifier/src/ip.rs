@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     IdentifierType, InvalidIdentifier, NormalizedIdentifier,
-    text::{strip_quotes, strip_text_marker},
+    text::{is_digits, strip_quotes, strip_text_marker},
 };
 
 /// A subscriber gets at least a /64, and hosts rotate the remaining bits (RFC 8981).
@@ -45,6 +45,10 @@ pub(crate) fn check_single_host(spelling: &str, canonical: &str) -> Result<(), I
         .split_once('%')
         .map_or("", |(_, zone)| zone);
     let zone = zone.split([']', '/']).next().unwrap_or_default();
+    // Java prints a port after the zone, without brackets.
+    let zone = (zone.rsplit_once(':'))
+        .filter(|(_, port)| is_digits(port))
+        .map_or(zone, |(zone, _)| zone);
     if zone.contains([' ', ',', ';', '|', ':']) {
         return Err(InvalidIdentifier::SeveralValues);
     }

@@ -89,10 +89,7 @@ impl Rules {
         if is_new_input && identifier_type == IdentifierType::Phone {
             phone::check_single_reading(&folded, parsed.value())?;
         }
-        if self == Self::Current && identifier_type == IdentifierType::Phone {
-            phone::check_leading_zeros(&folded, parsed.value())?;
-        }
-        let preferred = parsed.resolve_alias().unwrap_or(parsed);
+        let preferred = parsed.resolve_alias().unwrap_or_else(|| parsed.clone());
         if is_new_input {
             placeholders::check_not_shared(&preferred)?;
         }
@@ -108,8 +105,10 @@ impl Rules {
                 _ => {}
             }
         }
+        // These come last, because an earlier release's error is part of its answers.
         if self == Self::Current {
             match identifier_type {
+                IdentifierType::Phone => phone::check_leading_zeros(&folded, parsed.value())?,
                 IdentifierType::UsAccount => {
                     account::check_single_us_account(&folded, preferred.value())?
                 }

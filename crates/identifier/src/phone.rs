@@ -66,17 +66,20 @@ pub(crate) fn check_single_reading(spelling: &str, e164: &str) -> Result<(), Inv
 /// `(0)` is a trunk prefix. Some exit codes have a third digit, and in Italy the 0 is significant.
 pub(crate) fn check_leading_zeros(spelling: &str, e164: &str) -> Result<(), InvalidIdentifier> {
     let dialed = extract_dialed_digits(strip_text_marker(strip_quotes(spelling)))?;
-    let international = (dialed.strip_prefix("00"))
+    let international = (dialed.trim_start_matches('+').strip_prefix("00"))
         .and_then(|digits| normalize_phone(&["+", digits].concat(), None).ok());
     let is_italian_mobile = |national: &str| {
-        parse_number(&["+39", national].concat(), None)
-            .is_ok_and(|number| number.get_type() == PhoneNumberType::Mobile)
+        national.len() == 10
+            && parse_number(&["+39", national].concat(), None)
+                .is_ok_and(|number| number.get_type() == PhoneNumberType::Mobile)
     };
     if international.is_some_and(|number| number.value() != e164)
-        || (spelling.replace(' ', "").contains("(0)")
+        || (spelling
+            .split(|c: char| !c.is_ascii_digit())
+            .any(|group| group == "0")
             && e164.strip_prefix("+390").is_some_and(is_italian_mobile))
     {
-        return Err(InvalidIdentifier::PhoneAmbiguous);
+        return Err(InvalidIdentifier::PhoneLeadingZeros);
     }
     Ok(())
 }

@@ -47,7 +47,8 @@ fn assert_unchanged(identifier_type: IdentifierType, country: Option<&str>, valu
 
 #[test]
 fn a_number_with_00_for_its_plus_is_never_read_as_another() {
-    assert_rejected(Phone, "0057 321 555 0101", Some("CO"), PhoneAmbiguous);
+    assert_rejected(Phone, "0057 321 555 0101", Some("CO"), PhoneLeadingZeros);
+    assert_rejected(Phone, "+0057 321 555 0101", Some("CO"), PhoneLeadingZeros);
     let numbers = [
         "+573215550101",
         "+5519987650102",
@@ -80,13 +81,15 @@ fn a_number_with_00_for_its_plus_is_never_read_as_another() {
 
 #[test]
 fn an_italian_mobile_number_with_a_trunk_zero_is_not_a_landline() {
-    assert_rejected(Phone, "+39 (0)345 5550106", None, PhoneAmbiguous);
-    assert_rejected(Phone, "0039 (0) 345 5550106", Some("GB"), PhoneAmbiguous);
+    assert_rejected(Phone, "+39 [0]345 5550106", None, PhoneLeadingZeros);
+    assert_rejected(Phone, "+39 (0)345 5550106", None, PhoneLeadingZeros);
+    assert_rejected(Phone, "0039 (0) 345 5550106", Some("GB"), PhoneLeadingZeros);
     assert_unchanged(
         Phone,
         None,
         &[
             "+39 (0)2 1234 5678",
+            "+39 (0)382 123456",
             "+39 0345 5550106",
             "+44 (0)20 7946 0123",
         ],
@@ -131,6 +134,8 @@ fn an_address_absorbs_no_adjacent_symbol_or_text_marker() {
         "payee@example.com©",
         "payee@example.com†",
         "payee@example.com™",
+        "payee@example.comª",
+        "payee@example.com様",
         "payee@example.com1",
     ] {
         assert_rejected(Email, value, None, EmailAdjacentText);
@@ -152,6 +157,8 @@ fn an_address_absorbs_no_adjacent_symbol_or_text_marker() {
         "«Payee» <payee@example.com>",
         "mailto:payee@example.com?subject=€1",
         "émile@example.com",
+        "payee@example｡com",
+        "payee@example.vermögensberater",
     ];
     assert_unchanged(Email, None, &values);
 }
@@ -168,8 +175,16 @@ fn a_zone_absorbs_no_second_address_and_the_benchmarking_range_is_not_global() {
     let values = [
         "2001:db8::1%eth0",
         "[2001:db8::1%3]:443",
+        "/2001:db8:0:0:0:0:0:1%3:443",
         "2001:db8::1%eth0/64",
         "198.180.0.7",
     ];
     assert_unchanged(Ip, None, &values);
+}
+
+#[test]
+fn an_error_that_is_part_of_earlier_answers_keeps_its_text() {
+    let error = normalize(Phone, "4915123450001", Some("DE")).unwrap_err();
+    let expected = "the digits may be a national number, or another number that lost its + or 0; write + and the calling code";
+    assert_eq!(error.to_string(), expected);
 }

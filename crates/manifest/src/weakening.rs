@@ -48,6 +48,7 @@ impl Manifest {
     fn find_cohort_source(&self, earlier: &[&Manifest]) -> usize {
         (earlier.iter())
             .rposition(|version| version.cohort_size >= self.cohort_size)
+            .filter(|&index| earlier[index].cohort_size == self.cohort_size)
             .unwrap_or(earlier.len() - 1)
     }
 
@@ -73,6 +74,20 @@ impl Manifest {
                 found,
             })
             .collect()
+    }
+
+    /// Returns whether release 0.4.0 asked `member` to approve this version's holders, which it did
+    /// only for an eligible newcomer in an unchanged list.
+    pub fn has_new_holder_in_release_0_4(&self, approved: &Manifest, member: MemberId) -> bool {
+        let get_list = |version: &Manifest| version.get_member(member)?.declaration.holders.clone();
+        let Some(index) =
+            (self.member_index(member)).filter(|_| get_list(self) == get_list(approved))
+        else {
+            return false;
+        };
+        let holders = &self.assign_holders()[index];
+        (holders.table.iter().chain(&holders.key))
+            .any(|&holder| approved.get_member(self.members[holder].id).is_none())
     }
 
     fn list_holder_names(&self, member: MemberId) -> Vec<&String> {
@@ -136,8 +151,10 @@ pub fn list_unapproved_versions(
         let continues_from = |source: &Manifest| {
             manifest.cohorts == source.cohorts || manifest.cohorts == manifest.adapt_cohorts(source)
         };
-        is_regrouped[index] =
-            !continues_from(approved) && (is_regrouped[source] || !continues_from(earlier[source]));
+        let is_raised_from_lower =
+            earlier[source].cohort_size < approved.cohort_size.min(manifest.cohort_size);
+        is_regrouped[index] = !continues_from(approved)
+            && (is_regrouped[source] || is_raised_from_lower || !continues_from(earlier[source]));
 
         let mut weakenings = manifest.list_lower_settings(approved);
         weakenings.extend(is_regrouped[index].then_some(Weakening::RegroupedCohorts));

@@ -286,3 +286,25 @@ fn a_substituted_holder_needs_approval_however_it_becomes_one() {
         [3]
     );
 }
+
+#[test]
+fn a_size_that_reverts_nothing_continues_the_previous_cohorts() {
+    let edits: [Edit; 2] = [|draft| draft.cohort_size = 1, |draft| draft.cohort_size = 3];
+    assert_eq!(
+        list_pending_versions(&create_manifest(12), &edits, &[]),
+        [2, 3]
+    );
+    assert!(list_pending_versions(&create_manifest(12), &edits, &[2]).is_empty());
+
+    let mut chain = vec![create_manifest(12)];
+    for cohort_size in [4, 2, 3] {
+        let mut draft = Manifest {
+            cohort_size,
+            ..chain.last().unwrap().draft_successor()
+        };
+        let derived = draft.derive_cohorts(&Vec::from_iter(&chain));
+        draft.reassign_cohorts();
+        assert_eq!(derived, draft.cohorts, "{cohort_size}");
+        chain.push(draft);
+    }
+}

@@ -9,6 +9,7 @@ use tracing_subscriber::EnvFilter;
 
 /// Lines that wait for the reader of standard error. Further ones are dropped.
 const MAX_QUEUED_LINES: usize = 16_384;
+const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -51,6 +52,16 @@ pub fn initialize_logging(options: &LogOptions) -> anyhow::Result<WorkerGuard> {
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
     Ok(guard)
+}
+
+/// Runs `write`, and returns after `EXIT_TIMEOUT` at most, so that a node exits although its output is not read.
+pub fn write_within_timeout(write: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        write();
+        sender.send(())
+    });
+    let _ = receiver.recv_timeout(EXIT_TIMEOUT);
 }
 
 /// Returns a writer that never blocks, so that a stalled reader of `output` cannot stop the node.

@@ -11,6 +11,7 @@ use std::sync::LazyLock;
 use anyhow::Context;
 use clap::Parser;
 use nilhaven_protocol::message::WIRE_PROTOCOL;
+use tracing_appender::non_blocking::WorkerGuard;
 
 /// A table of this size takes 256 KiB of kernel memory.
 const MAX_RESERVED_DESCRIPTORS: u64 = 1 << 15;
@@ -44,19 +45,33 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    match run_cli() {
+    let (mut log_guard, mut is_node) = (None, false);
+    let result = run_cli(&mut log_guard, &mut is_node);
+    let exit_code = match result {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
+        Err(_) => ExitCode::FAILURE,
+    };
+    let write_last_lines = move || {
+        drop(log_guard);
+        if let Err(error) = result {
             eprintln!("error: {}", output::format_error(&error));
-            ExitCode::FAILURE
         }
+    };
+    match is_node {
+        true => logging::write_within_timeout(write_last_lines),
+        false => write_last_lines(),
     }
+    exit_code
 }
 
-fn run_cli() -> anyhow::Result<()> {
+fn run_cli(log_guard: &mut Option<WorkerGuard>, is_node: &mut bool) -> anyhow::Result<()> {
     nilhaven_crypto::oprf::Backend::from_environment()?;
     let cli = Cli::parse();
-    let _log_guard = logging::initialize_logging(&cli.logging)?;
+    *is_node = matches!(
+        cli.command,
+        commands::Command::Member(_) | commands::Command::Aggregator(_)
+    );
+    *log_guard = Some(logging::initialize_logging(&cli.logging)?);
     reserve_descriptors().context("cannot raise the open-file limit")?;
     commands::run_command(cli.command)
 }

@@ -38,6 +38,7 @@ impl ApprovalState {
         member: MemberId,
         chain: Vec<SignedManifest>,
     ) -> Result<Self, ConfigError> {
+        Approvals::migrate(directory, &chain, member)?;
         Ok(Self {
             member,
             directory: directory.to_owned(),
@@ -107,14 +108,44 @@ mod tests {
     }
 
     #[test]
-    fn node_without_the_file_has_approved_nothing() {
+    fn upgraded_node_keeps_scoring_and_needs_approval_only_for_later_versions() {
         let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
         let mut state =
             ApprovalState::load(directory.path(), MemberId(0), chain[..2].to_vec()).unwrap();
-        assert_eq!(state.evaluate_chain(), [2].into());
-        state.save_approval(chain[1].hash()).unwrap();
+        assert!(state.evaluate_chain().is_empty());
         let mut restarted = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
         assert_eq!(restarted.evaluate_chain(), [3].into());
+    }
+
+    #[test]
+    fn node_that_has_lost_the_file_has_approved_nothing() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
+        ApprovalState::load(directory.path(), MemberId(0), chain[..1].to_vec()).unwrap();
+        std::fs::remove_file(directory.path().join("approvals.json")).unwrap();
+        let mut restarted = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
+        assert_eq!(restarted.evaluate_chain(), [2, 3].into());
+    }
+
+    #[test]
+    fn upgrade_approves_only_the_holders_that_release_0_4_did_not_ask_about() {
+        let mut genesis = create_chain()[0].manifest().clone();
+        let list = NamedHolders {
+            table: vec![genesis.members[1].name.clone()],
+            key: vec![genesis.members[3].name.clone()],
+        };
+        let mut successor = genesis.draft_successor();
+        successor.members[0].declaration.holders = Some(list.clone());
+        successor.members[3].id = MemberId(4);
+        successor.reassign_cohorts();
+        for (former_list, expected) in [(None, vec![]), (Some(list), vec![2])] {
+            genesis.members[0].declaration.holders = former_list;
+            let chain = [genesis.clone(), successor.clone()].map(SignedManifest::new);
+            let directory = tempfile::tempdir().unwrap();
+            Approvals::default().save(directory.path()).unwrap();
+            let mut state =
+                ApprovalState::load(directory.path(), MemberId(0), chain.into()).unwrap();
+            assert_eq!(Vec::from_iter(state.evaluate_chain()), expected);
+        }
     }
 
     #[test]

@@ -156,7 +156,13 @@ pub fn run_round1(
         .filter(|(index, _)| !excluded.contains(index))
         .map(|(index, entry)| (index, entry.name.clone()))
         .unzip();
-    if restore_after_finish::<Commitment>(organization, exchange)? {
+    let session = Session::open(manifest, exchange)?;
+    // An operator who has emptied the exchange, or names other participants, means a new refresh.
+    let is_running = participants.iter().any(|&index| {
+        let commitments = session.open_channel().read_messages::<Commitment>(&[index]);
+        commitments.is_ok_and(|found| found[&index].participants == participants)
+    });
+    if is_running && restore_after_finish::<Commitment>(organization, exchange)? {
         return Ok(names);
     }
     // A manifest that lists the staged share may already have a majority's signatures.
@@ -180,9 +186,7 @@ pub fn run_round1(
         commitment,
     };
     state.write_to(&organization.directory.join(STATE_FILE))?;
-    Session::open(manifest, exchange)?
-        .open_channel()
-        .write_message(organization, state.commitment)?;
+    (session.open_channel()).write_message(organization, state.commitment)?;
     Ok(names)
 }
 

@@ -6,8 +6,9 @@ import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial, wraps
+from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ._async_client import (
@@ -98,17 +99,30 @@ def make_blocking(
 ) -> Callable[Concatenate["Client", P], T]:
     @wraps(method)
     def call_method(self: "Client", /, *arguments: P.args, **keywords: P.kwargs) -> T:
+        # A `concurrent.futures.Future` has a lock, which a signal handler can leave held.
+        finished: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
+        tasks: list[asyncio.Task[T]] = []
+
+        def start_task(client: AsyncClient) -> None:
+            async def run_method() -> T:
+                return await method(client, *arguments, **keywords)
+
+            tasks.append(asyncio.create_task(run_method()))
+            tasks[0].add_done_callback(finished.put)
+
         with self._track_call():
             with self._get_lock():
                 thread = self._get_thread()
-                coroutine = method(thread.client, *arguments, **keywords)
-                future = asyncio.run_coroutine_threadsafe(coroutine, thread.loop)
+                thread.loop.call_soon_threadsafe(start_task, thread.client)
             try:
-                return future.result()
-            finally:
-                # Has an effect only after an interrupt. `close` lets the call finish.
+                task = finished.get()
+            except BaseException:
+                # After an interrupt, `close` lets the call finish.
                 if not self._call_state.is_close_requested:
-                    future.cancel()
+                    with suppress(RuntimeError):
+                        thread.loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+                raise
+            return task.result()
 
     return call_method
 

@@ -25,6 +25,7 @@ mod quotas;
 mod relay_recovery;
 mod retokenization;
 mod scoring_service;
+mod stalled_output;
 mod status;
 mod store_growth;
 mod token_secret;

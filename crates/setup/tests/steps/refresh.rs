@@ -301,3 +301,14 @@ fn lost_files_of_a_finished_ceremony_or_refresh_are_published_again() {
         assert!(std::fs::read(&path).unwrap() == contents, "{path:?}");
     }
 }
+
+#[test]
+fn a_new_refresh_is_refused_while_a_share_is_staged_although_the_exchange_is_emptied() {
+    let (root, consortium) = create_consortium(3);
+    let sender = &refresh_shares(&consortium, &[])[0];
+    std::fs::remove_dir_all(root.path().join("exchange/refreshes")).unwrap();
+    for excluded in [&[][..], &["a2"]] {
+        let result = refresh::run_round1(sender, &consortium.get_exchange(), &list_names(excluded));
+        assert!(matches!(result, Err(SetupError::AlreadyExists(_))));
+    }
+}

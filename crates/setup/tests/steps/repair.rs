@@ -92,17 +92,19 @@ fn no_key_that_outlives_a_repair_decrypts_its_messages() {
     let exchange = consortium.get_exchange();
     let [target, a1, a2] =
         ["a0", "a1", "a2"].map(|name| consortium.open_organization(name).unwrap());
-    let state_path = consortium
-        .get_organization_path("a0")
-        .join("repair-state.json");
+    let list_private_files = || {
+        let mut paths = list_files(&consortium.get_organization_path("a0"));
+        paths.retain(|path| !path.to_string_lossy().contains("/sent-"));
+        std::collections::BTreeSet::from_iter(paths)
+    };
+    let files_before = list_private_files();
     request_repair(&target, &exchange, &list_names(&["a1", "a2"])).unwrap();
     for step in [split_share, sum_parts] {
         step(&a1, &exchange, "a0").unwrap();
         step(&a2, &exchange, "a0").unwrap();
     }
-    assert!(state_path.exists());
     finish_repair(&target, &exchange).unwrap();
-    assert!(!state_path.exists());
+    assert_eq!(list_private_files(), files_before);
 
     let mut ciphertext_count = 0;
     for path in list_files(&root.path().join("exchange/repairs")) {
