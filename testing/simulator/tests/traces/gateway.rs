@@ -290,3 +290,37 @@ fn a_submitted_query_whose_opening_has_not_begun_or_has_stopped_is_refused_with_
         assert!(time <= QUERY_DEADLINE - 14 * MILLISECOND, "{time}");
     }
 }
+
+/// The gateway has every token, so no OPRF request shows the failure.
+#[test]
+#[should_panic(expected = "still refused after 500 ms")]
+fn known_issue_a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_late() {
+    for (coordinator, phase_ms) in itertools::iproduct!(A[..3].iter().copied(), [0, 170, 340]) {
+        let mut cluster = start_system(1);
+        cluster.kill_node(FORWARDER);
+        cluster.submit_request(create_request(&cluster, 0), 0);
+        cluster.run_for(QUERY_DEADLINE + phase_ms * MILLISECOND);
+        cluster.hold_frames(move |frame| frame.sender == UPLINK && frame.receiver == coordinator);
+        let settled_ms = cluster.get_unix_ms() + 500;
+        for _ in 0..100 {
+            cluster.submit_request(create_request(&cluster, 0), 0);
+            cluster.inject_frame(Frame {
+                sender: coordinator,
+                receiver: UPLINK,
+                message: Message::Aggregator(AggregatorMessage::Rejected {
+                    query_id: create_request(&cluster, 1).key.query_id,
+                    rejection: Rejection::Unavailable,
+                }),
+            });
+            cluster.run_for(10 * MILLISECOND);
+        }
+        cluster.run_for(QUERY_DEADLINE);
+        for answer in &cluster.answers {
+            let is_early = answer.request.key.query_id.get_timestamp_ms() < settled_ms;
+            assert!(
+                is_early || matches!(answer.outcome, Outcome::Verdict { .. }),
+                "still refused after 500 ms: {answer:?}"
+            );
+        }
+    }
+}
