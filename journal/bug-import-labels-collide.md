@@ -6,7 +6,7 @@
 
 **Cause.** Labels and `--column` names were compared by letters and digits only, and the first match won.
 
-**Fix.** An exact match wins, labels keep punctuation that does not separate words, and a tie is refused. A derived ID still hashes the
-first similar label's category, so a rerun conflicts instead of counting twice.
+**Fix.** An exact match wins, labels keep punctuation that does not separate words, and a tie is refused. For derived IDs, see
+[the regressions](bug-import-regressions.md).
 
-**Tests.** `names_that_differ_in_punctuation_are_told_apart`, `a_row_that_was_misread_keeps_its_derived_id`.
+**Tests.** `names_that_differ_in_punctuation_are_told_apart`, `a_row_that_was_misread_has_the_id_of_its_content_and_lists_its_former_id`.

@@ -13,7 +13,9 @@ JSON request body. Other quoted cells are still checked, because some exporters 
 A padded ID is looked up in its trimmed form, which an earlier import may have saved. A literal row that is invalid today passes if the
 member has its ID. Elsewhere it stays rejected, because it is new input there.
 
-**Cost.** A row with a padded, quoted ID needs a lookup, and so a token that can read reports.
+Both rules were too wide, and were [narrowed](bug-import-regressions.md) to the files that `export` writes.
+
+**Cost.** A row that keeps a padded ID needs a lookup, and so a token that can read reports.
 
 **Tests.** `importing_an_export_changes_nothing_and_reproduces_the_reports`,
 `an_exported_report_that_is_invalid_today_passes_only_where_it_is_saved`, `an_id_that_an_earlier_import_trimmed_counts_once`.

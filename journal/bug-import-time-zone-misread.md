@@ -8,9 +8,9 @@ day first, and `--confirmed-at` ignored `--time-zone`.
 **Cause.** The words were joined and read as a POSIX rule, whose sign is the opposite. The pattern discarded parentheses, and took `Am` for
 a meridiem.
 
-**Fix.** A zone is an offset, an IANA name or an abbreviation with one meaning, also in parentheses. A derived ID still hashes the former
-reading, so a rerun conflicts instead of counting twice. For the same reason, a `--confirmed-at` that the other options would change is
+**Fix.** A zone is an offset, an IANA name or an abbreviation with one meaning, also in parentheses. For derived IDs, see
+[the regressions](bug-import-regressions.md). So that a rerun does not count twice, a `--confirmed-at` that the other options would change is
 refused.
 
-**Tests.** `spellings_of_one_time_are_equal`, `a_zone_with_two_readings_is_rejected`, `a_row_that_was_misread_keeps_its_derived_id`,
+**Tests.** `spellings_of_one_time_are_equal`, `a_zone_with_two_readings_is_rejected`, `a_row_that_was_misread_has_the_id_of_its_content_and_lists_its_former_id`,
 `a_default_time_with_two_readings_is_refused`.

@@ -10,6 +10,8 @@ use crate::{ParsedReport, Rejection, read::RowGroup, upload::Uploader};
 /// Lookups in flight per batch. The API has no batch route for them.
 const LOOKUP_CONCURRENCY: usize = 8;
 const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the row under another ID; import it with a token that can read reports";
+const MISREAD_CAUSE: &str =
+    "report_id: an earlier release saved the row with a misread category or time zone";
 
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(
@@ -19,6 +21,7 @@ pub(crate) async fn reconcile_reports(
 ) -> Result<(), ClientError> {
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
+            || !parsed.misread_report_ids.is_empty()
             || parsed.cause_if_new.is_some()
             || get_trimmed_id(&parsed.report).is_some()
     };
@@ -43,19 +46,28 @@ async fn reconcile_report(
 ) -> Result<Option<String>, ClientError> {
     let report = &mut parsed.report;
     let lookup = async {
+        for misread_id in &parsed.misread_report_ids {
+            // A retraction does not show whether the case was cleared or the misreading removed.
+            if read_identifiers(uploader, misread_id).await? != Saved::Nothing
+                && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing
+            {
+                return Ok(Some(format!(
+                    "{MISREAD_CAUSE}, as {misread_id}; retract that report, and if the case still counts, import the row with a report_id"
+                )));
+            }
+        }
         if let Some(former_id) = parsed.former_report_id.take() {
             subtract_former_report(uploader, report, former_id).await?;
         }
         if let Some(trimmed_id) = get_trimmed_id(report) {
             adopt_trimmed_id(uploader, report, trimmed_id.to_owned()).await?;
         }
-        Ok::<_, ClientError>(
-            parsed.cause_if_new.is_some()
-                && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing,
-        )
+        let is_invalid = parsed.cause_if_new.is_some()
+            && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
+        Ok::<_, ClientError>(parsed.cause_if_new.take().filter(|_| is_invalid))
     };
     match lookup.await {
-        Ok(is_invalid) => Ok(parsed.cause_if_new.take().filter(|_| is_invalid)),
+        Ok(cause) => Ok(cause),
         Err(error) if error.get_problem_code() == Some(ProblemCode::Forbidden) => Ok(Some(
             (parsed.cause_if_new.take()).unwrap_or_else(|| FORBIDDEN_CAUSE.to_owned()),
         )),
@@ -120,6 +132,9 @@ enum Saved {
 }
 
 async fn read_identifiers(uploader: &Uploader, report_id: &str) -> Result<Saved, ClientError> {
+    if !uploader.can_read_reports {
+        return Ok(Saved::Nothing);
+    }
     let result = match uploader.is_restore {
         true => uploader.client.get_report_for_restore(report_id).await,
         false => uploader.client.get_report(report_id).await,

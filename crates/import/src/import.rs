@@ -130,9 +130,10 @@ pub async fn import_file(
     mut on_progress: impl FnMut(&ImportSummary, u64, u64),
 ) -> Result<ImportSummary, ImportError> {
     let input_length = job.check_paths()?;
-    let uploader = Uploader::connect(client, job.is_rebuild).await?;
+    let mut uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
     let store = uploader.identify_store().await?;
+    uploader.can_read_reports = store.id.is_some() || !store.is_behind;
     let mut checkpoint = Checkpoint::load(job, &options, store.id.as_deref())?;
     let resume_line = checkpoint.last_line;
     checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);

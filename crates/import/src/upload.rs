@@ -85,6 +85,8 @@ pub(crate) struct Uploader {
     pub client: Client,
     /// Whether the reports refill a store, which may be behind.
     pub is_restore: bool,
+    /// False for a store of release 0.4.0 that is behind: it answers every read with 503.
+    pub can_read_reports: bool,
     pacer: QuotaPacer,
 }
 
@@ -96,6 +98,7 @@ impl Uploader {
             Some(identifiers_per_s) => Ok(Self {
                 client,
                 is_restore,
+                can_read_reports: true,
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
         }

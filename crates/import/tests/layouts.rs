@@ -348,10 +348,9 @@ fn names_that_differ_in_punctuation_are_told_apart() {
     assert_eq!(Vec::from_iter(categories), expected);
 }
 
-/// Each row has the derived ID of what release 0.4.0 saved for it, so a rerun conflicts with that report.
 #[test]
-fn a_row_that_was_misread_keeps_its_derived_id() {
-    let read_report = |cells: &str| {
+fn a_row_that_was_misread_has_the_id_of_its_content_and_lists_its_former_id() {
+    let parse_row = |cells: &str| {
         let options = ReadOptions {
             category_labels: ["card_fraud=1.1", "first_party=11"]
                 .map(|text| text.parse().unwrap())
@@ -365,8 +364,12 @@ fn a_row_that_was_misread_keeps_its_derived_id() {
             .unwrap()
             .unwrap()
             .unwrap()
-            .report
     };
+    let read_report = |cells: &str| parse_row(cells).report;
+    assert_eq!(
+        read_report("11,2024-01-25,"),
+        read_report("first_party,2024-01-25,")
+    );
     for (cells, former_reading) in [
         ("11,2024-01-25,", "card_fraud,2024-01-25,"),
         (
@@ -382,9 +385,9 @@ fn a_row_that_was_misread_keeps_its_derived_id() {
             "other,2024-01-25T10:30:00Z,",
         ),
     ] {
-        let (report, former) = (read_report(cells), read_report(former_reading));
-        assert_eq!(report.report_id, former.report_id, "{cells}");
-        assert_ne!(report, former);
+        let (parsed, former_id) = (parse_row(cells), read_report(former_reading).report_id);
+        assert_ne!(parsed.report.report_id, former_id, "{cells}");
+        assert_eq!(parsed.misread_report_ids, [former_id], "{cells}");
     }
     let expected = read_report("other,2024-01-25T09:30:00Z,");
     for zone in ["+01:00", "GMT +01:00", "+0100 CET", "GMT+0100 (CET)"] {
@@ -440,34 +443,116 @@ fn known_issue_an_index_column_before_a_space_joins_the_identifier() {
 #[test]
 #[should_panic(expected = "is saved as an identifier")]
 fn known_issue_the_rest_of_an_unquoted_line_break_is_read_as_a_report() {
-    let content = "report_id,device,note\n1,d-1,called\ntwice,no answer\n2,d-2,x\n3,d-3\n4,d-4\n";
-    assert_not_misread(content, "no answer");
+    let content = "report_id,device,note\n1,d-1,called\ntwice,unanswered\n2,d-2,x\n3,d-3\n4,d-4\n";
+    assert_not_misread(content, "unanswered");
 }
 
-/// Asserts that the import reads a report from `content`.
-#[track_caller]
-fn assert_imported(content: &str) {
-    let reader = open_reader(content, create_options(&[]));
-    assert!(
-        reader.is_ok_and(|reader| reader.flatten().any(|row| row.is_ok())),
-        "a valid row is not imported"
+#[test]
+fn ordinary_titles_are_skipped() {
+    for (title, skipped_lines) in [
+        ("Report,Confirmed fraud,Run date,2024-02-01\n", &[1][..]),
+        ("H,FRAUDEXT,20240201,000001\n", &[1]),
+        ("# Exported 2024-02-01, by jo, from prod, v2\n", &[1]),
+        ("Sort code,Account number\n12-34-56,12345678\n\n", &[1, 2]),
+        ("Channel,Email\nContact,fraud@bank.example\n\n", &[1, 2]),
+    ] {
+        let table = "report_id,email,category,confirmed_at\nc1,a@example.com,other,2024-01-05\n";
+        assert_lines(
+            &format!("{title}{table}"),
+            &["a@example.com"],
+            &[],
+            skipped_lines,
+        );
+    }
+    assert_lines(
+        "H,FRAUDEXT,20240201,000001\nreport_id,device,name,note\n1,d-1,Jo,x\n",
+        &["d-1"],
+        &[],
+        &[1],
+    );
+    for table in [
+        "device\nd-1\nd-2\n\n",
+        "device\nd-1\n",
+        "report_id,device\n1,d-1\n\n",
+    ] {
+        assert_refusal(
+            &format!("{table}report_id,device,category\n"),
+            &[],
+            "other columns",
+        );
+    }
+}
+
+#[test]
+fn a_row_that_names_an_identifier_type_is_only_rejected() {
+    for content in [
+        "name,channel,email,phone\nAl,web,a@example.com,\nJo Lind,Phone,,\n",
+        "Payee,Method,Email\nAl,Transfer,a@example.com\nJo,Card,N/A\n",
+        "report_id,email,phone\nc1,a@example.com,\nFilters: channel is web, Phone\n",
+    ] {
+        assert_lines(content, &["a@example.com"], &[3], &[]);
+    }
+    assert_refusal(
+        "device,analyst\nd-1,ann\n,device\n0,d-2\n",
+        &[],
+        "other columns",
     );
 }
 
 #[test]
-#[should_panic(expected = "a valid row is not imported")]
-fn known_issue_a_title_row_with_a_digit_stops_the_import() {
-    assert_imported("H,FRAUDEXT,20240201,000001\nreport_id,device,name,note\n1,d-1,Jo,x\n");
+fn a_delimiter_after_every_row_is_accepted() {
+    for content in [
+        "device,currency,amount,score\nd-1,EUR,1250.50,87,\nd-2,EUR,10.50,12,\n",
+        "device\tcurrency\tamount\nd-1\tEUR\t  12.50\t\nd-2\tEUR\t 112.50\t\n",
+    ] {
+        assert_lines(content, &["d-1", "d-2"], &[], &[]);
+    }
+    assert_lines(
+        "report_id,device,notes\nc1,d-1,called,\n",
+        &["d-1"],
+        &[],
+        &[],
+    );
+    assert_lines(
+        "device,currency,amount,notes\nd-1,EUR,1.250,50,\nd-2,EUR,2.250,50,\n",
+        &[],
+        &[2, 3],
+        &[],
+    );
 }
 
 #[test]
-#[should_panic(expected = "a valid row is not imported")]
-fn known_issue_a_row_that_names_an_identifier_type_stops_the_import() {
-    assert_imported("name,channel,email,phone\nAl,web,al@mulebank.org,\nJo Lind,Phone,,\n");
+fn a_json_line_that_export_did_not_write_is_checked_like_a_csv_row() {
+    let format_line = |report_id: &str, identifier_type: &str, value: &str| {
+        format!(
+            r#"{{"report_id": "{report_id}", "category": "other", "confirmed_at": "2024-01-05T00:00:00Z", "identifiers": [{{"type": "device", "value": "d-1"}}, {{"type": "{identifier_type}", "value": "{value}"}}]}}"#
+        )
+    };
+    assert_lines(&format_line("NULL", "device", "d-2"), &[], &[1], &[]);
+    assert_lines(
+        &format_line("a", "us_account", "121000358123456000000"),
+        &[],
+        &[1],
+        &[],
+    );
+    assert_lines(&format_line("a", "phone", "unknown"), &["d-1"], &[], &[]);
 }
 
 #[test]
-#[should_panic(expected = "a valid row is not imported")]
-fn known_issue_a_trailing_delimiter_after_a_small_integer_rejects_every_row() {
-    assert_imported("device,currency,amount,score\nd-1,EUR,1250.50,87,\nd-2,EUR,10.50,12,\n");
+fn misplaced_text_is_not_read_as_a_device() {
+    for content in [
+        "report_id,name,device,notes\na,Al,d-1,seen\nb,Lind, Bo,d-2\nc,Jo,d-3\n",
+        "currency,amount,device,notes\nGBP,12.50,d-1\nGBP,1,250.50,d-2\nGBP,9,d-3\n",
+        "report_id,device,notes\na,d-1,called\ntwice,no answer\nc,d-3,seen\n",
+    ] {
+        assert_lines(content, &["d-1", "d-3"], &[3], &[]);
+    }
+    for name in ["device_sha256", "Column1"] {
+        let options = ReadOptions {
+            identifier_type: Some(nilhaven_api::IdentifierType::Device),
+            ..create_options(&[])
+        };
+        let result = open_reader(format!("{name}\nd-1\n"), options);
+        assert!(matches!(result, Err(ImportError::HeaderNotFound { .. })));
+    }
 }

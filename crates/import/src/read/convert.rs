@@ -35,7 +35,7 @@ pub(super) struct RowValues {
     /// The elements of a JSON row's `identifiers`.
     pub nested: Vec<RowValues>,
     pub is_amount_json_number: bool,
-    /// Whether the row is a request body or from an export, so that its ID, identifiers and currency
+    /// Whether the row is from an export, so that its ID, identifiers and currency
     /// mean what they mean to the API, even if they look missing or damaged.
     pub is_exact: bool,
     /// A syntax error, which rejects the row whatever its values are.
@@ -157,14 +157,26 @@ impl RowValues {
             }
             identifiers.cause_if_new = Some(error.to_string());
         }
-        let mut former_report_id = None;
+        let (mut former_report_id, mut misread_report_ids) = (None, Vec::new());
         if let Some(mut version_1) = identifiers.version_1 {
             let content = self.apply_former_readings(&report, options);
             if !version_1.is_empty() && !identifiers.java_addresses.is_empty() {
                 former_report_id = Some(derive_report_id(&content, version_1.clone()));
             }
             version_1.append(&mut identifiers.java_addresses);
-            report.report_id = derive_report_id(&content, version_1);
+            if (
+                content.category,
+                content.confirmed_at_ms,
+                content.expires_at_ms,
+            ) != (
+                report.category,
+                report.confirmed_at_ms,
+                report.expires_at_ms,
+            ) {
+                misread_report_ids.push(derive_report_id(&content, version_1.clone()));
+                misread_report_ids.extend(former_report_id.take());
+            }
+            report.report_id = derive_report_id(&report, version_1);
         }
         let dropped_cells = (identifiers.invalid.into_iter())
             .map(|(cause, text)| DroppedCell {
@@ -176,12 +188,12 @@ impl RowValues {
             report,
             dropped_cells,
             former_report_id,
+            misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
     }
 
     /// Returns `report` with the category and times that release 0.4.0 read, and without identifiers.
-    /// A row that it misread keeps its derived ID, and so conflicts instead of counting twice.
     fn apply_former_readings(&self, report: &ValidReport, options: &ReadOptions) -> ValidReport {
         let read_time_ms = |field| {
             let text = self.get_value(field)?;
@@ -264,6 +276,7 @@ impl RowGroup {
             report: mut merged,
             mut dropped_cells,
             former_report_id,
+            misread_report_ids,
             mut cause_if_new,
         } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
@@ -309,6 +322,7 @@ impl RowGroup {
             },
             dropped_cells,
             former_report_id,
+            misread_report_ids,
             cause_if_new,
         })
     }

@@ -1,12 +1,20 @@
 //! Finds the header and the delimiter of a CSV file, and recognizes later headers.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{
+    cmp::Reverse,
+    sync::{Arc, LazyLock},
+};
+
+use nilhaven_identifier::is_missing_value;
+use regex::Regex;
 
 use super::{
-    Field, ReadOptions,
-    columns::{is_same_name, resolve_column},
+    DateOrder, Field, ReadOptions,
+    category::resolve_category,
+    columns::{check_header, is_same_name, resolve_column},
     csv_layout::CsvLayout,
     csv_records::{Record, RecordReader},
+    parse_timestamp,
 };
 use crate::{ImportError, rejections::has_rejection_header};
 
@@ -15,6 +23,12 @@ pub(super) const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 const HEADER_SEARCH_ROWS: usize = 50;
 /// The column in which the file of rejected rows has the lines of a JSON Lines file.
 pub(super) const JSON_COLUMN: &str = "row";
+
+/// Column names that have a digit, such as `Column1` and `device_sha256`.
+static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?i-u)^((column|col|field)[ _]?\d{1,2}|[a-z_ ]*(sha[_-]?\d{1,3}|md5)[a-z_ ]*)$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -43,16 +57,27 @@ impl Header {
                 cause: cause.to_owned(),
             });
         }
+        let blank_line = header.find_previous_blank_line(prefix);
         for earlier in others.iter().filter(|other| other.record.line < line) {
-            if (earlier.find_report_row(prefix, options, earlier.record.line, line)).is_some() {
+            let row_lines =
+                earlier.list_report_lines(prefix, options, earlier.record.line, line, 0);
+            // A statement's account block is a table with one row, and without the fields of a case.
+            let is_title_block = matches!(row_lines[..], [row_line]
+                if (row_line < blank_line || !earlier.is_valid(options))
+                    && !earlier.has_case_field(options)
+                    && header.has_case_field(options));
+            if !row_lines.is_empty() && !is_title_block {
                 return Err(ImportError::HeadersDiffer {
                     first_line: earlier.record.line,
                     second_line: line,
                 });
             }
         }
-        match header.find_report_row(prefix, options, 0, line) {
-            Some(row_line) => Err(ImportError::RowAboveHeader {
+        match header
+            .list_report_lines(prefix, options, 0, line, blank_line)
+            .first()
+        {
+            Some(&row_line) => Err(ImportError::RowAboveHeader {
                 line: row_line,
                 header_line: line,
             }),
@@ -89,27 +114,80 @@ impl Header {
         self.record.cells.iter().filter(is_known).count()
     }
 
-    /// Returns the first line between `start_line` and `end_line` that is data under this header.
-    fn find_report_row(
+    fn is_valid(&self, options: &Arc<ReadOptions>) -> bool {
+        let layout = CsvLayout::new(self, options.clone());
+        let fields = Vec::from_iter(layout.fields.iter().flatten().copied());
+        check_header(&layout.header, &fields, options).is_ok()
+    }
+
+    fn has_case_field(&self, options: &ReadOptions) -> bool {
+        (self.record.cells.iter())
+            .filter_map(|name| resolve_column(name, &options.columns))
+            .any(|field| {
+                matches!(
+                    field,
+                    Field::ReportId | Field::Category | Field::ConfirmedAt
+                )
+            })
+    }
+
+    /// Returns the last line above this header that has only empty cells, or 0.
+    fn find_previous_blank_line(&self, prefix: &[u8]) -> u64 {
+        let is_blank = |text: &[u8]| {
+            (text.iter()).all(|byte| *byte == self.delimiter || byte.is_ascii_whitespace())
+        };
+        ((1..self.record.line).zip(prefix.split_inclusive(|byte| *byte == b'\n')))
+            .filter(|(_, text)| is_blank(text))
+            .last()
+            .map_or(0, |(line, _)| line)
+    }
+
+    /// Returns the lines between `start_line` and `end_line` that are data under this header.
+    /// Above `blank_line`, a row needs a valid category or date if the header has such a column.
+    fn list_report_lines(
         &self,
         prefix: &[u8],
         options: &Arc<ReadOptions>,
         start_line: u64,
         end_line: u64,
-    ) -> Option<u64> {
+        blank_line: u64,
+    ) -> Vec<u64> {
         let layout = CsvLayout::new(self, options.clone());
+        let has_category_or_date = (layout.fields.iter().flatten())
+            .any(|field| matches!(field, Field::Category | Field::ConfirmedAt));
+        let is_date = |text: &str| {
+            [DateOrder::DayMonthYear, DateOrder::MonthDayYear]
+                .into_iter()
+                .any(|order| parse_timestamp(text, Some(order), &options.time_zone).is_ok())
+        };
         let fills_every_column = |record: &Record| {
             layout.header.len() >= 3
                 && record.list_filled_cells().count() >= layout.header.len()
                 && !record.starts_with_label()
-                && record.cells.iter().any(|cell| has_data_character(cell))
+        };
+        let is_report = |record: &Record| {
+            let values = layout.map_cells(record, |_| true);
+            let is_category_valid = (values.get_value(Field::Category))
+                .map(|text| resolve_category(text, &options.category_labels).is_ok());
+            match (
+                is_category_valid,
+                values.get_value(Field::ConfirmedAt).map(is_date),
+            ) {
+                // Such a row is data even if its identifier is invalid.
+                (Some(true), _) if fills_every_column(record) => true,
+                (Some(true), _) | (_, Some(true)) => layout.has_report(record),
+                (Some(false), Some(false)) => false,
+                _ if has_category_or_date && record.line < blank_line => false,
+                _ => layout.has_report(record),
+            }
         };
         (RecordReader::new(prefix, self.delimiter).into_records())
             .take_while(|record| record.line < end_line)
             .filter(|record| record.line > start_line && !layout.is_annotation(record))
-            .filter(|record| !layout.is_header(record))
-            .find(|record| layout.has_report(record) || fills_every_column(record))
+            .filter(|record| !record.starts_with_comment() && !layout.is_header(record))
+            .filter(is_report)
             .map(|record| record.line)
+            .collect()
     }
 }
 
@@ -131,18 +209,29 @@ impl CsvLayout {
             has_data_character(cell)
                 && !(mappings.iter()).any(|mapping| is_same_name(&mapping.column, cell))
         };
-        if record.cells.iter().any(is_data) {
+        let is_parameter = (record.cells.first()).is_some_and(|cell| {
+            cell.contains(": ") && !self.header.iter().any(|name| is_same_name(name, cell))
+        });
+        if is_parameter || record.cells.iter().any(is_data) {
             return false;
         }
         let get_field = |index: usize| self.fields.get(index).copied().flatten();
         let fills_identifier_column = (record.list_filled_cells())
+            .filter(|(_, cell)| !is_missing_value(cell.trim()))
             .any(|(index, _)| get_field(index).is_some_and(Field::has_identifier));
+        // `Phone` is also an ordinary value of an ignored column.
+        let has_only_names = record.list_filled_cells().all(|(_, cell)| {
+            resolve_column(cell, mappings).is_some()
+                || self.header.iter().any(|name| is_same_name(name, cell))
+        });
         (record.list_filled_cells())
             .filter(|&(index, _)| get_field(index) != Some(Field::Type))
             .flat_map(|(_, cell)| cell.split(DELIMITERS.map(char::from)))
             .filter_map(|name| resolve_column(name, mappings))
             .filter(|field| field.has_identifier())
-            .any(|field| fills_identifier_column || self.fields.contains(&Some(field)))
+            .any(|field| {
+                fills_identifier_column || has_only_names && self.fields.contains(&Some(field))
+            })
     }
 
     /// Returns whether the header `record` has this layout's fields in the same columns.
@@ -191,7 +280,10 @@ fn infer_list_header(prefix: &[u8], options: &ReadOptions) -> Option<Header> {
     // A first line without a digit or `@` may be the unknown name of a column.
     let starts_with_identifier = |&delimiter: &u8| {
         let first = RecordReader::new(prefix, delimiter).into_records().next();
-        first.is_some_and(|record| matches!(&record.cells[..], [cell] if has_data_character(cell)))
+        first.is_some_and(|record| {
+            matches!(&record.cells[..], [cell]
+                if has_data_character(cell) && !NUMBERED_NAME.is_match(cell.trim()))
+        })
     };
     (options.identifier_type.is_some() && delimiters.iter().all(starts_with_identifier)).then(
         || Header {

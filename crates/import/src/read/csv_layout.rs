@@ -31,6 +31,11 @@ static SHORT_FOOTER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// An amount with a thousands separator, such as `1,250.50`.
+static GROUPED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^[^0-9.]*[0-9]{1,3},[0-9]{3}(\.[0-9]+)?$").expect("the pattern is valid")
+});
+
 /// Why the cells of a record cannot be trusted to be what their columns say.
 pub(super) enum Defect {
     /// The record may be a comment or a total.
@@ -67,6 +72,11 @@ impl Record {
         (COMMENT_MARKERS.iter())
             .find_map(|marker| first.strip_prefix(marker))
             .filter(|_| !self.is_quoted(0) && !is_missing_value(first))
+    }
+
+    /// Returns whether the first cell has a comment marker and then a space, unlike `#1001`.
+    pub fn starts_with_comment(&self) -> bool {
+        (self.strip_comment_marker()).is_some_and(|text| text.starts_with(' '))
     }
 
     /// Returns whether the record starts like a report's parameter, such as `Device:,All`.
@@ -121,13 +131,20 @@ impl CsvLayout {
                     .is_some_and(|id| id.starts_with(char::is_alphanumeric))
             });
         let full_rows = Vec::from_iter(rows.iter().filter(|row| row.cells.len() >= column_count));
-        self.omits_empty_cells = 2 * full_rows.len() <= rows.len();
+        self.omits_empty_cells = 2 * full_rows.len() <= rows.len()
+            || (rows.iter()).any(|row| row.cells.len() < column_count && self.has_report(row));
         // One row cannot show whether an empty or ignored last cell was shifted there.
         let ends_with_value = |row: &Record| {
             self.fields.last().is_some_and(Option::is_some)
                 && !row.cells[column_count - 1].trim().is_empty()
         };
-        if full_rows.len() > 1 || full_rows.iter().all(|row| ends_with_value(row)) {
+        // Only a device column accepts the rest of a split cell of free text.
+        let has_text_before_device =
+            (self.device_columns.last()).is_some_and(|&index| self.fields[..index].contains(&None));
+        if full_rows.len() > 1
+            || !has_text_before_device
+            || full_rows.iter().all(|row| ends_with_value(row))
+        {
             let cell_counts = full_rows.iter().map(|row| row.cells.len());
             self.row_cell_count = cell_counts.min().unwrap_or(0);
         }
@@ -147,8 +164,9 @@ impl CsvLayout {
         for (index, field) in self.fields.iter().enumerate() {
             if let Some(field) = field.filter(is_needed) {
                 let text = record.cells.get(index).map_or("", String::as_str);
-                // Release 0.4.0 exported IDs with surrounding white space without quotes.
-                let is_padded_id = self.is_export && index == 0 && text != text.trim();
+                // Tools add and remove quotes, so only the header shows whether padding is part of an ID.
+                let is_padded_id = index == 0 && text != text.trim() && self.header == CSV_HEADER;
+                let text = if is_padded_id { text } else { text.trim() };
                 values.insert(field, text, record.is_quoted(index) || is_padded_id);
             }
         }
@@ -162,9 +180,8 @@ impl CsvLayout {
         let Some(first) = texts.next() else {
             return true;
         };
-        let is_prose = |comment: &str| comment.starts_with(' ');
         texts.next().is_none()
-            && (record.strip_comment_marker().is_some_and(is_prose) || FOOTER.is_match(first))
+            && (record.starts_with_comment() || FOOTER.is_match(first))
             // After a stray quote, the cell has the following rows.
             && !record.has_line_break()
     }
@@ -235,6 +252,10 @@ impl CsvLayout {
             describe_count("check for a stray quote")
         } else if cells.len() == 1 && self.device_columns.contains(&0) {
             describe_count("it may be a footer")
+        } else if (self.device_columns.iter()).any(|&index| {
+            !record.is_quoted(index) && cells.get(index).is_some_and(|cell| is_sentence(cell))
+        }) {
+            describe_count("its device has only words; check for a line break in an unquoted cell")
         } else {
             None
         }
@@ -247,6 +268,8 @@ impl CsvLayout {
             self.is_split_text(pair)
                 || matches!(field, Some(Field::Amount | Field::AmountMinor))
                     && self.delimiter == b','
+                    // `1.250` may continue with `,50`, but `1250.50` is complete.
+                    && (pair[0].trim().rsplit_once('.')).is_none_or(|(_, digits)| digits.len() > 2)
                     && pair[1].split('.').next().is_some_and(|digits| {
                         (1..=3).contains(&digits.len()) && digits.parse::<u16>().is_ok()
                     })
@@ -260,7 +283,12 @@ impl CsvLayout {
     /// Returns whether the two cells of `pair` look like `Lind, Bo` or `Lind\,Bo`.
     fn is_split_text(&self, pair: &[String]) -> bool {
         pair[0].ends_with('\\')
-            || pair[1].starts_with(' ') && !pair[1].trim().is_empty() && !self.is_padded()
+            || matches!(self.delimiter, b',' | b';')
+                && pair[1].starts_with(' ')
+                // More spaces align a column.
+                && !pair[1].starts_with("  ")
+                && !pair[1].trim().is_empty()
+                && !self.is_padded()
     }
 
     /// Finds the damage that leaves the number of cells plausible.
@@ -269,9 +297,19 @@ impl CsvLayout {
         let mapped_count =
             (self.fields.iter().rposition(Option::is_some)).map_or(0, |last| last + 1);
         let is_row_padded = cells[1..].iter().all(|cell| cell.starts_with(' '));
+        let is_amount_split = |&index: &usize| {
+            index > 0
+                && matches!(
+                    self.fields[index - 1],
+                    Some(Field::Amount | Field::AmountMinor)
+                )
+                && (cells.get(index - 1..=index))
+                    .is_some_and(|pair| GROUPED_AMOUNT.is_match(&self.join_cells(pair)))
+        };
         let is_shifted = self.omits_empty_cells
             && !is_row_padded
-            && (cells.windows(2).take(mapped_count)).any(|pair| self.is_split_text(pair));
+            && ((cells.windows(2).take(mapped_count)).any(|pair| self.is_split_text(pair))
+                || self.device_columns.iter().any(is_amount_split));
         // A header with one column does not show the delimiter.
         let has_other_delimiter = self.header.len() == 1
             && !record.is_quoted(0)

@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+use nilhaven_api::ReportRequest;
 use regex::Regex;
 use serde::{
     Deserialize, Deserializer,
@@ -115,16 +116,21 @@ pub(super) fn parse_json_row(
     let Ok(object) = serde_json::from_str::<Object>(text) else {
         return describe_invalid_line(text, options);
     };
-    let is_request_body = (object.0.iter()).any(|(key, _)| key == IDENTIFIERS_KEY);
     let mut mapper = ObjectMapper {
         options,
         survey: &mut survey.lock(),
-        is_exact: is_request_body && is_utf8,
+        is_exact: is_utf8 && is_exported_line(text),
     };
     let mut values = mapper.map_object(&object, false);
     values.defect =
         (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
     values
+}
+
+/// Returns whether `text` has the bytes that `export` writes. Other files have `identifiers` too.
+fn is_exported_line(text: &str) -> bool {
+    serde_json::from_str::<ReportRequest>(text)
+        .is_ok_and(|report| serde_json::to_string(&report).is_ok_and(|line| line == text))
 }
 
 /// Keeps the line's `report_id` if it is intact, so that the rest of its report is rejected too.

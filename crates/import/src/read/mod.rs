@@ -82,6 +82,8 @@ pub struct ParsedReport {
     pub dropped_cells: Vec<DroppedCell>,
     /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
     pub former_report_id: Option<String>,
+    /// The derived IDs that releases up to 0.4.0 gave the row, if they misread its category or a time.
+    pub misread_report_ids: Vec<String>,
     /// Why the report is rejected unless the member already has its ID.
     pub(crate) cause_if_new: Option<String>,
 }

@@ -37,6 +37,8 @@ struct Member {
     store_number: u32,
     refuses_acceptance: bool,
     is_behind: bool,
+    /// Whether the status has no `generation_id`, and a store that is behind refuses reads.
+    is_release_0_4: bool,
 }
 
 type SharedMember = Arc<Mutex<Member>>;
@@ -91,7 +93,9 @@ async fn get_report(
     State(member): State<SharedMember>,
     UrlPath(report_id): UrlPath<String>,
 ) -> Result<Json<ReportRecord>, (StatusCode, Json<Problem>)> {
-    let (status, code) = match member.lock().reports.get(&report_id).cloned() {
+    let member = member.lock();
+    assert!(!(member.is_behind && member.is_release_0_4));
+    let (status, code) = match member.reports.get(&report_id).cloned() {
         Some(Some(report)) => {
             return Ok(Json(ReportRecord {
                 report,
@@ -137,7 +141,8 @@ async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
             false => HistoryState::Current,
         }),
         history_id: id.clone().filter(|_| !member.is_behind),
-        generation_id: id,
+        generation_id: id.filter(|_| !member.is_release_0_4),
+        leader: Some(0),
         ..StoreState::default()
     });
     Json(status)

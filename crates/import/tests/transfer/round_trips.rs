@@ -135,24 +135,67 @@ async fn an_exported_report_that_is_invalid_today_passes_only_where_it_is_saved(
 #[tokio::test]
 async fn an_id_that_an_earlier_import_trimmed_counts_once() {
     let (client, member) = start_member().await;
-    let header = "report_id,device,category,confirmed_at\n";
     let format_rows = |ids: &[&str]| {
-        let rows = ids.iter().map(|id| format!("{id},d-1,other,2024-01-05\n"));
-        format!("{header}{}", String::from_iter(rows))
+        String::from_iter(ids.iter().map(|id| {
+            let report = create_report(id, IdentifierType::Device, "d-1");
+            serde_json::to_string(&report).unwrap() + "\n"
+        }))
     };
-    import_text(&client, format_rows(&["kept  ", "retracted  "])).await;
+    import_text(&client, format_rows(&["kept", "retracted"])).await;
     client.retract_report("retracted").await.unwrap();
-    import_text(
-        &client,
-        format_rows(&["\"kept  \"", "\"retracted  \"", "\"new  \""]),
-    )
-    .await;
+    import_text(&client, format_rows(&["kept  ", "retracted  ", "new  "])).await;
     let reports = member.lock().reports.clone();
     assert_eq!(
         Vec::from_iter(reports.keys()),
         ["kept", "new  ", "retracted"]
     );
     assert_eq!(reports["retracted"], None);
+}
+
+#[tokio::test]
+async fn a_padded_id_counts_once_with_and_without_quotes() {
+    let (client, member) = start_member().await;
+    for report_id in ["\"a  \"", "a  "] {
+        let header = "report_id,device,category,confirmed_at";
+        import_text(
+            &client,
+            format!("{header}\n{report_id},d-1,other,2024-01-05\n"),
+        )
+        .await;
+    }
+    assert!(member.lock().reports.keys().eq(["a"]));
+}
+
+#[tokio::test]
+async fn a_misread_row_is_rejected_whether_its_report_is_live_or_retracted() {
+    let format_file = |time: &str| format!("device,category,confirmed_at\nd-1,other,{time}\n");
+    let content = format_file("2024-01-25 10:30 (UTC+09:00)");
+    let (summary, _) = import_text(&start_member().await.0, &content).await;
+    assert_eq!(summary.reports.created, 1);
+
+    let (client, member) = start_member().await;
+    import_text(&client, format_file("2024-01-25T10:30:00Z")).await;
+    let misread_id = member.lock().reports.keys().next().unwrap().clone();
+    for _ in 0..2 {
+        let (summary, rejected) = import_text(&client, &content).await;
+        assert_eq!((summary.reports.created, summary.rejected_rows), (0, 1));
+        assert!(rejected.contains(&misread_id), "{rejected}");
+        client.retract_report(&misread_id).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_rebuild_does_not_read_from_an_old_node_that_is_behind() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    member.lock().is_behind = true;
+    member.lock().is_release_0_4 = true;
+    let job = ImportJob {
+        is_rebuild: true,
+        ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
+    };
+    let content = "ip,device,category,confirmed_at\n/8.8.8.8,d-1,other,2024-01-05\n";
+    fs::write(&job.input_path, content).unwrap();
+    assert_eq!(run_job(&client, &job).await.unwrap().reports.created, 1);
 }
 
 #[tokio::test]
@@ -202,7 +245,7 @@ async fn a_corrected_rejected_row_is_saved() {
     }
     let damaged = "line,cause,report_id,device,category,confirmed_at\n7,,c,d-3,other,2024-01-05\n";
     import_text(&client, damaged).await;
-    assert!(member.lock().reports.keys().eq(["a ", "b ", "c"]));
+    assert!(member.lock().reports.keys().eq(["a ", "b", "c"]));
 }
 
 #[test]
