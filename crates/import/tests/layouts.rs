@@ -556,3 +556,25 @@ fn misplaced_text_is_not_read_as_a_device() {
         assert!(matches!(result, Err(ImportError::HeaderNotFound { .. })));
     }
 }
+
+/// Asserts that the import reads a report from `content`.
+#[track_caller]
+fn assert_imported(content: &str) {
+    let reader = open_reader(content, create_options(&[]));
+    assert!(
+        reader.is_ok_and(|reader| reader.flatten().any(|row| row.is_ok())),
+        "a valid row is not imported"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a valid row is not imported")]
+fn known_issue_a_title_with_a_number_above_the_device_column_stops_the_import() {
+    assert_imported("H,20240201\nreport_id,device\n1,d-1\n");
+}
+
+#[test]
+#[should_panic(expected = "a valid row is not imported")]
+fn known_issue_a_trailing_delimiter_after_two_integers_rejects_every_row() {
+    assert_imported("device,currency,amount,score\nd-1,EUR,1250,87,\nd-2,EUR,10,12,\n");
+}
