@@ -23,3 +23,13 @@ The cost is that the promise check needs an idle client. At a load average of ov
 responses that were late during a stall of the client.
 
 Not done: rollbacks are not tested, and the simulator still runs no TLS, HTTP, Raft or files.
+
+## What a second reader found
+
+An independent tester, a model, found no check weaker than before, but these still excuse more than the text above says. They are open.
+
+- A 422 for a query ID that is only 2 s ahead passes, although the limit is 60 s. Any 410 or 422 is excused in every clock phase, also with a single wrong clock.
+- Refusals are counted without a bound, so a consistency phase with only refusals has no violation.
+- A pause of 5 ms just before a response turns any delay into a known issue.
+- `rolling_upgrade_omits_members` is not strict, and ignores refusals. The control of the power loss test shows that lost reports are detected, but not lost votes.
+- The store model's witness mode lets an intact disk be quarantined whenever the leader has every acknowledged entry, not only after a return to earlier machines.

@@ -13,3 +13,8 @@ Marking the store as unscored instead would leave the member out of verdicts, an
 **Cost.** The end of a restore takes one sweep and needs a working service. The member saves no ordinary report until then.
 
 **Test.** `loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_reports`.
+
+**Second pass.** The independent tester of this fix, a model, found two faults. A restore after a refused `accept-loss` reused that attempt's sweep, so its reports
+counted at their provisional level; a higher number of live reports now requests a new sweep, which the test above covers. And one refused identifier
+made a restore fail after 120 s although the sweep advanced; only the sweep's progress counts now
+(`a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep`).

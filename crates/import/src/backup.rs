@@ -202,10 +202,7 @@ async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<b
             Err(error) => error,
         };
         let store = client.get_status().await?.node.store.unwrap_or_default();
-        let is_scoring = store.history == Some(HistoryState::Behind)
-            && store.scoring_error.is_none()
-            && store.applied_index > applied_index;
-        if !(error.is_transient() && is_scoring) {
+        if !(error.is_transient() && is_sweep_advancing(&store, applied_index)) {
             let option = (acceptance.generation_id).map(|id| format!(" --generation-id {id}"));
             return Err(ImportError::LossNotAccepted {
                 option: option.unwrap_or_default(),
@@ -214,6 +211,11 @@ async fn accept_loss(client: &Client, generation_id: Option<String>) -> Result<b
         }
         applied_index = store.applied_index;
     }
+}
+
+/// A `scoring_error` says nothing of that, since a sweep passes the identifiers that the service refuses.
+fn is_sweep_advancing(store: &nilhaven_api::StoreState, earlier_index: u64) -> bool {
+    store.history == Some(HistoryState::Behind) && store.applied_index > earlier_index
 }
 
 /// Uploads the reports and retractions of `reader`. `on_progress` gets the number of completed entries.
@@ -407,5 +409,22 @@ impl BackupReader {
             return Err(create_damage_error(self.line, cause));
         }
         Ok((!lines.is_empty()).then_some(lines))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep() {
+        let store = nilhaven_api::StoreState {
+            history: Some(HistoryState::Behind),
+            scoring_error: Some("the scoring service refuses an identifier".to_owned()),
+            applied_index: 8,
+            ..Default::default()
+        };
+        assert!(is_sweep_advancing(&store, 7));
+        assert!(!is_sweep_advancing(&store, 8));
     }
 }

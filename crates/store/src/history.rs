@@ -148,14 +148,15 @@ impl Store {
         Ok(is_behind || expected_founder.is_some())
     }
 
-    /// Fails until a scoring service has scored every identifier since this run's first call. A backup
+    /// Fails until a scoring service has scored every identifier since the last restore. A backup
     /// has no levels and those of an old disk are outdated, so the holders must answer until then.
     async fn wait_for_restored_levels(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
         if !inspect_progress(node, Progress::uses_service)? {
             return Ok(());
         }
-        let request_index = match node.history.get_restore_sweep_index() {
+        let report_count = inspect_progress(node, |progress| progress.live_report_count)?;
+        let request_index = match node.history.get_restore_sweep_index(report_count) {
             Some(log_index) => log_index,
             None => {
                 let request = |node: Arc<Node>| async move {
@@ -166,7 +167,8 @@ impl Store {
                 else {
                     return Err(Unavailability::InvalidMessage.into());
                 };
-                node.history.set_restore_sweep_index(log_index);
+                node.history
+                    .set_restore_sweep_index(log_index, report_count);
                 log_index
             }
         };

@@ -203,7 +203,10 @@ pub(super) fn build_schemas() -> Value {
         "rejected": describe_array("TokenName"),
     });
     let loss_acceptance = json!({
-        "generation_id": describe_type("string", "A store with another `store.generation_id` is left unchanged."),
+        "generation_id": {
+            "type": ["string", "null"],
+            "description": "A store with another `store.generation_id` is left unchanged.",
+        },
     });
     json!({
         "UncheckedIdentifier": describe_request(unchecked_identifier, &["country"]),

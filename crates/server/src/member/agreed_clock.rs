@@ -288,7 +288,7 @@ impl AgreedClock {
         let (node, now) = (self.driver.lock_node(), read_clocks());
         let earliest_ms = node.get_agreed_unix_ms(Now { unix_ms: 0, ..now });
         (node.get_agreed_unix_ms(now).zip(earliest_ms)).map_or(0, |(own_ms, earliest_ms)| {
-            own_ms.saturating_sub(earliest_ms)
+            compute_agreeing_offset(own_ms, earliest_ms)
         })
     }
 
@@ -416,6 +416,14 @@ impl AgreedClock {
     }
 }
 
+/// A clock that disagrees is overruled by the observed time, so no sibling expires reports by it.
+fn compute_agreeing_offset(own_ms: u64, earliest_ms: u64) -> u64 {
+    match is_same_time(own_ms, earliest_ms) {
+        true => own_ms.saturating_sub(earliest_ms),
+        false => 0,
+    }
+}
+
 fn decode_times(clocks: &[Vec<u8>]) -> impl Iterator<Item = ObservedTime> {
     (clocks.iter()).filter_map(|bytes| serde_json::from_slice(bytes).ok())
 }
@@ -440,6 +448,14 @@ fn describe_offset(time_ms: u64, reference_ms: u64) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_agreeing_clock_widens_the_allowance_for_overdue_expiry() {
+        const NOW_MS: u64 = 1_800_000_000_000;
+        for (lag_ms, expected) in [(0, 0), (10_000, 10_000), (86_400_000, 0)] {
+            assert_eq!(compute_agreeing_offset(NOW_MS, NOW_MS - lag_ms), expected);
+        }
+    }
 
     #[test]
     fn clock_file_of_version_1_loads_with_a_gap_after_a_reboot() {

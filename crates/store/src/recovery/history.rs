@@ -255,8 +255,9 @@ struct Run {
     witness_term: Option<u64>,
     /// The witness whose loss was accepted while this run was behind.
     replaced_witness: Option<Witness>,
-    /// The log index of the sweep that must end before this node accepts a loss.
-    restore_sweep_index: Option<u64>,
+    /// The log index of the sweep that must end before this node accepts a loss, and the number of
+    /// live reports before it was requested.
+    restore_sweep: Option<(u64, u64)>,
     /// The ID of the run, if its disk should found a generation.
     founder: Option<RaftId>,
 }
@@ -270,7 +271,7 @@ impl Run {
             identity: None,
             witness_term: None,
             replaced_witness: None,
-            restore_sweep_index: None,
+            restore_sweep: None,
             founder: None,
         }
     }
@@ -331,12 +332,14 @@ impl History {
         (run.result, run.identity)
     }
 
-    pub(crate) fn get_restore_sweep_index(&self) -> Option<u64> {
-        self.run.lock().restore_sweep_index
+    /// Returns `None` if reports have been restored since the sweep was requested.
+    pub(crate) fn get_restore_sweep_index(&self, live_report_count: u64) -> Option<u64> {
+        let (log_index, earlier_count) = self.run.lock().restore_sweep?;
+        (live_report_count <= earlier_count).then_some(log_index)
     }
 
-    pub(crate) fn set_restore_sweep_index(&self, log_index: u64) {
-        self.run.lock().restore_sweep_index = Some(log_index);
+    pub(crate) fn set_restore_sweep_index(&self, log_index: u64, live_report_count: u64) {
+        self.run.lock().restore_sweep = Some((log_index, live_report_count));
     }
 
     pub(crate) fn get_run_age(&self) -> Duration {
@@ -446,7 +449,7 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
         storage.disk.run(record_check).await?;
         let identity = read_identity(replica).await?;
         history.run.lock().identity = Some(identity);
-        history.run.lock().restore_sweep_index = None;
+        history.run.lock().restore_sweep = None;
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
         // An acceptance during this run counts whatever its epoch: release 0.4.0 names no witness.

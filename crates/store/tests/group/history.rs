@@ -631,12 +631,31 @@ async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_
         matches!(result, Err(StoreError::UnscoredRestore)),
         "{result:?}"
     );
+
+    // The sweep of that attempt does not cover a report that is restored after it.
+    let sweep_index = store.get_status().rescored_index;
+    is_available.store(true, Ordering::Relaxed);
+    wait_until("the sweep ends", || {
+        store.get_status().rescored_index > sweep_index
+    })
+    .await;
+    is_available.store(false, Ordering::Relaxed);
+    store.restore_reports(create_reports(1..2)).await.unwrap();
+    let result = store.accept_loss(None).await;
+    assert!(
+        matches!(result, Err(StoreError::UnscoredRestore)),
+        "{result:?}"
+    );
+
     is_available.store(true, Ordering::Relaxed);
     let accept_loss = async { while store.accept_loss(None).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), accept_loss)
         .await
         .unwrap();
-    assert_eq!(look_up_level(store, 0), Some(4));
+    assert_eq!(
+        [0, 1].map(|number| look_up_level(store, number)),
+        [Some(4); 2]
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,15 @@
+# What the fixes of 0.5.0 cost at the peak
+
+`nilhaven bench --workload workloads/peak.toml`, release builds, on one otherwise idle machine with 32 AMD EPYC cores. Release 0.4.0 (c5ff444) and the fixes
+as of the commit "Record two fixes that failed the simulator's load tests" ran alternately, three times each, at 13,254 queries/s.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| verdicts in time | 1, 1, 1 | 1, 1, 1 |
+| late, refused, violations | 0 | 0 |
+| complete verdicts | 0.9951, 0.9959, 0.9956 | 0.9960, 0.9940, 0.9963 |
+| p50, ms | 130.4, 130.1, 130.2 | 130.7, 131.0, 130.4 |
+| CPU per query, µs | 983, 990, 983 | 1,007, 1,013, 991 |
+| p99 of a report's acknowledgement, ms | 1,280, 1,282, 1,281 | 1,279, 1,285, 1,282 |
+
+The peak holds, with about 2% more CPU. Runs with faults, and imports, were not compared here.
