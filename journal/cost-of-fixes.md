@@ -12,4 +12,14 @@ as of the commit "Record two fixes that failed the simulator's load tests" ran a
 | CPU per query, µs | 983, 990, 983 | 1,007, 1,013, 991 |
 | p99 of a report's acknowledgement, ms | 1,280, 1,282, 1,281 | 1,279, 1,285, 1,282 |
 
-The peak holds, with about 2% more CPU. Runs with faults, and imports, were not compared here.
+The peak holds, with about 2% more CPU.
+
+`faults.toml` ran likewise, against the commit "Start release 0.5.0". Other tenants took CPU time during the first pair.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| verdicts in time | failed with 2 violations, 0.99946, 0.99900 | 0.99479, 0.99752, 0.99962 |
+| late at a running node | not printed, 4, 0 | 654, 43, 8 |
+| complete verdicts | not printed, 0.9608, 0.9542 | 0.9235, 0.9541, 0.9592 |
+
+The fixes had no violation. They had more late answers in both quiet pairs and more refusals in one, so a regression under faults is not ruled out.

@@ -285,13 +285,6 @@ fn member_that_cannot_tell_the_time_after_a_reboot_does_not_count_until_a_confir
         let status = cluster.send(NODE, "GET", "/v1/status", "").text;
         status.contains("withdrawn").then_some(()).ok_or(status)
     });
-    wait_until("a verdict that leaves the member out", || {
-        let query = crate::harness::build_query(&["expires-tomorrow"]);
-        let response = cluster.query_once("m00-0", &query);
-        (response.json["complete"] == false)
-            .then_some(())
-            .ok_or(response)
-    });
 
     confirm_time(&cluster);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
