@@ -39,5 +39,5 @@ If a member's machines all reboot, and most aggregators restart before it return
 `levels_and_shards_are_withheld_only_while_a_doubt_about_the_time_affects_a_report`, `node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expired`, the unit tests of `observed_time.rs`, and the last
 four tests of `member_clocks.rs`. One of those replaces a test that asserted the guess.
 
-That test waits for the member's withdrawal, but not for a verdict that leaves it out. An assertion of that was tried and removed, because it timed out: first
-since the test's query IDs were two days behind the committee's clock, and with IDs from the node for a reason that is not traced yet.
+That test's check of a verdict timed out twice at first, by its own fault. Its query IDs were two days behind the committee's clock, and its querier was one whom the
+cohort rule leaves only three of k = 4 members when that cohort is missing.

@@ -285,6 +285,14 @@ fn member_that_cannot_tell_the_time_after_a_reboot_does_not_count_until_a_confir
         let status = cluster.send(NODE, "GET", "/v1/status", "").text;
         status.contains("withdrawn").then_some(()).ok_or(status)
     });
+    // Without the member's cohort, only queries of the next cohort reach k. The node creates the ID, by the committee's clock.
+    let query = json!({"identifiers": [{"type": "device", "value": "expires-tomorrow"}]});
+    wait_until("a verdict that omits the member", || {
+        let response = cluster.query_once("m04-0", &query);
+        (response.json["complete"] == false && response.json["members_counted"] == 4)
+            .then_some(())
+            .ok_or(response)
+    });
 
     confirm_time(&cluster);
     restart_with_clock_error(&cluster, NODE, DAY * 2);
