@@ -26,10 +26,13 @@ Not done: rollbacks are not tested, and the simulator still runs no TLS, HTTP, R
 
 ## What a second reader found
 
-An independent tester, a model, found no check weaker than before, but these still excuse more than the text above says. They are open.
+An independent tester, a model, found no check weaker than before, but several that still excused too much. Three are now strict, each with a test in `tests/promises`:
 
-- A 422 for a query ID that is only 2 s ahead passes, although the limit is 60 s. Any 410 or 422 is excused in every clock phase, also with a single wrong clock.
-- Refusals are counted without a bound, so a consistency phase with only refusals has no violation.
-- A pause of 5 ms just before a response turns any delay into a known issue.
+- A 422 passed for a query ID that was only 2 s ahead, although the limit is 60 s. Any 410 or 422 was excused with a single wrong clock too.
+- Refusals were counted without a bound, so a consistency phase with only refusals had no violation. Over 5% is one now.
+- A pause of 5 ms just before a response turned any delay into a known issue. Only the paused time is subtracted now.
+
+These are open:
+
 - `rolling_upgrade_omits_members` is not strict, and ignores refusals. The control of the power loss test shows that lost reports are detected, but not lost votes.
 - The store model's witness mode lets an intact disk be quarantined whenever the leader has every acknowledged entry, not only after a return to earlier machines.

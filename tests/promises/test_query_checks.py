@@ -109,6 +109,21 @@ def test_late_answer_at_paused_node_is_reported(builder, resumed_s, expected):
     assert builder.list_expected_failures() == (set() if expected else {"late_during_pause"})
 
 
+def test_short_pause_explains_no_long_delay(builder):
+    builder.add_verdict(20, 0).received_s = 21
+    builder.history.downtimes = [Downtime("node", 20.99, 20.995, is_pause=True)]
+    assert builder.list_broken_rules() == {"late_after_pause"}
+
+
+@pytest.mark.parametrize(("verdict_count", "expected"), [(19, set()), (18, {"refused_too_often"})])
+def test_refusals_with_enough_members_are_bounded(builder, verdict_count, expected):
+    builder.history.phases = [Phase("outage", 15, expects_consistency=True)]
+    builder.add_query(20, 200, REFUSAL | {"final": False})
+    for index in range(verdict_count):
+        builder.add_verdict(21 + index, 0)
+    assert builder.list_broken_rules() == expected
+
+
 @pytest.mark.parametrize(("received_s", "expected"), [(25, set()), (21, {"late"})])
 def test_paused_node_may_time_out_but_not_close_connection(builder, received_s, expected):
     builder.add_query(20, NO_RESPONSE, {}).received_s = received_s
@@ -176,6 +191,8 @@ def create_skewed_id(timestamp_s):
     [
         (100, 410, set()),
         (100, 422, {"valid_id_rejected"}),
+        (7_002, 422, {"valid_id_rejected"}),
+        (7_061, 422, set()),
         (14_000, 422, set()),
         (14_000, 410, {"valid_id_rejected"}),
     ],

@@ -24,6 +24,10 @@ EARLIEST_STALL_EFFECT_S = 0.19
 START_TIMEOUT_S = 5.0
 # Covers the client's clock error, and the connection attempt before an ID's first request.
 CLOCK_TOLERANCE_S = 1.0
+# How far ahead of the committee's clock a query ID may be.
+MAX_FUTURE_S = 60.0
+# Beyond this fraction of a phase's queries, refusals are an outage and not the known issue.
+MAX_REFUSED_FRACTION = 0.05
 VERDICTS = ("clear", "suspicious", "known_fraud")
 UNAVAILABLE = {(NO_RESPONSE, "no_response"), (NOT_CONNECTED, "not_connected")}
 WRITE_ERRORS = UNAVAILABLE | {(503, "not_saved"), (503, "not_ready"), (429, "quota_exceeded")}
@@ -105,6 +109,7 @@ def check_latencies(history: History, findings: Findings) -> None:
             continue
         evidence = f"{latency_s * 1000:.0f} ms at {exchange.node}: {exchange.get_outcome()}"
         pauses = history.list_downtimes(exchange.node, sent_s, received_s)
+        paused_s = sum(min(item.end_s, received_s) - max(item.start_s, sent_s) for item in pauses)
         # A pause explains a timeout, but not a closed connection.
         is_closed = is_lost and latency_s < REQUEST_TIMEOUT_S - DEADLINE_S
         if not pauses or is_closed:
@@ -114,7 +119,7 @@ def check_latencies(history: History, findings: Findings) -> None:
             )
             rule = "late_during_client_stall" if has_client_stall else "late"
             findings.add_violation("P1", rule, sent_s, evidence)
-        elif received_s - max(pause.end_s for pause in pauses) > DEADLINE_S:
+        elif latency_s - paused_s > DEADLINE_S:
             findings.add_violation("P1", "late_after_pause", sent_s, evidence)
         else:
             findings.add_expected_failure("P1", "late_during_pause", sent_s, evidence)
@@ -151,14 +156,24 @@ def check_connections(history: History, findings: Findings) -> None:
 
 def check_refusals(history: History, findings: Findings) -> None:
     """A phase that expects consistency has k live members and a majority of the aggregators."""
+    answers: dict[float, list[Exchange]] = {}
     for exchange in history.exchanges:
-        is_answer = (exchange.operation, exchange.status) == ("query", 200)
-        if not is_answer or exchange.get_outcome() == "verdict":
+        if (exchange.operation, exchange.status) != ("query", 200):
             continue
-        times_s = exchange.sent_s, exchange.received_s
-        if all(history.find_phase(time_s).expects_consistency for time_s in times_s):
+        phase = history.find_phase(exchange.sent_s)
+        if (
+            phase.expects_consistency
+            and history.find_phase(exchange.received_s).expects_consistency
+        ):
+            answers.setdefault(phase.start_s, []).append(exchange)
+    for start_s, exchanges in answers.items():
+        refusals = [exchange for exchange in exchanges if exchange.get_outcome() != "verdict"]
+        for exchange in refusals:
             evidence = f"{exchange.node}: {exchange.body}"
             findings.add_expected_failure("availability", "refused", exchange.sent_s, evidence)
+        if len(refusals) > MAX_REFUSED_FRACTION * len(exchanges):
+            evidence = f"{len(refusals)} of {len(exchanges)} queries were refused"
+            findings.add_violation("availability", "refused_too_often", start_s, evidence)
 
 
 def check_rejected_ids(history: History, findings: Findings) -> None:
@@ -170,7 +185,7 @@ def check_rejected_ids(history: History, findings: Findings) -> None:
         if exchange.key.endswith(SKEWED_ID_SUFFIX):
             created_s[exchange.key] = get_timestamp_s(exchange.key)
         timestamp_s = created_s.setdefault(exchange.key, exchange.sent_s)
-        is_future = timestamp_s > exchange.sent_s + CLOCK_TOLERANCE_S
+        is_future = timestamp_s > exchange.sent_s + MAX_FUTURE_S - CLOCK_TOLERANCE_S
         is_retained = (
             exchange.received_s - timestamp_s < history.setup.retention_s - CLOCK_TOLERANCE_S
         )

@@ -28,8 +28,8 @@ CONSISTENCY_SCENARIO_NAMES = (
     "pause_uplinks",
     "kill_uplinks",
 )
+# Scenarios in which most aggregators have a wrong clock, so that a valid query ID may be rejected.
 CLOCK_SCENARIO_NAMES = (
-    "skew_single_clocks",
     "skew_all_clocks",
     "restart_with_wrong_clocks",
     "purge_with_wrong_clocks",
