@@ -14,3 +14,7 @@ after the body, where [it is needed anyway](bug-revoked-token-pending-body.md).
 lets a client without a valid token make the node buffer more.
 
 **Test.** `batch_that_waits_for_the_store_leaves_the_http2_window_to_queries` in `crates/http/tests/server/authorization.rs`.
+
+**Second pass.** A later tester, a model, showed the same delay with a token that the node's table lacks, for which the first check still waited for a lease.
+It now gives 503 at once. The cost is that a node without a lease no longer holds such a write for up to 3 s, so the client repeats it
+(`batch_with_a_token_that_cannot_be_checked_leaves_the_http2_window_to_queries`).

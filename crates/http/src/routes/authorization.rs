@@ -97,12 +97,7 @@ impl<B: NodeBackend> Authorizer<B> {
         access: Access,
     ) -> Result<(Caller, GuardedBody<'_, B>), Rejection> {
         let (token, body) = split_request(request)?;
-        let caller = match (self.check_token(&token, access, TokenFreshness::Local)).await {
-            Err(rejection) if matches!(rejection.get_code(), NotSaved | NotReady) => {
-                self.check_access(&token, access).await?
-            }
-            result => result?,
-        };
+        let caller = (self.check_token(&token, access, TokenFreshness::Local)).await?;
         body.connection.mark_authenticated();
         let body = GuardedBody {
             authorizer: self,

@@ -47,10 +47,23 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
 
 #[tokio::test]
 async fn batch_that_waits_for_the_store_leaves_the_http2_window_to_queries() {
+    send_queries_beside_batch(TOKEN).await;
+}
+
+#[tokio::test]
+async fn batch_with_a_token_that_cannot_be_checked_leaves_the_http2_window_to_queries() {
+    send_queries_beside_batch("unknown-token").await;
+}
+
+async fn send_queries_beside_batch(batch_token: &str) {
     let node = TestNode::start_member().await;
     let _missing_lease = node.backend.lease_lock.write().await;
     let mut sender = node.connect_http2().await;
-    let batch = build_request("POST /v1/reports/batch", Some(TOKEN), &" ".repeat(3 << 20));
+    let batch = build_request(
+        "POST /v1/reports/batch",
+        Some(batch_token),
+        &" ".repeat(3 << 20),
+    );
     let _pending_batch = sender.send_request(batch);
     // Each query sends more than the batch leaves of the window, once the batch has filled it.
     let query = json!({"identifiers": [{"type": "email", "value": "a@example.com"}]});

@@ -67,6 +67,9 @@ impl NodeBackend for MockBackend {
         if freshness == TokenFreshness::Current {
             drop(self.lease_lock.read().await);
         }
+        if matches!(credential, Credential::Secret(_)) && self.lease_lock.try_read().is_err() {
+            return Err(Unavailable("an unknown token needs a lease".into()));
+        }
         let is_valid = matches!(credential, Credential::Config)
             && !self.is_token_revoked.load(Ordering::SeqCst);
         self.token_check_count.fetch_add(1, Ordering::SeqCst);
