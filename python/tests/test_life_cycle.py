@@ -90,6 +90,39 @@ print(verdict, line_number > 10)
     assert run_script(script) == "clear True\n"
 
 
+def test_a_signal_handler_that_queries_while_the_client_reopens_leaks_no_thread(run_script):
+    script = """
+def start_after_signal(thread):
+    threading.Thread.start = start
+    signal.raise_signal(signal.SIGTERM)
+    start(thread)
+signal.signal(signal.SIGTERM, lambda *_: client.query(device))
+client.close()
+start, threading.Thread.start = threading.Thread.start, start_after_signal
+client.query(device)
+client.close()
+print([thread.name for thread in threading.enumerate()].count("nilhaven"))
+"""
+    assert run_script(script) == "0\n"
+
+
+def test_a_query_does_not_wait_for_a_close_in_another_thread(run_script):
+    script = """
+is_closing, is_answered = threading.Event(), threading.Event()
+def join_after_answer(thread):
+    threading.Thread.join = join
+    is_closing.set()
+    is_answered.wait()
+    join(thread)
+join, threading.Thread.join = threading.Thread.join, join_after_answer
+threading.Thread(target=client.close).start()
+is_closing.wait()
+print(client.query(device).verdict)
+is_answered.set()
+"""
+    assert run_script(script) == "clear\n"
+
+
 def test_a_worker_resolves_host_names_after_the_main_thread_has_returned(run_script):
     script = """
 def query_after_main():

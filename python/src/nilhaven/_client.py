@@ -63,15 +63,17 @@ class CallState(threading.local):
 class ClientThread:
     """An `AsyncClient` and the thread of its event loop, which exists in one process only."""
 
-    def __init__(self, client: AsyncClient) -> None:
+    def __init__(self, client: AsyncClient, owner: "Client") -> None:
         self.client = client
         self.process_id = os.getpid()
         self.loop = asyncio.new_event_loop()
         self.loop.set_default_executor(DaemonExecutor())
         self._thread = threading.Thread(target=self._run_loop, name="nilhaven", daemon=True)
         self._thread.start()
+        # Runs at most once: when called, when `owner` is collected, or at exit.
+        self.stop = weakref.finalize(owner, self._stop_loop)
 
-    def stop(self) -> None:
+    def _stop_loop(self) -> None:
         """Finish the calls in progress, close the connections, and end the thread."""
         if self.process_id != os.getpid():
             INHERITED_THREADS.append(self)
@@ -154,8 +156,9 @@ class Client:
         )
         # By process ID, since a forked process can inherit a lock that another thread held.
         self._locks: dict[int, threading.RLock] = {}
+        self._threads: dict[int, ClientThread] = {}
         self._call_state = CallState()
-        self._start_thread()
+        self._get_thread()
 
     def __enter__(self) -> "Client":
         return self
@@ -217,14 +220,20 @@ class Client:
             if state.depth == 0 and state.is_close_requested:
                 state.is_close_requested = False
                 with self._get_lock():
-                    self._stop_thread()
+                    thread = self._threads.pop(os.getpid(), None)
+                # Outside the lock, so that other threads' calls do not wait for those in progress.
+                if thread:
+                    thread.stop()
 
     def _get_thread(self) -> ClientThread:
-        if not self._stop_thread.alive or self._thread.process_id != os.getpid():
-            self._stop_thread()
-            self._start_thread()
-        return self._thread
-
-    def _start_thread(self) -> None:
-        self._thread = ClientThread(self._create_client())
-        self._stop_thread = weakref.finalize(self, self._thread.stop)
+        process_id = os.getpid()
+        if thread := self._threads.get(process_id):
+            if thread.stop.alive:
+                return thread
+            self._threads.pop(process_id, None)
+        new_thread = ClientThread(self._create_client(), self)
+        # A signal handler's call may have started another meanwhile.
+        thread = self._threads.setdefault(process_id, new_thread)
+        if thread is not new_thread:
+            new_thread.stop()
+        return thread
