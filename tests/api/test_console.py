@@ -137,6 +137,16 @@ def test_invalid_identifier_shows_the_cause_and_no_verdict(cluster, page):
     expect(form.locator(".badge")).to_have_count(0)
 
 
+def test_long_country_code_is_not_truncated(cluster, page):
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    fill_identifier(form, "phone", "9 1234 5678")
+    form.get_by_label("Country").press_sequentially("CHL")
+    expect(form.get_by_label("Country")).to_have_value("CHL")
+    submit_until(form, "country is not an ISO 3166-1 alpha-2 code")
+    expect(form.locator(".badge")).to_have_count(0)
+
+
 def test_clear_that_omits_an_identifier_is_incomplete(cluster, page):
     sign_in(page, cluster.members[0][0])
     form = page.locator("#query-form")
