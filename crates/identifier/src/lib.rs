@@ -19,6 +19,7 @@ mod device;
 mod device_text;
 mod e164;
 mod email;
+mod equivalents;
 mod error;
 mod ip;
 mod phone;
@@ -26,6 +27,7 @@ mod placeholders;
 mod text;
 mod types;
 
+pub use equivalents::add_equivalents;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;
 pub use text::is_floating_point_number;
@@ -113,6 +115,7 @@ impl Rules {
                     account::check_single_us_account(&folded, preferred.value())?
                 }
                 IdentifierType::Email => email::check_no_adjacent_text(&folded, preferred.value())?,
+                IdentifierType::Device => equivalents::check_accepted_form(preferred.value())?,
                 IdentifierType::Ip => ip::check_single_host(spelling, preferred.value())?,
                 _ => {}
             }

@@ -135,7 +135,10 @@ impl Uploader {
             while identifier_count < self.pacer.get_batch_identifiers()
                 && let Some(report) = remaining.next()
             {
-                identifier_count += report.identifiers.len();
+                // The node also evaluates the other forms of a device ID.
+                identifier_count += (report.identifiers.iter())
+                    .map(|identifier| 1 + identifier.list_equivalents().len())
+                    .sum::<usize>();
                 batch.reports.push(report.into());
             }
             sleep_until(self.pacer.reserve_quota(identifier_count, Instant::now())).await;

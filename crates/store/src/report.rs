@@ -6,6 +6,7 @@ use std::fmt;
 use nilhaven_api::ValidReport;
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
+use nilhaven_identifier::add_equivalents;
 use nilhaven_index::Features;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,7 +22,8 @@ const MAX_REPORT_BYTES: usize = 1 << 20;
 /// A normalized and tokenized fraud report.
 #[derive(Clone, PartialEq, Eq)]
 pub struct StoredReport {
-    /// What the client sent. The identifiers are kept so that tokens can be recomputed.
+    /// What the client sent. The identifiers are kept so that tokens can be recomputed, and their
+    /// [other forms](add_equivalents) may follow them.
     pub content: ValidReport,
     /// The token of each identifier, in the same order.
     pub tokens: Vec<Token>,
@@ -97,18 +99,25 @@ impl StoredReport {
         tokens
     }
 
+    /// Returns the index of the identifier that the client sent, if the one at `index` is only
+    /// another form of it.
+    pub fn find_reported_form(&self, index: usize) -> Option<usize> {
+        let identifiers = &self.content.identifiers;
+        identifiers[index].find_equivalent(&identifiers[..index])
+    }
+
     /// Compares what the client sent. Identifier order and tokens are not part of that, and
     /// neither is the normalization version, since a retry can precede the report's retokenization.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
         let list_current_forms = |report: &ValidReport| -> HashSet<_> {
-            (report.identifiers.iter())
-                .map(|identifier| {
-                    identifier
-                        .resolve_alias()
-                        .unwrap_or_else(|| identifier.clone())
-                })
-                .collect()
+            let mut identifiers = Vec::from_iter(report.identifiers.iter().map(|identifier| {
+                identifier
+                    .resolve_alias()
+                    .unwrap_or_else(|| identifier.clone())
+            }));
+            add_equivalents(&mut identifiers);
+            identifiers.into_iter().collect()
         };
         this.category == other.category
             && this.confirmed_at_ms == other.confirmed_at_ms

@@ -1,7 +1,9 @@
 //! The operations with which a member migrates its reports to a new normalization version.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use crate::error::{StoreError, Unavailability};
 use crate::raft_types::Operation;
@@ -58,6 +60,31 @@ impl Store {
             self.write_without_gate(operations).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether a connected sibling runs a release that saves only the reported form of an
+    /// identifier, for which a report with [other forms](nilhaven_identifier::add_equivalents) has other content.
+    pub fn has_sibling_without_equivalents(&self) -> bool {
+        self.inner.node.links.has_peer_before_protocol_4()
+    }
+
+    /// Returns how long a write that has begun can take to reach the log.
+    pub fn get_request_timeout(&self) -> Duration {
+        self.inner.node.get_request_timeout()
+    }
+
+    /// Returns whether this node has seen that every report has all forms of its identifiers.
+    pub async fn has_equivalents_marker(&self) -> bool {
+        let directory = self.inner.node.directory.clone();
+        let read = move || directory.has_equivalents_marker();
+        (self.inner.runtime.spawn_blocking(read).await).unwrap_or(false)
+    }
+
+    /// Durably sets the result of [`Store::has_equivalents_marker`].
+    pub async fn set_equivalents_marker(&self, is_present: bool) -> io::Result<()> {
+        let directory = self.inner.node.directory.clone();
+        let write = move || directory.set_equivalents_marker(is_present);
+        self.inner.runtime.spawn_blocking(write).await?
     }
 
     /// The write gate waits for a publication, which cannot happen while levels are withheld.

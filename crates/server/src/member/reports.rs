@@ -2,7 +2,7 @@
 
 use nilhaven_api::{ReportOutcome, ValidReport};
 use nilhaven_http::{ReportError, SavedReport};
-
+use nilhaven_identifier::add_equivalents;
 use nilhaven_protocol::message::{Allowance, Rejection};
 
 use nilhaven_store::{ReportRecord, StoredReport};
@@ -14,10 +14,14 @@ impl Node {
     /// Saves `reports`, and returns once three nodes hold them durably.
     pub async fn tokenize_and_save(
         &self,
-        reports: Vec<ValidReport>,
+        mut reports: Vec<ValidReport>,
         allowance: Allowance,
         path: WritePath,
     ) -> Result<Vec<ReportOutcome>, ReportError> {
+        let reported_counts = Vec::from_iter(reports.iter().map(|report| report.identifiers.len()));
+        for report in &mut reports {
+            add_equivalents(&mut report.identifiers);
+        }
         let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
         let tokens = self
             .tokenize_identifiers(identifiers, allowance)
@@ -31,7 +35,14 @@ impl Node {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
             content: report,
         });
-        let reports = reports.collect();
+        let mut reports = Vec::from_iter(reports);
+        // This follows the tokenization, so that the write ends before `complete_equivalents` scans.
+        if self.store.has_sibling_without_equivalents() {
+            for (report, count) in reports.iter_mut().zip(reported_counts) {
+                report.content.identifiers.truncate(count);
+                report.tokens.truncate(count);
+            }
+        }
         let outcomes = match allowance {
             _ if path == WritePath::Restore => self.store.restore_reports(reports).await,
             Allowance::Live => self.store.save_reports(reports).await,
@@ -41,8 +52,16 @@ impl Node {
     }
 }
 
-/// Converts a stored record to its API form.
-pub fn convert_record(record: ReportRecord) -> SavedReport {
+/// Converts a stored record to its API form, which has each identifier in one form.
+pub fn convert_record(mut record: ReportRecord) -> SavedReport {
+    if let Some(report) = &mut record.report {
+        for index in (1..report.tokens.len()).rev() {
+            if report.find_reported_form(index).is_some() {
+                report.content.identifiers.remove(index);
+                report.tokens.remove(index);
+            }
+        }
+    }
     let tokens = record.report.iter().flat_map(|report| &report.tokens);
     SavedReport {
         tokens: tokens.map(|token| hex::encode(token.0)).collect(),

@@ -3,12 +3,12 @@
 //! Until that is complete no node of the member scores, so a verdict leaves the member out and says
 //! so, instead of missing a report whose token is outdated. See `journal/normalization-version-2.md`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use nilhaven_api::ReportState;
 use nilhaven_crypto::Token;
-use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier};
+use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier, add_equivalents};
 use nilhaven_protocol::message::Allowance;
 use nilhaven_store::{MAX_EXPORT_PAGE_SIZE, Role, StoreError, StoredReport};
 
@@ -18,6 +18,10 @@ use crate::member::node::Node;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_REPORTS: usize = 256;
+const SIBLING_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the identifiers that replace those of a report, or `None` if they stay.
+type Conversion = fn(&[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>>;
 
 impl Node {
     /// Releases the store's levels once it has the current normalization version. Its leader does the work.
@@ -38,34 +42,12 @@ impl Node {
             interval = MAX_POLL_INTERVAL.min(2 * interval);
         }
         self.store.set_levels_withheld(false);
+        self.complete_equivalents().await;
     }
 
     /// Reports that are saved during the scan already have the current version.
     async fn retokenize_store(&self) -> Result<(), StoreError> {
-        let (mut after, mut report_count) = (None, 0);
-        loop {
-            let page = self
-                .store
-                .export_reports(after, MAX_EXPORT_PAGE_SIZE)
-                .await?;
-            let Some(last) = page.last() else { break };
-            after = Some(last.report_id.clone());
-            // A page takes milliseconds to check, and this thread also serves queries.
-            let selection = tokio::task::spawn_blocking(move || {
-                (page.into_iter())
-                    .filter(|record| record.state != ReportState::Retracted)
-                    .filter_map(|record| record.report.filter(is_outdated))
-                    .collect::<Vec<_>>()
-            });
-            let migrated: Vec<_> =
-                futures::stream::iter(selection.await.expect("the selection panicked"))
-                    .map(|report| self.retokenize_report(report))
-                    .buffer_unordered(MAX_CONCURRENT_REPORTS)
-                    .collect()
-                    .await;
-            report_count += migrated.len();
-            self.store.retokenize_reports(&migrated).await?;
-        }
+        let report_count = self.convert_reports(resolve_aliases).await?;
         self.store
             .set_normalization_version(NORMALIZATION_VERSION)
             .await?;
@@ -77,20 +59,101 @@ impl Node {
         Ok(())
     }
 
-    async fn retokenize_report(&self, mut report: StoredReport) -> StoredReport {
-        let mut pairs = Vec::new();
-        for (identifier, token) in report.content.identifiers.into_iter().zip(report.tokens) {
-            pairs.push(match identifier.resolve_alias() {
-                Some(current) => {
-                    let token = self.wait_for_token(&current).await;
-                    (current, token)
+    /// Adds the other forms of their identifiers to the reports that release 0.4.0 saved, or that were
+    /// saved beside one of its nodes. The member scores meanwhile, because no token is removed.
+    async fn complete_equivalents(&self) {
+        let mut is_complete = self.store.has_equivalents_marker().await;
+        // A write that began beside such a node, or on it, must have ended.
+        let delay = 2 * self.store.get_request_timeout();
+        let mut scan_at = Instant::now() + delay;
+        loop {
+            tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
+            let was_complete = is_complete;
+            if self.store.has_sibling_without_equivalents() {
+                (is_complete, scan_at) = (false, Instant::now() + delay);
+            } else if !is_complete
+                && Instant::now() >= scan_at
+                && self.store.get_status().role == Role::Leader
+                && self.store.check_history().is_ok()
+            {
+                let scan = tokio::select! {
+                    result = self.convert_reports(add_missing_equivalents) => result,
+                    () = self.wait_for_sibling_without_equivalents() => continue,
+                };
+                match scan {
+                    Ok(report_count) => {
+                        tracing::info!(
+                            report_count,
+                            "every report has all forms of its identifiers"
+                        );
+                        is_complete = true;
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, "the scan for missing forms will start over");
+                        scan_at = Instant::now() + delay;
+                    }
                 }
-                None => (identifier, token),
+            }
+            if is_complete != was_complete
+                && let Err(error) = self.store.set_equivalents_marker(is_complete).await
+            {
+                tracing::warn!(%error, "cannot record the state of the scan for missing forms");
+            }
+        }
+    }
+
+    async fn wait_for_sibling_without_equivalents(&self) {
+        while !self.store.has_sibling_without_equivalents() {
+            tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Applies `convert` to every report that is not retracted, and returns how many have changed.
+    async fn convert_reports(&self, convert: Conversion) -> Result<usize, StoreError> {
+        let (mut after, mut report_count) = (None, 0);
+        loop {
+            let page = self
+                .store
+                .export_reports(after, MAX_EXPORT_PAGE_SIZE)
+                .await?;
+            let Some(last) = page.last() else {
+                return Ok(report_count);
+            };
+            after = Some(last.report_id.clone());
+            // A page takes milliseconds to check, and this thread also serves queries.
+            let selection = tokio::task::spawn_blocking(move || {
+                (page.into_iter())
+                    .filter(|record| record.state != ReportState::Retracted)
+                    .filter_map(|record| record.report)
+                    .filter_map(|report| Some((convert(&report.content.identifiers)?, report)))
+                    .collect::<Vec<_>>()
+            });
+            let migrated: Vec<_> =
+                futures::stream::iter(selection.await.expect("the selection panicked"))
+                    .map(|(identifiers, report)| self.retokenize_report(report, identifiers))
+                    .buffer_unordered(MAX_CONCURRENT_REPORTS)
+                    .collect()
+                    .await;
+            report_count += migrated.len();
+            self.store.retokenize_reports(&migrated).await?;
+        }
+    }
+
+    /// Gives `report` the `identifiers`, and evaluates only those that are new to it.
+    async fn retokenize_report(
+        &self,
+        mut report: StoredReport,
+        identifiers: Vec<NormalizedIdentifier>,
+    ) -> StoredReport {
+        let mut tokens = Vec::new();
+        for identifier in &identifiers {
+            let saved = &report.content.identifiers;
+            tokens.push(match saved.iter().position(|other| other == identifier) {
+                Some(index) => report.tokens[index],
+                None => self.wait_for_token(identifier).await,
             });
         }
-        pairs.sort_unstable();
-        pairs.dedup();
-        (report.content.identifiers, report.tokens) = pairs.into_iter().unzip();
+        (report.content.identifiers, report.tokens) = (identifiers, tokens);
         report
     }
 
@@ -111,7 +174,17 @@ impl Node {
     }
 }
 
-fn is_outdated(report: &StoredReport) -> bool {
-    let mut identifiers = report.content.identifiers.iter();
-    identifiers.any(|identifier| identifier.resolve_alias().is_some())
+fn resolve_aliases(saved: &[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>> {
+    saved.iter().find_map(NormalizedIdentifier::resolve_alias)?;
+    let resolve = |old: &NormalizedIdentifier| old.resolve_alias().unwrap_or_else(|| old.clone());
+    let mut identifiers = Vec::from_iter(saved.iter().map(resolve));
+    identifiers.sort_unstable();
+    identifiers.dedup();
+    Some(identifiers)
+}
+
+fn add_missing_equivalents(saved: &[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>> {
+    let mut identifiers = saved.to_vec();
+    add_equivalents(&mut identifiers);
+    (identifiers.len() > saved.len()).then_some(identifiers)
 }

@@ -195,6 +195,13 @@ impl Links {
         self.get_peer_protocol(node) == Some(PROTOCOL_4)
     }
 
+    /// Returns whether a connected peer lacks [`PROTOCOL_4`], as release 0.4.0 does.
+    pub(crate) fn has_peer_before_protocol_4(&self) -> bool {
+        (self.router.peers.iter().copied())
+            .filter_map(|node| self.get_peer_protocol(node))
+            .any(|protocol| protocol != PROTOCOL_4)
+    }
+
     fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {
         let member = self.router.member;
         self.endpoint

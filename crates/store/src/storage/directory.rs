@@ -9,6 +9,7 @@
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
 //! | `HISTORY` | the history that the directory was last verified to hold |
 //! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
+//! | `equivalents-1` | present once every report was seen to have all forms of its identifiers |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};
@@ -27,6 +28,7 @@ const FORMAT_3: &str = "nilhaven-store 3\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
+const EQUIVALENTS_MARKER: &str = "equivalents-1";
 const PRIVATE_MODE: u32 = 0o700;
 
 /// A data directory that this process has locked.
@@ -89,6 +91,17 @@ impl DataDirectory {
 
     pub(crate) fn raise_format(&self) -> io::Result<()> {
         self.write_file("FORMAT", FORMAT_3)
+    }
+
+    pub(crate) fn has_equivalents_marker(&self) -> bool {
+        self.path.join(EQUIVALENTS_MARKER).exists()
+    }
+
+    pub(crate) fn set_equivalents_marker(&self, is_present: bool) -> io::Result<()> {
+        match is_present {
+            true => self.write_file(EQUIVALENTS_MARKER, ""),
+            false => self.remove_file(EQUIVALENTS_MARKER),
+        }
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {

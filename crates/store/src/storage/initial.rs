@@ -84,6 +84,10 @@ pub fn build_initial_state(
             ),
         });
     }
+    let is_exact = (reports
+        .iter()
+        .flat_map(|report| &report.content.identifiers))
+    .all(|identifier| identifier.list_equivalents().is_empty());
     let mut built_state: Option<PathBuf> = None;
     for path in data_directories {
         let create_replica = || {
@@ -103,6 +107,7 @@ pub fn build_initial_state(
                     filler.unwrap_or(Filler { seed: 0, count: 0 }),
                 )?,
             }
+            directory.set_equivalents_marker(is_exact)?;
             directory.publish_state(incoming)
         };
         let state = create_replica().map_err(|source| StoreError::DataDirectory {

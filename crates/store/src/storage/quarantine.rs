@@ -121,7 +121,7 @@ impl DataDirectory {
         self.remove_file(DAMAGED_FILE)
     }
 
-    fn remove_file(&self, name: &str) -> io::Result<()> {
+    pub(super) fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
         if path.try_exists()? {
             fs::remove_file(path)?;

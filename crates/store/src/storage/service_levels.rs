@@ -3,7 +3,7 @@
 //! Identifiers are visited in the order of their search hashes. A change to an identifier's live
 //! reports leaves a row with its log index, so that a reply to an earlier read is not applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use nilhaven_crypto::Token;
@@ -56,7 +56,8 @@ pub(crate) struct ScoringBatch {
     pub levels: Vec<(u64, Vec<(Token, u8)>)>,
     /// One item for each of those tokens, in order.
     pub items: Vec<Item>,
-    /// For each item, the tokens that a retokenization has replaced with its token.
+    /// For each item, the tokens that a retokenization has replaced with its token, and those of
+    /// the other forms in which it was reported.
     pub former_tokens: Vec<Vec<Token>>,
     /// The end of the range, inclusive.
     pub last_hash: u64,
@@ -179,6 +180,10 @@ impl Transaction<'_> {
     }
 }
 
+/// An identifier's token, its service level, its item, and the tokens of the other forms in which
+/// it was reported. The API shows a service only those.
+type ScoringEntry = (Token, u8, Item, Vec<Token>);
+
 impl State {
     /// Reads up to `limit` identifiers from `start_hash`: all in a sweep, otherwise the unscored.
     pub(crate) fn read_scoring_batch(
@@ -209,14 +214,14 @@ impl State {
                 continue;
             }
             let mut levels = Vec::new();
-            for (token, level, item) in self.read_items(hash)? {
+            for (token, level, item, mut former_tokens) in self.read_items(hash)? {
                 byte_count += item.identifier_value.len();
                 byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
                 levels.push((token, level));
-                batch.former_tokens.push(match is_retokenized {
-                    true => self.read_former_tokens(token, &item.report_ids)?,
-                    false => Vec::new(),
-                });
+                if is_retokenized {
+                    former_tokens.extend(self.read_former_tokens(token, &item.report_ids)?);
+                }
+                batch.former_tokens.push(former_tokens);
                 batch.items.push(item);
             }
             batch.levels.push((hash, levels));
@@ -229,8 +234,8 @@ impl State {
         Ok(batch)
     }
 
-    /// Returns the token, the service level and the item of each live identifier with `hash`.
-    fn read_items(&self, hash: u64) -> io::Result<Vec<(Token, u8, Item)>> {
+    /// Reads each live identifier with `hash`.
+    fn read_items(&self, hash: u64) -> io::Result<Vec<ScoringEntry>> {
         let (key_prefix, version) = (
             create_hash_key(SEARCH_PREFIX, hash),
             self.database.get_version()?,
@@ -246,30 +251,32 @@ impl State {
             let record = self
                 .read_report(report_id)?
                 .filter(|record| record.state == ReportState::Live);
-            let Some(StoredReport { content, tokens }) = record.and_then(|record| record.report)
-            else {
+            let Some(report) = record.and_then(|record| record.report) else {
                 continue;
             };
             report_count += 1;
-            for (identifier, token) in content.identifiers.into_iter().zip(tokens) {
-                if hash_identifier(&identifier) == hash {
-                    let (_, report_ids) =
-                        identifiers.entry(token).or_insert((identifier, Vec::new()));
+            let StoredReport { content, tokens } = &report;
+            for (index, (identifier, token)) in content.identifiers.iter().zip(tokens).enumerate() {
+                if hash_identifier(identifier) == hash {
+                    let (_, report_ids, reported_tokens) = (identifiers.entry(*token))
+                        .or_insert_with(|| (identifier.clone(), Vec::new(), BTreeSet::new()));
                     report_ids.push(content.report_id.clone());
+                    reported_tokens.extend(report.find_reported_form(index).map(|i| tokens[i]));
                 }
             }
         }
-        let items = identifiers
-            .into_iter()
-            .filter_map(|(token, (identifier, mut report_ids))| {
+        let items = identifiers.into_iter().filter_map(
+            |(token, (identifier, mut report_ids, reported_tokens))| {
                 let features = self.index.get(&token)?;
                 report_ids.dedup();
                 Some((
                     token,
                     features.service_level(),
                     Item::new(token, features, &identifier, report_ids),
+                    Vec::from_iter(reported_tokens),
                 ))
-            });
+            },
+        );
         Ok(items.collect())
     }
 }

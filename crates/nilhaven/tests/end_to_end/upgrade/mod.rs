@@ -2,6 +2,7 @@
 
 mod clients;
 mod cluster;
+mod device_forms;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

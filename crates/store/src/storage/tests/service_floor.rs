@@ -102,3 +102,28 @@ async fn version_3_data_directory_opens() {
         .unwrap();
     assert_eq!(state.read_value::<Vec<(Token, Token)>>(&key).unwrap(), None);
 }
+
+#[tokio::test]
+async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let mut report = create_report("case-1", &[1, 2]);
+    let reported = Rules::Current.normalize(IdentifierType::Device, "1a2b-3c4d", None);
+    report.content.identifiers = vec![reported.unwrap()];
+    nilhaven_identifier::add_equivalents(&mut report.content.identifiers);
+    let entry = create_entry(0, Some(7), vec![Operation::Save(report)]);
+    apply_entries(&mut storage.machine, vec![entry])
+        .await
+        .unwrap();
+    let state = storage.machine.get_current().state;
+    let batch = state.read_scoring_batch(true, 0, 10).unwrap();
+    let values = batch.items.iter().map(|item| &*item.identifier_value);
+    let mut entries = Vec::from_iter(values.zip(batch.former_tokens));
+    entries.sort_unstable();
+    assert_eq!(
+        entries,
+        [("1A2B-3C4D", vec![Token([1; 16])]), ("1a2b-3c4d", vec![])]
+    );
+}
