@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use nilhaven_index::CATEGORY_COUNT;
+use nilhaven_index::{CATEGORY_COUNT, MAX_AMOUNT_DIGITS};
 use serde::{Deserialize, Serialize};
 
 use crate::ServiceConfig;
@@ -185,7 +185,16 @@ impl ScorerConfig {
     /// Checks every value, without reading a file or connecting to a service.
     pub fn validate(&self) -> Result<(), ScorerConfigError> {
         let thresholds = match self {
-            Self::ReportCount { thresholds } | Self::Amount { thresholds } => thresholds,
+            Self::ReportCount { thresholds } => thresholds,
+            Self::Amount { thresholds } => {
+                let max_amount = 10_u64.pow(u32::from(MAX_AMOUNT_DIGITS) - 1) as f64;
+                check_value(
+                    !(thresholds.iter()).any(|&value| value.is_finite() && value > max_amount),
+                    "scorer.thresholds",
+                    "expected at most 1e14, because larger amounts count as that; write inf for a level that no amount reaches",
+                )?;
+                thresholds
+            }
             Self::RecencyDecay {
                 half_life_days,
                 thresholds,

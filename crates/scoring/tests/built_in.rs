@@ -169,12 +169,16 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "the largest amount does not reach a valid threshold")]
-fn known_issue_an_amount_threshold_above_14_digits_is_never_reached() {
+fn the_largest_amount_reaches_every_valid_finite_threshold() {
     let features = Features::from_report(0, 0, Some(u64::MAX));
-    let scorer = parse_scorer("kind = 'amount'\nthresholds = [1000, 1e6, 1e15]");
-    assert!(
-        !scorer.is_ok_and(|scorer| scorer.score(&features, TODAY.into()).value() < 4),
-        "the largest amount does not reach a valid threshold"
+    let get_level = |threshold: &str| {
+        let scorer = parse_scorer(&format!(
+            "kind = 'amount'\nthresholds = [1000, 1e6, {threshold}]"
+        ));
+        Some(scorer.ok()?.score(&features, TODAY.into()).value())
+    };
+    assert_eq!(
+        ["1e14", "100000000000001", "1e15", "inf"].map(get_level),
+        [Some(4), None, None, Some(3)]
     );
 }
