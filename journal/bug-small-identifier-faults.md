@@ -15,3 +15,6 @@ found, retracted and restored, and their derived IDs are unchanged.
 
 **Second pass.** The independent tester of the fix, a model, found three correct spellings that it refused: Java's IPv6 form with a zone and a port, a
 half-width dot in a domain, and Italian landlines of nine digits after `(0)`. They are accepted again, and a letter of another script after `.com` is refused.
+
+**Third pass.** The masks `x56789` and `-6789`, `.comé` and an IPv4 address in a zone are refused too. `+39 0331 123456-0` is accepted again: any separate 0 had
+counted as a trunk prefix, even the switchboard's digit at the end.

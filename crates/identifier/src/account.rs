@@ -171,14 +171,22 @@ pub(crate) fn check_single_us_account(
     /// Spaces also group the digits of one number, and a slash precedes a short suffix.
     const MIN_SPACED_LENGTH: usize = 6;
     const MIN_LISTED_LENGTH: usize = 4;
-    let account = &canonical[ROUTING_DIGITS + 1..];
-    if (account.strip_prefix('X')).is_some_and(|digits| digits.len() <= 4 && is_digits(digits)) {
-        return Err(InvalidIdentifier::Masked);
-    }
+    /// A statement shows at most this many last digits.
+    const MAX_UNMASKED_DIGITS: usize = 6;
     let mut digits = spelling.match_indices(|c: char| c.is_ascii_digit());
     let account_start = digits
         .nth(ROUTING_DIGITS - 1)
         .map_or(0, |(index, _)| index + 1);
+    let has_mask_letter = (canonical[ROUTING_DIGITS + 1..].strip_prefix('X'))
+        .is_some_and(|digits| digits.len() <= MAX_UNMASKED_DIGITS && is_digits(digits));
+    // A hyphen is part of the account if it touches it, and another separator precedes it.
+    let separator = spelling[account_start..]
+        .split(char::is_alphanumeric)
+        .next();
+    let has_mask_hyphen = separator.is_some_and(|text| text.len() > 1 && text.ends_with('-'));
+    if has_mask_letter || has_mask_hyphen {
+        return Err(InvalidIdentifier::Masked);
+    }
     let count_parts = |separators: &[char], min_length: usize| {
         let parts = spelling[account_start..].split(separators);
         parts

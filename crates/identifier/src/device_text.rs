@@ -102,6 +102,25 @@ pub(crate) fn check_single_id(spelling: &str, canonical: &str) -> Result<(), Inv
     Ok(())
 }
 
+/// Rejects a list of serial numbers that differ in prefix and length, such as `R58M123ABCD ZY22F4`.
+/// A model's name is shorter, or has punctuation or lower-case letters.
+pub(crate) fn check_single_serial_number(canonical: &str) -> Result<(), InvalidIdentifier> {
+    const MIN_BYTES: usize = 6;
+    let is_serial_number = |part: &str| {
+        part.len() >= MIN_BYTES
+            && part.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && part.contains(char::is_alphabetic)
+            && part.contains(char::is_numeric)
+            && !(part.contains(char::is_lowercase) && part.contains(char::is_uppercase))
+    };
+    let mut parts = (canonical.split([' ', ',', ';']))
+        .filter(|part| !part.trim_matches(LIST_SEPARATORS).is_empty());
+    match parts.clone().count() > 1 && parts.all(is_serial_number) {
+        true => Err(InvalidIdentifier::SeveralValues),
+        false => Ok(()),
+    }
+}
+
 /// Returns whether `text` is a UUID with hyphens, a MAC address with separators, or an IMEI.
 fn is_standard_id(text: &str) -> bool {
     let is_mac = || {

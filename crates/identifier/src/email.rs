@@ -66,12 +66,6 @@ pub(crate) fn check_no_adjacent_text(
     let is_symbol = |c: char| {
         !c.is_ascii() && !word.contains(CodePointMapData::<GeneralCategory>::new().get(c))
     };
-    let has_foreign_suffix = |label: &str| {
-        label.starts_with(|c: char| c.is_ascii_alphabetic())
-            && label.contains(|c: char| {
-                !c.is_ascii() && !matches!(c, '\u{c0}'..='\u{17f}' | '\u{300}'..='\u{36f}')
-            })
-    };
     // The conversion to ASCII turns some symbols into letters, so this reads the written domain.
     let (_, written_domain) = spelling.rsplit_once('@').unwrap_or_default();
     let written_domain = written_domain.split('?').next().unwrap_or_default();
@@ -80,6 +74,12 @@ pub(crate) fn check_no_adjacent_text(
         .rsplit(['.', '。', '｡'])
         .next();
     let top_level = domain.rsplit('.').next().unwrap_or_default();
+    // `vermögensberater` and `vermögensberatung` are the only such top-level domains.
+    let has_foreign_suffix = |label: &str| {
+        !label.is_ascii()
+            && label.contains(|c: char| c.is_ascii_alphabetic())
+            && !top_level.starts_with("xn--vermgensberat")
+    };
     if local_part.starts_with(is_symbol)
         || written_top_level
             .is_some_and(|label| label.contains(is_symbol) || has_foreign_suffix(label))

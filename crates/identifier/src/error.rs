@@ -105,6 +105,8 @@ pub enum InvalidIdentifier {
         "the value has more than 15 digits, or more digits after a complete phone number and a slash; give each number as its own identifier"
     )]
     SeveralPhoneNumbers,
+    #[error("the phone number is one digit shorter than the numbers with its prefix")]
+    PhoneTruncated,
 
     #[error("expected one email address of the form local-part@domain")]
     EmailFormat,

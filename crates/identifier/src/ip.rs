@@ -49,7 +49,10 @@ pub(crate) fn check_single_host(spelling: &str, canonical: &str) -> Result<(), I
     let zone = (zone.rsplit_once(':'))
         .filter(|(_, port)| is_digits(port))
         .map_or(zone, |(zone, _)| zone);
-    if zone.contains([' ', ',', ';', '|', ':']) {
+    let mut numbers = zone.split(|c: char| !c.is_ascii_digit() && c != '.');
+    // An interface's name has at most two dots, before the numbers of nested VLANs.
+    let has_address = numbers.any(|text| text.matches('.').count() >= 3);
+    if has_address || zone.contains([' ', ',', ';', '|', ':']) {
         return Err(InvalidIdentifier::SeveralValues);
     }
     if canonical.starts_with("198.18.") || canonical.starts_with("198.19.") {

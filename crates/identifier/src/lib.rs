@@ -110,12 +110,18 @@ impl Rules {
         // These come last, because an earlier release's error is part of its answers.
         if self == Self::Current {
             match identifier_type {
-                IdentifierType::Phone => phone::check_leading_zeros(&folded, parsed.value())?,
+                IdentifierType::Phone => {
+                    phone::check_leading_zeros(&folded, parsed.value())?;
+                    phone::check_not_truncated(preferred.value())?;
+                }
                 IdentifierType::UsAccount => {
                     account::check_single_us_account(&folded, preferred.value())?
                 }
                 IdentifierType::Email => email::check_no_adjacent_text(&folded, preferred.value())?,
-                IdentifierType::Device => equivalents::check_accepted_form(preferred.value())?,
+                IdentifierType::Device => {
+                    equivalents::check_accepted_form(preferred.value())?;
+                    device_text::check_single_serial_number(preferred.value())?;
+                }
                 IdentifierType::Ip => ip::check_single_host(spelling, preferred.value())?,
                 _ => {}
             }

@@ -73,11 +73,14 @@ pub(crate) fn check_leading_zeros(spelling: &str, e164: &str) -> Result<(), Inva
             && parse_number(&["+39", national].concat(), None)
                 .is_ok_and(|number| number.get_type() == PhoneNumberType::Mobile)
     };
+    let follows_separate_zero = |national: &str| {
+        let groups = spelling.split(|c: char| !c.is_ascii_digit());
+        let rest = groups.skip_while(|group| *group != "0").skip(1);
+        rest.collect::<String>().starts_with(national)
+    };
     if international.is_some_and(|number| number.value() != e164)
-        || (spelling
-            .split(|c: char| !c.is_ascii_digit())
-            .any(|group| group == "0")
-            && e164.strip_prefix("+390").is_some_and(is_italian_mobile))
+        || (e164.strip_prefix("+390"))
+            .is_some_and(|national| follows_separate_zero(national) && is_italian_mobile(national))
     {
         return Err(InvalidIdentifier::PhoneLeadingZeros);
     }
@@ -96,6 +99,24 @@ pub(crate) fn check_single_number(spelling: &str, e164: &str) -> Result<(), Inva
     if e164.len() - 1 > MAX_E164_DIGITS || has_second_number(spelling, e164, calling_code, national)
     {
         return Err(InvalidIdentifier::SeveralPhoneNumbers);
+    }
+    Ok(())
+}
+
+/// Rejects `e164` if it is unassigned, but would be assigned with one more digit.
+pub(crate) fn check_not_truncated(e164: &str) -> Result<(), InvalidIdentifier> {
+    let append_digit = |digit: u8| format!("{e164}{digit}");
+    // Lengths need no regular expression, and rule out nearly every number.
+    let may_be_longer = parse_number(&append_digit(0), None).is_ok_and(|number| {
+        [PhoneNumberType::Mobile, PhoneNumberType::FixedLine]
+            .into_iter()
+            .any(|number_type| has_length_of(&number, number_type))
+    });
+    if may_be_longer
+        && !is_assigned_number(e164)
+        && (0..10).any(|digit| is_assigned_number(&append_digit(digit)))
+    {
+        return Err(InvalidIdentifier::PhoneTruncated);
     }
     Ok(())
 }
@@ -290,8 +311,11 @@ fn is_complete_number(number: &PhoneNumber) -> bool {
     let is_repeated_digit = national
         .bytes()
         .all(|digit| digit == national.as_bytes()[0]);
-    let has_mobile_length = PHONE_NUMBER_UTIL
-        .is_possible_number_for_type_with_reason(number, PhoneNumberType::Mobile)
-        == Ok(NumberLengthType::IsPossible);
+    let has_mobile_length = has_length_of(number, PhoneNumberType::Mobile);
     (has_mobile_length && !has_trunk_prefix && !is_repeated_digit) || number.is_valid()
+}
+
+fn has_length_of(number: &PhoneNumber, number_type: PhoneNumberType) -> bool {
+    PHONE_NUMBER_UTIL.is_possible_number_for_type_with_reason(number, number_type)
+        == Ok(NumberLengthType::IsPossible)
 }

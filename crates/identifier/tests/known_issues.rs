@@ -18,7 +18,7 @@ fn assert_matches_or_rejected(identifier_type: IdentifierType, reported: &str, q
 #[test]
 #[should_panic(expected = "is accepted as another identifier")]
 fn known_issue_two_short_device_ids_are_read_as_one() {
-    assert_matches_or_rejected(Device, "R58M123ABCD", "R58M123ABCD ZY22F4");
+    assert_matches_or_rejected(Device, "R58M123ABCD", "R58M123ABCD ZY-2F4");
 }
 
 #[test]

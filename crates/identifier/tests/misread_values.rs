@@ -91,6 +91,7 @@ fn an_italian_mobile_number_with_a_trunk_zero_is_not_a_landline() {
             "+39 (0)2 1234 5678",
             "+39 (0)382 123456",
             "+39 0345 5550106",
+            "+39 0331 123456-0",
             "+44 (0)20 7946 0123",
         ],
     );
@@ -111,7 +112,13 @@ fn two_us_accounts_or_a_mask_are_not_one_account() {
             SeveralValues,
         );
     }
-    for value in ["021000021 x6789", "021000021X789"] {
+    for value in [
+        "021000021 x6789",
+        "021000021X789",
+        "021000021 x56789",
+        "021000021 -6789",
+        "021000021----6789",
+    ] {
         assert_rejected(UsAccount, value, None, Masked);
     }
     let values = [
@@ -121,6 +128,8 @@ fn two_us_accounts_or_a_mask_are_not_one_account() {
         "0210-0002-1 55500001/01",
         "021000021 555000-123456",
         "021000021 X55500001",
+        "021000021-6789",
+        "021000021 - 6789",
     ];
     assert_unchanged(UsAccount, None, &values);
 }
@@ -137,6 +146,8 @@ fn an_address_absorbs_no_adjacent_symbol_or_text_marker() {
         "payee@example.comª",
         "payee@example.com様",
         "payee@example.com1",
+        "payee@example.comé",
+        "payee@example.deß",
     ] {
         assert_rejected(Email, value, None, EmailAdjacentText);
     }
@@ -168,18 +179,50 @@ fn a_zone_absorbs_no_second_address_and_the_benchmarking_range_is_not_global() {
     for value in [
         "2001:db8::1%eth0, 2001:db8:1::2",
         "2001:db8::1%eth0 192.0.2.1",
+        "2001:db8::1%eth0-192.0.2.1",
+        "2001:db8::1%eth0(192.0.2.1)",
     ] {
         assert_rejected(Ip, value, None, SeveralValues);
     }
     assert_rejected(Ip, "198.19.0.7", None, IpNotGlobal);
     let values = [
         "2001:db8::1%eth0",
+        "2001:db8::1%eth0.100.200",
         "[2001:db8::1%3]:443",
         "/2001:db8:0:0:0:0:0:1%3:443",
         "2001:db8::1%eth0/64",
         "198.180.0.7",
     ];
     assert_unchanged(Ip, None, &values);
+}
+
+#[test]
+fn two_short_serial_numbers_are_not_one() {
+    for value in [
+        "R58M123ABCD ZY22F4",
+        "r58m123abcd, zy22f4",
+        "ZY22F4 / R58M123ABCD",
+    ] {
+        assert_rejected(Device, value, None, SeveralValues);
+    }
+    let values = [
+        "A2482 F2LXK1ABCD",
+        "Pixel7a R58M123ABCD",
+        "SM-G991B R58M123ABCD",
+    ];
+    assert_unchanged(Device, None, &values);
+}
+
+#[test]
+fn a_number_that_is_assigned_only_with_another_digit_is_truncated() {
+    assert_rejected(Phone, "0151 2345000", Some("DE"), PhoneTruncated);
+    let values = [
+        "+44 7700 900123",
+        "+49 171 5550108",
+        "+55 11 8765-4321",
+        "+1 202 555 0107",
+    ];
+    assert_unchanged(Phone, None, &values);
 }
 
 #[test]
