@@ -1,15 +1,18 @@
-# After a short outage, a working committee gives final refusals until committee 0 returns (open)
+# Members that were connected but not ready made refusals final
 
 **Found by** the independent tester of the fixes, a model.
 
-**Symptom.** All aggregator nodes of two committees stop for 4 s, and only committee 1 returns. Its queries get a final `too_few_responders`, although
-every member is running and has links (Q9). Release 0.4.0 gives no verdict here either, but no final refusal.
+**Symptom.** All aggregator nodes of two committees stopped for 4 s, and only committee 1 returned. Its queries got a final `too_few_responders`, although
+every member was running and had links.
 
-**Cause.** Every member node counts as isolated, and offers no scores until it has committee 0's witness. By inference, committee 1 then counts the members as not connected.
+**Cause.** Since the fix of [an abandoned group's answers](bug-abandoned-group-answers-live.md), such a member offers no scores until it has committee 0's witness.
+Coordinators counted only ready members as connected. The same held for a member whose store recovers, or that has just reconnected.
 
-**Introduced by** bd0c141, the fix of [an abandoned group's answers](bug-abandoned-group-answers-live.md). That the members stay out is its known cost. That the refusals are final is not.
+**Fix.** A member with any connected node counts, up to k. The simulator's checker had the same mistake, and now counts every ping.
 
-**Possible fix.** Keep the refusal provisional while members have links but await the witness. To remove the cost too, do not count a gap as an isolation if the
-aggregators' uptimes show that they were down themselves.
+All final refusals in the first 100 system schedules were of this kind, and none of 600 has another. The assertion that a schedule has one therefore moved to 100 further
+schedules, in which members stay down for longer.
 
-**Test.** `short_outage_stops_other_committees` in `tests/known_issues`, which is expected to fail.
+**Cost.** While members are connected but not ready, clients retry instead of getting a final refusal. They still give no verdict until committee 0 has a majority, as in release 0.4.0.
+
+**Tests.** `a_refusal_is_provisional_while_k_members_are_connected_but_not_ready`, `member_outage_schedules_have_final_refusals_but_no_violation`.

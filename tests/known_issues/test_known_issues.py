@@ -61,8 +61,6 @@ REPRODUCTIONS = [
     expect_failure("batch_above_quota_never_saved"),
     expect_failure("paused_gateway_answers_late"),
     expect_failure("restored_retraction_gives_404"),
-    expect_failure("upgrade_stops_healthy_voter", is_race=True),
-    expect_failure("short_outage_stops_other_committees", is_race=True),
     expect_failure("partial_sibling_takes_queries", is_race=True),
     expect_failure("refusal_margin_drops_timely_verdicts", is_race=True),
 ]

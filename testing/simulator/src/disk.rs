@@ -60,7 +60,7 @@ pub(crate) struct Disk {
     /// The contents at each earlier crash.
     backups: Vec<Vec<Write>>,
     /// What the marker says when `store` is opened.
-    evidence: DiskEvidence,
+    pub evidence: DiskEvidence,
     other_machine: (Vec<Write>, DiskEvidence),
     pub store: Option<SimulatedStore>,
     pub open_count: u32,

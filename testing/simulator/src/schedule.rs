@@ -67,8 +67,24 @@ const WEIGHTS: [(Action, u32); 17] = [
     (Action::ResetLinks, 1),
 ];
 
+/// The probability that a crashed node starts again after an action.
+const RESTART_PROBABILITY: f64 = 0.15;
+
 /// Runs the schedule that `seed` determines, and returns its first violation.
 pub fn run_schedule(mode: Mode, seed: u64) -> Result<Statistics, Violation> {
+    run_schedule_with(mode, seed, RESTART_PROBABILITY)
+}
+
+/// The same in [`Mode::System`] with member nodes that stay down for long, so that refusals become final.
+pub fn run_member_outage_schedule(seed: u64) -> Result<Statistics, Violation> {
+    run_schedule_with(Mode::System, seed, RESTART_PROBABILITY / 16.0)
+}
+
+fn run_schedule_with(
+    mode: Mode,
+    seed: u64,
+    member_restart_probability: f64,
+) -> Result<Statistics, Violation> {
     let mut rng = SimulationRng::seed_from_u64(seed);
     let aggregator_count = pick_one(&[3, 3, 3, 3, 5, 5, 5, 7], &mut rng);
     let committee_counts: &[u8] = match aggregator_count {
@@ -90,7 +106,7 @@ pub fn run_schedule(mode: Mode, seed: u64) -> Result<Statistics, Violation> {
         requests: Vec::new(),
         partitions: Vec::new(),
     };
-    schedule.inject_faults();
+    schedule.inject_faults(member_restart_probability);
     schedule.end_faults();
     let progress = schedule.check_progress();
     schedule.cluster.check_history()?;
@@ -107,7 +123,7 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn inject_faults(&mut self) {
+    fn inject_faults(&mut self, member_restart_probability: f64) {
         let rng = &mut self.rng;
         let weights = WEIGHTS.map(|(action, weight)| match action {
             Action::StartQuery
@@ -134,7 +150,11 @@ impl Schedule {
                 self.cluster.check_stores();
             }
             for &node in &self.nodes {
-                if self.rng.random_bool(0.15) {
+                let probability = match node {
+                    NodeId::Member { .. } => member_restart_probability,
+                    NodeId::Aggregator { .. } => RESTART_PROBABILITY,
+                };
+                if self.rng.random_bool(probability) {
                     self.cluster.start_node(node);
                     self.cluster.set_disk_stalled(node, false);
                 }

@@ -1,19 +1,21 @@
 //! A quick run of random schedules. `examples/simulate.rs` runs more.
 
-use nilhaven_simulator::{Mode, Statistics, run_schedule};
+use nilhaven_simulator::{Mode, Statistics, Violation, run_member_outage_schedule, run_schedule};
 
-fn run_seeds(mode: Mode, seed_count: u64) -> Statistics {
+fn run_seeds(
+    seed_count: u64,
+    run_seed: impl Fn(u64) -> Result<Statistics, Violation>,
+) -> Statistics {
     let mut totals = Statistics::default();
     for seed in 0..seed_count {
-        totals +=
-            run_schedule(mode, seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        totals += run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
     totals
 }
 
 #[test]
 fn register_schedules_have_duels_bad_disks_and_handovers_but_no_violation() {
-    let totals = run_seeds(Mode::Registers, 1500);
+    let totals = run_seeds(1500, |seed| run_schedule(Mode::Registers, seed));
     assert!(totals.rival_count > 500, "{totals:?}");
     assert!(totals.bad_disk_count > 1500, "{totals:?}");
     assert!(totals.handover_count > 100, "{totals:?}");
@@ -21,13 +23,18 @@ fn register_schedules_have_duels_bad_disks_and_handovers_but_no_violation() {
 
 #[test]
 fn system_schedules_have_retries_and_bad_disks_but_no_violation() {
-    let totals = run_seeds(Mode::System, 100);
+    let totals = run_seeds(100, |seed| run_schedule(Mode::System, seed));
     assert!(totals.outcome_count > 1000, "{totals:?}");
     assert!(totals.adoption_count > 200, "{totals:?}");
     assert!(totals.cover_count > 40, "{totals:?}");
-    assert!(totals.refusal_count > 0, "{totals:?}");
     assert!(totals.takeover_count > 50, "{totals:?}");
     assert!(totals.bad_disk_count > 50, "{totals:?}");
+}
+
+#[test]
+fn member_outage_schedules_have_final_refusals_but_no_violation() {
+    let totals = run_seeds(100, run_member_outage_schedule);
+    assert!(totals.refusal_count > 0, "{totals:?}");
 }
 
 #[test]

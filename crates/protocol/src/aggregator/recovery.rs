@@ -17,6 +17,7 @@ use nilhaven_manifest::{AggregatorSecrets, Manifest};
 use rand::Rng as _;
 use rand::rngs::StdRng;
 
+use super::attestation::Attestor;
 use super::position::Position;
 use super::registers::Registers;
 use crate::consortium::Versions;
@@ -463,12 +464,7 @@ impl Recovery {
         self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);
         let selected = selected | 1 << local;
         let superseded = self.find_superseded_sources() & selected;
-        let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
-        for Source { state, .. } in self.sources.values() {
-            if state.is_voting || !has_voting_quorum {
-                registers.attestor.merge_recoveries(state.recovery_epochs);
-            }
-        }
+        self.merge_recoveries(&mut registers.attestor);
         self.sources
             .retain(|aggregator, _| selected & (1 << aggregator) != 0);
         // Among a quorum of recovered stores, one is intact and holds the result of a handover.
@@ -488,6 +484,22 @@ impl Recovery {
             self.start_round(request, self.get_source_bits(), now);
         } else {
             self.start_round(RecoveryRequest::RevokeMarker, superseded, now);
+        }
+    }
+
+    /// Keeps what the nodes that have answered the first round know of each node's recoveries.
+    fn merge_recoveries(&self, attestor: &mut Attestor) {
+        let has_voting_quorum = self.is_quorum(self.find_sources(|_, state| state.is_voting));
+        for (&aggregator, Source { state, .. }) in &self.sources {
+            let mut epochs = state.recovery_epochs;
+            if aggregator == self.position.aggregator && attestor.has_legacy_marker {
+                // A replacement recovers from a quorum of other nodes. That shares two nodes with any other
+                // quorum without the replaced node, so a peer among the sources knows of it.
+                list_nodes(self.get_missing_nodes()).for_each(|node| epochs[usize::from(node)] = 0);
+            }
+            if state.is_voting || !has_voting_quorum {
+                attestor.merge_recoveries(epochs);
+            }
         }
     }
 
@@ -567,7 +579,7 @@ impl Recovery {
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
                 // Without a voting quorum, the first round has merged the local assumptions too.
-                registers.attestor.assumed_epochs = Default::default();
+                registers.attestor.clear_assumptions();
                 self.is_announcement_due = true;
             }
         }

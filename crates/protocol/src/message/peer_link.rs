@@ -81,7 +81,7 @@ pub struct Heartbeat {
 /// How many members an aggregator node reaches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
-    /// The members with a connected node that is ready.
+    /// The members with a near node that is ready, and up to k with any other connected node.
     pub linked_count: u16,
     /// Those among them that answer batches as promptly as the others.
     pub responsive_count: u16,
@@ -165,7 +165,7 @@ pub enum PromiseException {
 }
 
 /// Asks for votes on a proposal, and says where the shares go.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accept {
     /// See [`AcceptorMessage::is_from_older_roster`].
     pub roster: u32,
@@ -180,6 +180,20 @@ pub struct Accept {
     pub zero_seed: [u8; 32],
     /// The sender's monotonic clock in milliseconds, modulo 2^16.
     pub proposed_at_ms: u16,
+}
+
+impl std::fmt::Debug for Accept {
+    /// Omits `zero_seed`.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Accept")
+            .field("roster", &self.roster)
+            .field("proposal", &self.proposal)
+            .field("gateways", &self.gateways)
+            .field("share_slacks", &self.share_slacks)
+            .field("proposed_at_ms", &self.proposed_at_ms)
+            .finish_non_exhaustive()
+    }
 }
 
 /// A step of recovery, in the order of sending.

@@ -302,6 +302,12 @@ fn an_accept_that_counts_a_member_twice_is_refused() {
 }
 
 #[test]
+fn the_debug_output_of_an_accept_omits_its_zero_seed() {
+    let accept = create_accept();
+    assert!(!format!("{accept:?}").contains(&format!("{:?}", accept.zero_seed)));
+}
+
+#[test]
 fn a_sibling_message_from_another_member_is_refused() {
     let sender = NodeId::Member {
         member: MemberId(2),

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools as _;
 use nilhaven_manifest::NodeId;
-use nilhaven_protocol::message::{
-    BatchReply, CoordinatorMessage, Heartbeat, MemberMessage, Message,
-};
+use nilhaven_protocol::message::{CoordinatorMessage, Heartbeat, MemberMessage, Message};
 use nilhaven_protocol::time::Micros;
 use nilhaven_protocol::timing::{IDLE_HEARTBEAT_INTERVAL, LINK_TIMEOUT};
 
@@ -17,8 +15,8 @@ use crate::link_model::get_first_node;
 /// What one aggregator process has been told, recomputed from its inputs.
 #[derive(Default)]
 pub(crate) struct RefusalChecker {
-    /// When the last ping of each ready member node expires.
-    ready_until: BTreeMap<NodeId, Micros>,
+    /// When the last ping of each connected member node expires.
+    connected_until: BTreeMap<NodeId, Micros>,
     /// The `running_time` at which each aggregator last reported fewer than k members.
     shortfall_times: BTreeMap<NodeId, Micros>,
     /// The time without pauses. A pause can separate a refusal from its proposal.
@@ -31,17 +29,10 @@ impl RefusalChecker {
         self.running_time +=
             (now - std::mem::replace(&mut self.last_step_at, now)).min(IDLE_HEARTBEAT_INTERVAL);
         for input in inputs {
-            let (sender, is_ready) = match input {
+            let (sender, is_connected) = match input {
                 Input::Disconnect(peer) => (*peer, false),
                 Input::Message(frame) => match &frame.message {
-                    Message::Member(MemberMessage::Ping(ping)) => (
-                        frame.sender,
-                        ping.is_responder_ready && ping.round_trip.is_some(),
-                    ),
-                    Message::Member(MemberMessage::BatchReply {
-                        reply: BatchReply::Decline,
-                        ..
-                    }) => (frame.sender, false),
+                    Message::Member(MemberMessage::Ping(_)) => (frame.sender, true),
                     Message::Coordinator(CoordinatorMessage::Heartbeat(heartbeat))
                         if heartbeat.reach.linked_count < min_responders =>
                     {
@@ -52,8 +43,8 @@ impl RefusalChecker {
                 },
                 _ => continue,
             };
-            self.ready_until
-                .insert(sender, if is_ready { now + LINK_TIMEOUT } else { 0 });
+            self.connected_until
+                .insert(sender, if is_connected { now + LINK_TIMEOUT } else { 0 });
         }
     }
 
@@ -68,11 +59,14 @@ impl RefusalChecker {
             return Ok(());
         }
         self.shortfall_times.insert(local, self.running_time);
-        let ready = self
-            .ready_until
+        let connected = self
+            .connected_until
             .iter()
             .filter(|(_, until)| self.last_step_at < **until);
-        let member_count = ready.map(|(node, _)| get_first_node(*node)).dedup().count();
+        let member_count = connected
+            .map(|(node, _)| get_first_node(*node))
+            .dedup()
+            .count();
         super::require(
             member_count < min_responders.into(),
             Violation::UnfoundedRefusal(local),

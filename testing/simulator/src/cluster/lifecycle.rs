@@ -230,6 +230,13 @@ impl Cluster {
         self.start_node(node);
     }
 
+    /// Restarts the process of `node` with the marker that release 0.4.0 would have left.
+    pub fn upgrade_node(&mut self, node: NodeId) {
+        self.crash_node(node, DiskFault::ProcessKilled);
+        self.get_machine(node).disk.evidence.recovery_epochs = None;
+        self.start_node(node);
+    }
+
     /// Replaces only the acceptor of `node`, as after a disk error.
     pub fn reopen_store(&mut self, node: NodeId) {
         match &mut self.get_machine(node).process {

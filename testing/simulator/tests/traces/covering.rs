@@ -303,6 +303,23 @@ fn a_refusal_is_final_only_if_a_majority_of_aggregators_lacks_k_members() {
     }
 }
 
+#[test]
+fn a_refusal_is_provisional_while_k_members_are_connected_but_not_ready() {
+    let mut cluster = start_system(1);
+    cluster.alter_frames(|frame| {
+        if let Message::Member(MemberMessage::Ping(ping)) = &mut frame.message {
+            ping.is_responder_ready = false;
+        }
+    });
+    cluster.run_for(3 * SECOND);
+    let request = Request::new(6, cluster.get_unix_ms(), SERIAL);
+    let outcome = run_request(&mut cluster, request);
+    assert!(matches!(outcome, Outcome::Rejected(_)), "{outcome:?}");
+    cluster.alter_frames(|_| {});
+    cluster.run_for(SECOND);
+    assert_eq!(get_sums(run_request(&mut cluster, request)).0.live, 7);
+}
+
 /// Returns a scoring by members 1 to 6.
 fn create_scoring() -> Scoring {
     Scoring {

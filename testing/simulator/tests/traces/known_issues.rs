@@ -260,19 +260,3 @@ fn known_issue_a_member_occupies_an_aggregator_with_pings() {
     cluster.run_for(100 * MILLISECOND);
     assert!(reply_count.get() < PING_COUNT, "no quota limits pings");
 }
-
-#[test]
-#[should_panic(expected = "the Debug output has the seed")]
-fn known_issue_the_debug_output_of_an_accept_has_its_zero_seed() {
-    let mut cluster = start_system(1);
-    cluster.submit_request(Request::new(QUERIER, cluster.get_unix_ms(), 0), 0);
-    let link = cluster.run_until_frame(SECOND, |frame| {
-        let Message::Acceptor(AcceptorMessage::Accept(accept)) = &frame.message else {
-            return false;
-        };
-        let has_seed = format!("{accept:?}").contains(&format!("{:?}", accept.zero_seed));
-        assert!(!has_seed, "the Debug output has the seed");
-        true
-    });
-    assert!(link.is_some());
-}
