@@ -9,6 +9,10 @@ queries were still refused, also after a restart.
 and the marker records them. An opening deletes empty segment files and expired segments. A reserve file was rejected on paper: a disk that is already
 full has none.
 
+A later review by a model found that the newest segment was never deleted, so a disk with room for only one stayed full. On a full disk, that segment is now
+cut down to its header once its values have expired.
+
 **Cost.** One `statvfs` every 100 ms. A copy-on-write file system still needs a free block for the header.
 
-**Tests.** `committee_with_full_disks_votes_again_once_its_values_have_expired`, `full_disk_takes_marks_without_growing_and_deletes_expired_segments`.
+**Tests.** `committee_with_full_disks_votes_again_once_its_values_have_expired`, `full_disk_takes_marks_without_growing_and_deletes_expired_segments`,
+`full_disk_truncates_its_newest_segment_once_that_has_expired`.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use nilhaven_protocol::decision_store::Sequence;
+use nilhaven_protocol::decision_store::{Marks, Sequence};
 
 use crate::format::{HEADER_BYTES, encode_header, get_frame_digest, get_segment_path};
 use crate::log::{Log, QueuedRecord, Segment, Summary, get_first_live_bucket};
@@ -91,7 +91,7 @@ impl Writer {
         let newest_offset = self.log.state.lock().segments.keys().next_back().copied();
         match newest_offset {
             Some(base_offset) if summary.timestamps_ms.is_none() && self.log.is_full()? => {
-                self.overwrite_header(base_offset, &summary)?
+                self.overwrite_header(base_offset, summary.marks)?
             }
             _ => self.append_records(records, &summary, byte_count)?,
         }
@@ -102,18 +102,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Stores the marks of `summary` without free space, in the header of the newest segment at `base_offset`.
-    fn overwrite_header(
-        &mut self,
-        base_offset: u64,
-        summary: &Summary,
-    ) -> Result<(), DecisionError> {
+    /// Stores `marks` without free space, in the header of the newest segment at `base_offset`.
+    fn overwrite_header(&mut self, base_offset: u64, marks: Marks) -> Result<(), DecisionError> {
         // The marks' frames are not written, so later ones start a new segment.
         self.active_segment = None;
-        let (path, marks) = (
-            get_segment_path(&self.log.directory, base_offset),
-            summary.marks,
-        );
+        let path = get_segment_path(&self.log.directory, base_offset);
         let write_header = || {
             let file = File::options().write(true).open(&path)?;
             file.write_all_at(&encode_header(marks), 0)?;
@@ -196,7 +189,7 @@ impl Writer {
 
     /// Frees expired buckets and deletes segments below the synced watermark. After the first
     /// segment it stops as soon as a record is waiting.
-    fn delete_expired_data(&self) {
+    fn delete_expired_data(&mut self) {
         let expired_buckets = std::mem::take(&mut self.log.state.lock().expired_buckets);
         drop(expired_buckets);
         while let Some((base_offset, segment)) = self.take_expired_segment() {
@@ -210,6 +203,51 @@ impl Writer {
                 break;
             }
         }
+        if let Err(error) = self.truncate_newest_segment() {
+            tracing::warn!(%error, "cannot truncate an expired decision segment");
+        }
+    }
+
+    /// On a full disk, cuts the newest segment down to its header once its values have expired. No later
+    /// segment can start there, so it would otherwise never be deleted.
+    fn truncate_newest_segment(&mut self) -> Result<(), DecisionError> {
+        let state = self.log.state.lock();
+        let is_expired = |(_, segment): &(&u64, &Segment)| {
+            let timestamps_ms = segment.summary.timestamps_ms.as_ref();
+            timestamps_ms.is_some_and(|range| *range.end() < state.first_retained_bucket * 1000)
+        };
+        let newest = state.segments.last_key_value().filter(is_expired);
+        let Some((base_offset, digest)) = newest.map(|(&offset, segment)| (offset, segment.digest))
+        else {
+            return Ok(());
+        };
+        drop(state);
+        if !self.log.is_full()? {
+            return Ok(());
+        }
+        self.overwrite_header(base_offset, self.synced.marks)?;
+        let empty_segment = Segment {
+            digest: HEADER_DIGEST,
+            ..Segment::default()
+        };
+        self.log
+            .state
+            .lock()
+            .segments
+            .insert(base_offset, empty_segment);
+        let path = get_segment_path(&self.log.directory, base_offset);
+        let truncate_file = || {
+            self.update_marker(|synced| {
+                synced.digest = synced
+                    .digest
+                    .wrapping_sub(digest)
+                    .wrapping_add(HEADER_DIGEST);
+            })?;
+            let file = File::options().write(true).open(&path)?;
+            file.set_len(HEADER_BYTES as u64)?;
+            file.sync_data()
+        };
+        truncate_file().map_err(DecisionError::with_path(&path))
     }
 
     fn take_expired_segment(&self) -> Option<(u64, Segment)> {

@@ -2,8 +2,9 @@
 
 use std::os::unix::fs::MetadataExt;
 
+use nilhaven_decisions::format::HEADER_BYTES;
 use nilhaven_decisions::{DiskOptions, DiskStore};
-use nilhaven_protocol::decision_store::{DecisionStore, Marks};
+use nilhaven_protocol::decision_store::{DecisionStore, DiskState, Marks};
 
 use crate::support::{TestStore, create_key, create_proposal, list_segments};
 
@@ -125,6 +126,46 @@ fn full_disk_takes_marks_without_growing_and_deletes_expired_segments() {
 
     let store = TestStore::open(directory.path(), 1000).store;
     assert_eq!(store.get_marks(), marks);
+    assert_eq!(
+        keys.map(|key| store.get(&key).unwrap().is_some()),
+        [false, true]
+    );
+}
+
+#[test]
+fn full_disk_truncates_its_newest_segment_once_that_has_expired() {
+    let [directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_store = |min_free_bytes| {
+        let options = DiskOptions {
+            min_free_bytes,
+            ..DiskOptions::default()
+        };
+        DiskStore::open_with_marker(
+            directory.path(),
+            Some(runtime_directory.path()),
+            options,
+            drop,
+        )
+        .unwrap()
+    };
+    let keys = [1000, 9000].map(|timestamp_ms| create_key(timestamp_ms, 0));
+    open_store(0)
+        .append(&create_proposal(1, [keys[0]]))
+        .unwrap();
+    let segment = list_segments(directory.path()).remove(0);
+    let marks = Marks {
+        epoch: 4,
+        watermark_ms: 2000,
+    };
+    open_store(u64::MAX).write_marks(marks).unwrap();
+    assert_eq!(segment.metadata().unwrap().len(), HEADER_BYTES as u64);
+
+    open_store(0)
+        .append(&create_proposal(1, [keys[1]]))
+        .unwrap();
+    let store = open_store(0);
+    assert_eq!(store.get_marks(), marks);
+    assert_ne!(store.get_evidence().state, DiskState::Altered);
     assert_eq!(
         keys.map(|key| store.get(&key).unwrap().is_some()),
         [false, true]
