@@ -1,12 +1,15 @@
 //! Keeps the members' use of their OPRF budgets across restarts, and exports it as metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use nilhaven_config::files::{Access, Document};
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::aggregator::{BudgetUse, Budgets};
+use nilhaven_protocol::consortium::Consortium;
+use nilhaven_protocol::message::BudgetPercents;
+use nilhaven_protocol::time::Micros;
 use serde::{Deserialize, Serialize};
 
 use super::node::Node;
@@ -51,12 +54,14 @@ impl Node {
     ) {
         let mut shutdown = std::pin::pin!(shutdown);
         let mut is_last = false;
-        self.collect_budgets();
+        let mut exported_names = BTreeSet::new();
+        self.collect_budgets(&mut exported_names);
         while !is_last {
             is_last = tokio::time::timeout(SAVE_INTERVAL, &mut shutdown)
                 .await
                 .is_ok();
-            let (file, path) = (self.collect_budgets(), get_file_path(data_directory));
+            let file = self.collect_budgets(&mut exported_names);
+            let path = get_file_path(data_directory);
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || file.write_to(&path)).await
             {
                 tracing::error!(%error, "cannot save the members' OPRF budgets");
@@ -65,26 +70,66 @@ impl Node {
     }
 
     /// Returns the current use, and updates its metrics.
-    fn collect_budgets(&self) -> BudgetFile {
+    fn collect_budgets(&self, exported_names: &mut BTreeSet<String>) -> BudgetFile {
         let (versions, now) = (self.manifests.get_versions(), read_monotonic());
         let newest = versions.get_newest();
         let budgets = self.driver.lock_node().get_budgets().clone();
-        for entry in &newest.manifest.members {
-            record_budget_use(
-                ("member", entry.name.clone()),
-                budgets.compute_percents(newest, entry.id, now),
-            );
-        }
+        export_budgets(&budgets, newest, exported_names, now);
         BudgetFile(budgets.list_uses(newest, now))
+    }
+}
+
+/// The recorder cannot delete a series, so those of `exported_names` that `consortium` lacks are set to 0.
+fn export_budgets(
+    budgets: &Budgets,
+    consortium: &Consortium,
+    exported_names: &mut BTreeSet<String>,
+    now: Micros,
+) {
+    let mut removed_names = std::mem::take(exported_names);
+    for entry in &consortium.manifest.members {
+        removed_names.remove(&entry.name);
+        exported_names.insert(entry.name.clone());
+        record_budget_use(
+            ("member", entry.name.clone()),
+            budgets.compute_percents(consortium, entry.id, now),
+        );
+    }
+    for name in removed_names {
+        record_budget_use(("member", name), BudgetPercents::default());
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use metrics_exporter_prometheus::PrometheusBuilder;
     use nilhaven_manifest::testing::generate_consortium;
-    use nilhaven_protocol::consortium::Consortium;
 
     use super::*;
+
+    #[test]
+    fn budget_gauge_of_a_removed_member_falls_to_zero() {
+        let mut manifest = generate_consortium(3, 3, 2, 2, &mut rand::rng()).manifest;
+        let budget_use = BudgetUse {
+            daily: 1e18,
+            import: 1e18,
+        };
+        let budgets = Budgets::restore([(MemberId(2), budget_use)].into(), 0);
+        let (recorder, mut names) = (PrometheusBuilder::new().build_recorder(), BTreeSet::new());
+        let mut count_used_budgets = |consortium| {
+            let export = || export_budgets(&budgets, &consortium, &mut names, 0);
+            metrics::with_local_recorder(&recorder, export);
+            let text = recorder.handle().render();
+            let series = text.lines().filter(|line| line.contains("member="));
+            series.filter(|line| !line.ends_with(" 0")).count()
+        };
+        assert_eq!(count_used_budgets(Consortium::new(manifest.clone())), 2);
+        let removed_id = manifest.members.pop().unwrap().id;
+        for cohort in &mut manifest.cohorts {
+            cohort.retain(|&id| id != removed_id);
+        }
+        assert_eq!(count_used_budgets(Consortium::new(manifest)), 0);
+    }
 
     #[test]
     fn budget_file_of_version_1_loads() {
