@@ -68,7 +68,7 @@ Time from the start of the killed processes, in a debug build with 6 members of 
 ## Known limits
 
 - Nothing detects a machine that is resumed from a snapshot of its memory, a majority that returns to earlier machines, or the
-  original of a moved disk whose copy an operator attested, except a store's witness in the last two cases.
+  original of a moved disk whose copy an operator attested, except a store's witness in the last two cases, and [a committee's](bug-unnoticed-loss-of-values.md).
 - A store that fails between preparing a generation and admitting its voters needs every node.
 
 `relay-recovery.md` applies attestation to the relays.

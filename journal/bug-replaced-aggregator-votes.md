@@ -27,7 +27,7 @@ epoch, so only a start without an intact marker assumes anything.
 
 **Cost.** One round trip after each recovery, in which a query may wait. A node that reaches fewer than t − 1 peers cannot enter a new epoch.
 A node that missed an epoch recovers again, and may need an attestation, if most of the others then reboot or run 0.4.0. Two running processes take turns to recover.
-A majority that returns to earlier machines still forms a quorum by itself, and an old process of release 0.4.0 makes no check.
+A replaced majority that still runs [forms a quorum by itself](bug-unnoticed-loss-of-values.md), and an old process of release 0.4.0 makes no check.
 
 **Tests.** `replaced_process_votes_only_after_it_has_recovered_the_replacements_values`, `replaced_process_is_no_source_of_a_recovery`,
 `source_refuses_an_epoch_that_another_process_of_the_node_may_enter`, `node_that_has_missed_restarts_of_its_peers_votes_without_a_recovery`,

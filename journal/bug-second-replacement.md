@@ -12,7 +12,7 @@ replacement was rejected on paper: the first newcomer may never become ready.
 
 The first version counted every store that had not recovered. Random schedules then took interrupted first starts for losses.
 
-**Cost.** Earlier IDs get `query_expired`, and the committee refuses queries for 60 s. The rule trusts the median clock. It does not notice
-that all disks are empty without a replaced organization, or that a second machine is replaced while the first is between its second round and its last.
+**Cost.** Earlier IDs get `query_expired`, and the committee refuses queries for 60 s. The rule trusts the median clock. [Other rules](bug-unnoticed-loss-of-values.md) notice that all disks are empty,
+or that a second machine is replaced during the first one's recovery.
 
 **Test.** `earlier_ids_expire_after_a_majority_has_been_replaced`.

@@ -197,6 +197,26 @@ fn answers_stay_correct_while_aggregators_and_a_member_are_down() {
 }
 
 #[test]
+fn earlier_answer_expires_after_all_aggregator_disks_are_emptied() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let mut retry = build_query(&["mule"]);
+    retry["query_id"] = cluster.wait_for_responders("m00-0", &["mule"], 6)["query_id"].clone();
+    let aggregators = ["a0", "a1", "a2"];
+    for name in aggregators {
+        cluster.processes.kill_node(name).unwrap();
+        cluster.processes.erase_data(name).unwrap();
+    }
+    for name in aggregators {
+        cluster.processes.start_node(name).unwrap();
+    }
+    for name in aggregators {
+        cluster.wait_for_log(name, "the watermark is ahead");
+    }
+    let response = cluster.query_once("m00-0", &retry);
+    assert_ne!(response.json["final"], true, "{response:?}");
+}
+
+#[test]
 fn lost_aggregator_majority_gives_a_provisional_refusal() {
     let cluster = TestCluster::start();
     for aggregator in ["a0", "a1"] {

@@ -21,7 +21,7 @@ use super::attestation::Attestor;
 use super::position::Position;
 use super::registers::Registers;
 use crate::consortium::Versions;
-use crate::decision_store::{BucketDigest, DecisionStore, Sequence};
+use crate::decision_store::{BucketDigest, DecisionStore, Marks, Sequence};
 use crate::member::AggregatorAddress;
 use crate::message::{
     AcceptorMessage, Attestation, NodeBits, Outbox, RecoveryReply, RecoveryRequest, SourceState,
@@ -90,7 +90,11 @@ pub(super) struct Recovery {
     /// The source that is being merged, with its differing buckets that are yet to be requested.
     unrequested: (u8, VecDeque<u64>),
     /// The median of a quorum's wall clocks, if known.
-    pub committee_unix_ms: Option<u64>,
+    committee_unix_ms: Option<u64>,
+    /// When the last attempt has finished its third round. It merges every value that was chosen until then.
+    confirmed_at: Micros,
+    /// The first reading of the committee's clock since `confirmed_at`.
+    confirmed_unix_ms: Option<u64>,
     /// The epoch that the current attempt introduces.
     epoch: u32,
     usable_epoch: u32,
@@ -122,6 +126,8 @@ impl Recovery {
             round_timeout: ROUND_TIMEOUT,
             unrequested: Default::default(),
             committee_unix_ms: None,
+            confirmed_at: now,
+            confirmed_unix_ms: None,
             epoch: 0,
             usable_epoch: 0,
             is_announcement_due: false,
@@ -135,6 +141,17 @@ impl Recovery {
     pub fn is_complete(&self, synced_sequence: Sequence) -> bool {
         self.final_sequence
             .is_some_and(|sequence| sequence <= synced_sequence)
+    }
+
+    pub fn set_committee_time(&mut self, unix_ms: Option<u64>) {
+        self.committee_unix_ms = unix_ms;
+        self.confirmed_unix_ms = self.confirmed_unix_ms.or(unix_ms);
+    }
+
+    /// Returns, once the values are merged, until when they were chosen, and a timestamp above all of their IDs.
+    pub fn get_merged_range(&self) -> Option<(Micros, u64)> {
+        let unix_ms = self.final_sequence.and(self.confirmed_unix_ms)?;
+        Some((self.confirmed_at, unix_ms.saturating_add(MAX_FUTURE_MS)))
     }
 
     /// Returns the epoch that the last attempt has introduced.
@@ -440,6 +457,11 @@ impl Recovery {
         let Some(entry_index) = self.position.find_routing_entry(manifest) else {
             return;
         };
+        let has_recovered_quorum =
+            self.is_quorum(self.find_sources(|_, state| state.has_recovered));
+        if has_recovered_quorum && registers.store.get_marks() == Marks::default() {
+            registers.deferred_epoch.get_or_insert(0);
+        }
         // An earlier run may have vouched for a newer version in a handover, and lost it since.
         let is_outdated = self.count_sources(|state| state.manifest_version > manifest.version) > 0;
         if is_outdated || !self.sources.contains_key(&local) {
@@ -452,6 +474,9 @@ impl Recovery {
             }
             return;
         };
+        if !has_recovered_quorum {
+            registers.deferred_epoch = None;
+        }
         let has_loss = self.may_have_lost_values(versions);
         if has_loss {
             let Some(unix_ms) = self.committee_unix_ms else {
@@ -542,6 +567,7 @@ impl Recovery {
             }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
+                (self.confirmed_at, self.confirmed_unix_ms) = (now, self.committee_unix_ms);
                 self.is_announcement_due = true;
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);
@@ -576,6 +602,9 @@ impl Recovery {
                 self.start_over(now);
             }
             RecoveryRequest::ReadWatermark => {
+                if let Some(epoch) = registers.deferred_epoch.take() {
+                    registers.raise_epoch(epoch)?;
+                }
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
                 // Without a voting quorum, the first round has merged the local assumptions too.

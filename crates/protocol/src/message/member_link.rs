@@ -49,6 +49,19 @@ pub enum MemberMessage {
         /// One part of the answer.
         reply: BatchReply,
     },
+    /// Precedes the first ping on a link.
+    Witness(Witness),
+}
+
+/// The last value that a member node has opened in the receiver's committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The query ID, scoped to the sender's member.
+    pub query_id: QueryId,
+    /// The ballot in which the value was chosen.
+    pub ballot: Ballot,
+    /// The time since the opening.
+    pub age: Micros,
 }
 
 /// From an aggregator node to a member node.
@@ -259,7 +272,7 @@ impl MemberMessage {
                 "an OPRF request needs 1 to 512 elements",
             ),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::BatchReply { .. } => Ok(()),
+            Self::Ping(_) | Self::BatchReply { .. } | Self::Witness(_) => Ok(()),
         }
     }
 }

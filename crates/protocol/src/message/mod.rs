@@ -145,6 +145,7 @@ impl Message {
                     ..
                 },
             )
+            | Self::Member(MemberMessage::Witness(_))
             | Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
             | Self::Manifest(ManifestMessage::Hash(_)) => true,
             _ => false,

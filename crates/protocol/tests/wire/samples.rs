@@ -385,6 +385,12 @@ pub fn list_version_4_additions() -> Vec<Message> {
         wrap_request(RecoveryRequest::ListBuckets).into(),
         wrap_request(RecoveryRequest::ListBucketsFrom(1_800_000_001)).into(),
         wrap_reply(RecoveryReply::PartialBuckets(vec![digest])).into(),
+        MemberMessage::Witness(Witness {
+            query_id: KEY.query_id,
+            ballot: BALLOT,
+            age: 2_000_000,
+        })
+        .into(),
     ]
 }
 

@@ -38,7 +38,7 @@ pub(super) fn describe_future_watermark(watermark_ms: u64) -> String {
     format!(
         "the watermark is ahead of the committee's clock: query IDs before {time} are expired, \
          so the acceptor does not vote until then; check the aggregators' clocks, \
-         unless most aggregators have just started with empty disks"
+         unless most aggregators have just started with empty or old disks"
     )
 }
 

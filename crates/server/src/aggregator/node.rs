@@ -197,6 +197,14 @@ impl Node {
             }
             AggregatorEvent::WorkDropped(work) => record_dropped_work(work),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
+            AggregatorEvent::ValuesLost(member_id) => {
+                let versions = self.manifests.get_versions();
+                let member = versions.get_newest().manifest.get_member(member_id);
+                tracing::error!(
+                    member = member.map(|member| &member.name),
+                    "the committee's disks lack an answer that this member reports, so earlier query IDs expire"
+                )
+            }
             AggregatorEvent::LocalFrameRejected(error) => {
                 tracing::error!(%error, "dropped an invalid frame of the local node")
             }

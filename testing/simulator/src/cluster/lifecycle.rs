@@ -207,6 +207,11 @@ impl Cluster {
             !fault.is_bad_disk() || self.tolerates_bad_disk(node),
             "a bad disk at {node} exceeds the fault model"
         );
+        self.crash_node_unchecked(node, fault);
+    }
+
+    /// The same as [`Self::crash_node`], even if `fault` is outside the fault model.
+    pub fn crash_node_unchecked(&mut self, node: NodeId, fault: DiskFault) {
         let machine = self
             .machines
             .get_mut(&node)

@@ -5,6 +5,7 @@ mod covering;
 mod gateway;
 mod handover;
 mod known_issues;
+mod lost_values;
 mod recovery;
 mod voting;
 

@@ -478,3 +478,24 @@ fn committee_with_full_disks_votes_again_once_its_values_have_expired() {
         assert!((0..3).all(|index| committee.is_voting(index)));
     }
 }
+
+#[test]
+#[should_panic(expected = "the earlier processes choose a second value")]
+fn known_issue_a_replaced_majority_that_still_runs_forms_a_quorum() {
+    let mut committee = Committee::start(3);
+    let earlier_ballot = committee.create_ballot();
+    let replaced = [0, 1].map(|index| committee.replace_node(index, 0));
+    committee.run_for(2 * SECOND + MAX_FUTURE_MS * MILLISECOND);
+    let key = create_key(committee.get_unix_ms());
+    assert_eq!(
+        committee.accept_value(&[0, 1, 2], key, committee.create_ballot()),
+        3
+    );
+    committee.acceptors.splice(..2, replaced);
+    committee.partitioned = vec![2];
+    let vote_count = committee.accept_value(&[0, 1], key, earlier_ballot);
+    assert!(
+        vote_count < 2,
+        "the earlier processes choose a second value"
+    );
+}
