@@ -58,7 +58,6 @@ REPRODUCTIONS = [
     expect_failure("replaced_aggregator_blocks_retry"),
     expect_failure("maintenance_advice_reserves_nothing"),
     expect_failure("refusing_scorer_blocks_switch"),
-    expect_failure("batch_above_quota_never_saved"),
     expect_failure("paused_gateway_answers_late"),
     expect_failure("restored_retraction_gives_404"),
     expect_failure("partial_sibling_takes_queries", is_race=True),

@@ -51,6 +51,14 @@ fn a_burst_is_one_second_of_the_rate_however_long_the_member_was_idle() {
 }
 
 #[test]
+fn batches_that_exhaust_the_rate_leave_room_for_queries() {
+    let (consortium, mut quotas) = (create_consortium(1), Quotas::default());
+    let mut try_charge = |count| quotas.try_charge(&consortium, MEMBER, Resource::Oprf, count, 0);
+    assert_eq!((0..10).filter(|_| try_charge(250)).count(), 2);
+    assert_eq!((0..1000).filter(|_| try_charge(2)).count(), 250);
+}
+
+#[test]
 fn each_committee_grants_its_share_of_the_rate() {
     for (committee_count, expected) in [(1, 1100), (4, 275)] {
         let times = (0..10_000).map(|time_ms| time_ms * MILLISECOND);

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::budgets::Budgets;
 use crate::consortium::Consortium;
-use crate::message::Allowance;
+use crate::message::{Allowance, MAX_MERGED_ELEMENTS};
 use crate::time::{Micros, SECOND};
 
 /// What a quota limits.
@@ -131,7 +131,14 @@ impl Quotas {
             Resource::Import => quotas.import_per_s,
         });
         let account = self.accounts.entry((member, resource)).or_default();
-        if rate == 0 || account.paid_until_ns >= (now + Self::BURST) * 1000 {
+        // A batch of reports leaves half of the burst to queries and single reports.
+        let is_batch = resource == Resource::Oprf && unit_count > MAX_MERGED_ELEMENTS;
+        let burst = if is_batch {
+            Self::BURST / 2
+        } else {
+            Self::BURST
+        };
+        if rate == 0 || account.paid_until_ns >= (now + burst) * 1000 {
             return false;
         }
         // Each committee sees its share of a member's traffic, and grants that share of the rate.

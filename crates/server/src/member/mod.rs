@@ -2,6 +2,7 @@
 
 mod agreed_clock;
 mod backend;
+mod chunk_scheduler;
 mod declines;
 mod explanation;
 mod faults;

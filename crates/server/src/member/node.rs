@@ -18,6 +18,7 @@ use nilhaven_transport::Trust;
 use parking_lot::Mutex;
 
 use super::agreed_clock::AgreedClock;
+use super::chunk_scheduler::ChunkScheduler;
 use super::declines::Declines;
 use super::faults::MemberFaults;
 use super::history::has_run_release_0_2_0;
@@ -51,6 +52,7 @@ pub struct Node {
     pub admission_filter: Arc<AdmissionFilter>,
     pub queries: Arc<Queries>,
     pub tokenizations: Arc<Waiters<Result<Vec<Token>, Rejection>>>,
+    pub chunk_scheduler: ChunkScheduler,
     pub query_runtime: tokio::runtime::Handle,
     pub responder: Arc<ResponderControls>,
     metrics: GatewayMetrics,
@@ -165,6 +167,7 @@ impl Node {
             admission_filter,
             queries: Arc::default(),
             tokenizations: Arc::default(),
+            chunk_scheduler: ChunkScheduler::default(),
             query_runtime: tokio::runtime::Handle::current(),
             responder,
             metrics: GatewayMetrics::register(),

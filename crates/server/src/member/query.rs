@@ -6,7 +6,7 @@ use nilhaven_crypto::Token;
 use nilhaven_http::{MemberBackend as _, QueryError, QueryOutcome, ValidQuery};
 use nilhaven_identifier::NormalizedIdentifier;
 use nilhaven_protocol::member::{Identifier, Outcome, Query};
-use nilhaven_protocol::message::{Allowance, MAX_ELEMENTS, Rejection};
+use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_protocol::query::QueryId;
 use nilhaven_protocol::time::Micros;
 use tokio::sync::{Semaphore, oneshot};
@@ -19,9 +19,6 @@ use crate::member::waiters::Waiters;
 
 /// Counts opened values that no honest members could have produced.
 pub const INVALID_VALUE_METRIC: &str = "nilhaven_sums_out_of_range_total";
-
-/// The identifiers of one OPRF request, which leaves room for its check element.
-const CHUNK_SIZE: usize = MAX_ELEMENTS - 1;
 
 /// Bounds the work that batches add to one step of the query thread.
 static CHUNK_PERMITS: Semaphore = Semaphore::const_new(32);
@@ -42,10 +39,17 @@ impl Node {
         allowance: Allowance,
     ) -> Result<Vec<Token>, Rejection> {
         let identifiers = Vec::from_iter(identifiers.into_iter().map(convert_identifier));
-        let chunks = identifiers
-            .chunks(CHUNK_SIZE)
-            .map(|chunk| self.tokenize_chunk(chunk, allowance));
-        Ok(futures::future::try_join_all(chunks).await?.concat())
+        let versions = self.manifests.get_versions();
+        let manifest = &versions.get_newest().manifest;
+        let quota = (manifest.get_member(self.member)).map_or(0, |entry| match allowance {
+            Allowance::Live => entry.quotas.oprf_per_s,
+            Allowance::Import => entry.quotas.import_per_s,
+        });
+        let rate = quota as usize / usize::from(manifest.committee_count());
+        let tokenize_chunk = |chunk| self.tokenize_chunk(chunk, allowance);
+        (self.chunk_scheduler)
+            .tokenize_chunks(&identifiers, rate, tokenize_chunk)
+            .await
     }
 
     async fn tokenize_chunk(
