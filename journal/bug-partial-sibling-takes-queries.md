@@ -1,4 +1,4 @@
-# A sibling that reaches one of two committees takes and refuses the queries of the other (open)
+# A sibling that reaches one of two committees took and refused the queries of the other
 
 **Found by** the independent tester of the fixes, a model.
 
@@ -10,6 +10,7 @@ That sibling returns `Unavailable` at once, and the gateway reroutes the query o
 
 **Introduced by** ccf2217, the fix of [one committee stopping all](bug-one-committee-stops-all.md).
 
-**Possible fix.** Send the set of reached committees in the ping, and filter siblings by the query's committee. Or reroute an immediate `Unavailable` to a sibling that was not tried yet.
+**Fix.** After an immediate `Unavailable`, a gateway that cannot serve the query itself passes it to a sibling that has not refused it yet. That costs one
+round trip between siblings for each refusal, and needs no new message.
 
-**Test.** `partial_sibling_takes_queries` in `tests/known_issues`, which is expected to fail.
+**Test.** `a_query_passes_a_sibling_that_lacks_its_committee_and_reaches_one_that_has_it` in the simulator.

@@ -1,4 +1,4 @@
-# The refusal at 186 ms discards verdicts that would arrive in time (open)
+# The refusal at 186 ms discarded verdicts that would have arrived in time
 
 **Found by** the independent tester of the fixes, a model.
 
@@ -10,6 +10,10 @@
 
 **Introduced by** 7b36c87, the fix of [late refusals](bug-refusal-at-the-deadline-is-late.md).
 
-**Possible fix.** Refuse no earlier than a few milliseconds after the planned opening, nor before `earliest_end`, and no later than the deadline.
+**Fix.** A query is not refused until 10 ms after its planned opening, or at the deadline if that is earlier. The plan includes a lasting rise of the coordinator's
+round trip, which the baseline follows only after 8 to 16 s. With a wait of 8 ms and without that rise, a busy machine still gave only 15 to 18 verdicts of 100.
 
-**Test.** `refusal_margin_drops_timely_verdicts` in `tests/known_issues`, which is expected to fail. It injects a round-trip time of 90 ms, at which 0.4.0 gave 40 of 50 verdicts, against 3.
+**Cost.** No margin serves both there. With under 40 ms of spare time, or just after a round trip has risen by over 23 ms, a refusal can leave as late as 196 ms.
+The alternative is to refuse every query of that member. All other refusals keep their margin.
+
+**Test.** `a_querier_with_slow_links_gets_the_verdicts_that_can_arrive_in_time` in the simulator. It lost 368 of 420 queries before the fix.

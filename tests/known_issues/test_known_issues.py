@@ -60,8 +60,6 @@ REPRODUCTIONS = [
     expect_failure("refusing_scorer_blocks_switch"),
     expect_failure("paused_gateway_answers_late"),
     expect_failure("restored_retraction_gives_404"),
-    expect_failure("partial_sibling_takes_queries", is_race=True),
-    expect_failure("refusal_margin_drops_timely_verdicts", is_race=True),
 ]
 
 

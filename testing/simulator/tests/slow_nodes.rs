@@ -89,6 +89,29 @@ fn a_member_with_slow_links_is_covered() {
     check_slow_links(Queriers::Others, SlowLinks::Member);
 }
 
+/// Two round trips leave less of the deadline than a refusal's usual margin.
+#[test]
+fn a_querier_with_slow_links_gets_the_verdicts_that_can_arrive_in_time() {
+    let mut load = create_load([1, 2]);
+    load.failure = Failure::DelayRoundTrips(SlowLinks::Member, 87 * MILLISECOND);
+    load.has_one_gateway = true;
+    let result = run_seeds(&load, 0..1).unwrap().remove(0);
+    // The gateway's round trips are exact after the longest window.
+    let since = result.failed_at + 17 * SECOND;
+    let queries = Vec::from_iter(
+        result
+            .queries
+            .iter()
+            .filter(|query| query.started_at >= since),
+    );
+    let lost_count = queries.iter().filter(|query| query.is_lost()).count();
+    assert!(
+        4 * lost_count < queries.len(),
+        "{lost_count} of {}",
+        queries.len()
+    );
+}
+
 #[test]
 fn siblings_replace_an_uplink_node_with_slow_links() {
     check_slow_links(Queriers::All, SlowLinks::UplinkNode);

@@ -256,6 +256,29 @@ fn a_committee_without_a_majority_stops_only_its_own_queries() {
 }
 
 #[test]
+fn a_query_passes_a_sibling_that_lacks_its_committee_and_reaches_one_that_has_it() {
+    let scenario = Scenario {
+        mode: Mode::Load(8),
+        aggregator_count: 3,
+        committee_count: 2,
+        retention_s: 3600,
+    };
+    let mut cluster = Cluster::new(scenario, 1);
+    (cluster.list_nodes().into_iter()).for_each(|node| cluster.install_manifest(node, 2));
+    cluster.run_for(8 * SECOND);
+    cluster.hold_frames(|frame| {
+        B.contains(&frame.sender) && [UPLINK, get_node(2)].contains(&frame.receiver)
+    });
+    cluster.run_for(2 * SECOND);
+    for serial in 0..32 {
+        cluster.submit_request(create_request(&cluster, serial), 0);
+        let (outcome, _) = wait_for_answer(&mut cluster);
+        assert!(matches!(outcome, Outcome::Verdict { .. }), "{outcome:?}");
+    }
+    assert_eq!(cluster.check_history(), Ok(()));
+}
+
+#[test]
 fn a_cut_off_node_with_a_wrong_clock_passes_fresh_ids_to_its_sibling() {
     for (offset_ms, is_restarted) in itertools::iproduct!([-7_200_000, 7_200_000], [false, true]) {
         let mut cluster = start_system(1);
