@@ -1,13 +1,14 @@
-# A gateway keeps submitting to a coordinator that no longer hears it (open)
+# A gateway kept submitting to a coordinator that no longer heard it
 
 **Found by** the project's promise check.
 
-**Symptom.** After a link has failed in one direction, that coordinator's queries are refused for up to 1.3 s.
+**Symptom.** After a link had failed in one direction, that coordinator's queries were refused for up to 1.3 s.
 
-**Cause.** The coordinator still sends batches, so its link is never silent. Only an unanswered OPRF request makes it suspect.
+**Cause.** The coordinator still sends batches, so its link is never silent. Only an unanswered OPRF request made it suspect.
 
-**Attempts.** Timing every ping failed the simulator's test at twice the capacity. With [probe-coordinator.patch](patches/probe-coordinator.patch), only a query that
-ends without any share causes a ping, and the coordinator is suspect once that is 100 ms overdue. Queries were then lost for under 0.5 s, but the same test
-had 3,436 verdicts against its limit of 3,500. Neither was kept.
+**Fix.** A query that times out without any share causes a ping, and the coordinator is suspect once that is 100 ms overdue. Queries are then refused for under 0.5 s.
+No ping is sent if the node has replied to anything in the last 100 ms, or while the gateway is congested.
 
-**Test.** `known_issue_a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_late` in the simulator's traces, which is expected to fail.
+**Attempts.** Timing every ping, and pinging without those two exceptions, each failed the simulator's test at twice the capacity.
+
+**Test.** `a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_within_500_ms` in the simulator.

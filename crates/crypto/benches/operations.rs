@@ -4,7 +4,7 @@ mod timing;
 
 use std::hint::black_box;
 
-use nilhaven_crypto::oprf::{BlindPool, Client, CombinedKey, Element, EvaluationLog, Verification};
+use nilhaven_crypto::oprf::{BlindPool, Client, CombinedKey, Element, Verification};
 use nilhaven_crypto::sealing::{SealedToken, SealingKey};
 use nilhaven_crypto::sharing::{
     FieldElement, MaskHalf, MemberSeeds, Nonce, add_mask_shares, derive_zero_share, reconstruct,
@@ -20,18 +20,14 @@ fn time_oprf() {
     let (public_keys, shares) = dkg::run_local_ceremony(5, rng).unwrap();
     let client = Client::new(&public_keys);
     let pool = BlindPool::new(client.clone());
-    let mut log = EvaluationLog::default();
     let combined_key = CombinedKey::from_shares(&public_keys, &shares).unwrap();
     let identifiers: Vec<[u8; 24]> = (0..1000).map(|_| rng.random()).collect();
     let all_inputs: Vec<&[u8]> = identifiers
         .iter()
         .map(|identifier| &identifier[..])
         .collect();
-    let cases = [1, 2, 8, 32]
-        .map(|count| (Verification::Unchecked, count))
-        .into_iter()
-        .chain([511].map(|count| (Verification::Checked, count)));
-    for (verification, count) in cases {
+    let verification = Verification::Checked;
+    for count in [1, 2, 8, 32, 511] {
         let inputs = &all_inputs[..count];
         let (blinds, elements) = client.blind(inputs, verification, rng);
         let evaluations = [0, 2, 3].map(|aggregator| {
@@ -62,17 +58,7 @@ fn time_oprf() {
         print_timing(&format!("finalize: {case}"), count, || {
             client.finalize(&blinds, inputs, &partials)
         });
-        for _ in 0..request_count {
-            client
-                .finalize_and_log(&blinds, inputs, &partials, &mut log)
-                .unwrap();
-        }
     }
-    print_timing(
-        &format!("create a challenge: {} inputs", log.len()),
-        log.len(),
-        || log.clone().into_challenge(&pool, rng),
-    );
     print_timing("tokenize with the combined key: 1000 inputs", 1000, || {
         combined_key.tokenize(&all_inputs)
     });

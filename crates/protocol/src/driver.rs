@@ -36,7 +36,7 @@ pub fn run_step<N: Node>(node: &mut N, executor: &mut impl Executor<N::JobOutput
             let cost = match job.kind {
                 _ if job.is_bulk => usize::MAX,
                 JobKind::Vote | JobKind::ReadPage => usize::MAX,
-                JobKind::Evaluate => EVALUATION_WEIGHT * job.item_count,
+                JobKind::Evaluate { .. } => EVALUATION_WEIGHT * job.item_count,
                 JobKind::Blind | JobKind::Finalize => job.item_count,
             };
             if cost > inline_capacity {

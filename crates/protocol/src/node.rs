@@ -58,7 +58,10 @@ pub enum JobKind {
     /// Blinds identifiers.
     Blind,
     /// Multiplies blinded identifiers by the key share.
-    Evaluate,
+    Evaluate {
+        /// The number of requests in the job. Each has one check element or canary.
+        request_count: usize,
+    },
     /// Combines partial evaluations into tokens.
     Finalize,
     /// Runs the acceptor on its queued messages. It may block on disk reads.

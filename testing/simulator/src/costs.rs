@@ -87,23 +87,27 @@ impl Costs {
 
     /// Returns the cost of a job within a step. It is not scaled, because a step's limit of elements is not.
     pub fn get_inline_job_cost(&self, kind: JobKind, item_count: usize) -> Micros {
-        self.apply_slowdown(get_item_cost(kind) * item_count as f64)
+        self.apply_slowdown(get_job_cost(kind, item_count))
     }
 
     /// Returns the cost of a job on another thread.
     pub fn get_pool_job_cost(&self, kind: JobKind, item_count: usize) -> Micros {
         self.get_wake_up_cost()
-            + self.apply_slowdown(get_item_cost(kind) * item_count as f64 * self.hardware.scale)
+            + self.apply_slowdown(get_job_cost(kind, item_count) * self.hardware.scale)
     }
 }
 
-fn get_item_cost(kind: JobKind) -> f64 {
+/// The cost of a request's check element is its measured marginal one (journal/bug-faulty-oprf-server-gives-clear.md).
+fn get_job_cost(kind: JobKind, item_count: usize) -> f64 {
+    let item_count = item_count as f64;
     match kind {
-        // An identifier passes through two such jobs: its own, and a challenge's.
-        JobKind::Blind => 10.0 * IDENTIFIERS_PER_ELEMENT,
-        JobKind::Finalize => 20.0 * IDENTIFIERS_PER_ELEMENT,
-        JobKind::Evaluate => 30.0 * IDENTIFIERS_PER_ELEMENT,
-        JobKind::Vote => 4.0,
-        JobKind::ReadPage => 2_000.0,
+        JobKind::Blind => 19.0 * IDENTIFIERS_PER_ELEMENT * item_count + 14.0,
+        JobKind::Finalize => 20.0 * IDENTIFIERS_PER_ELEMENT * item_count + 15.0,
+        JobKind::Evaluate { request_count } => {
+            let check_count = request_count as f64;
+            30.0 * IDENTIFIERS_PER_ELEMENT * (item_count - check_count) + 4.0 * check_count
+        }
+        JobKind::Vote => 4.0 * item_count,
+        JobKind::ReadPage => 2_000.0 * item_count,
     }
 }

@@ -22,7 +22,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 /// Whether a request verifies its own result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verification {
-    /// A wrong evaluation gives a wrong token, which a [`Challenge`](super::Challenge) detects later.
+    /// A wrong evaluation gives a wrong token.
     Unchecked,
     /// One more element is sent, and `finalize` names a server that evaluates any element wrongly.
     Checked,
@@ -50,8 +50,6 @@ pub(super) struct Blind {
 #[derive(Clone, ZeroizeOnDrop)]
 pub struct Blinds {
     pub(super) entries: Vec<Blind>,
-    #[zeroize(skip)]
-    pub(super) blinded_points: Vec<Point>,
     /// In a checked request, the last element is the blinded sum of the others under these weights.
     /// It is uniformly random, so a server learns nothing about them and cannot make errors cancel.
     pub(super) check_weights: Option<Vec<u64>>,
@@ -79,7 +77,6 @@ impl Blinds {
         (
             Self {
                 entries,
-                blinded_points,
                 check_weights,
             },
             elements,
@@ -125,15 +122,7 @@ impl BlindPool {
         verification: Verification,
         rng: &mut impl CryptoRng,
     ) -> (Blinds, Vec<Element>) {
-        self.blind_points(&hash_to_group(inputs), verification, rng)
-    }
-
-    pub(super) fn blind_points(
-        &self,
-        points: &[Point],
-        verification: Verification,
-        rng: &mut impl CryptoRng,
-    ) -> (Blinds, Vec<Element>) {
+        let points = &hash_to_group(inputs);
         let count = verification.count_elements(points.len());
         let mut entries = Vec::with_capacity(count);
         if let Some(mut pooled) = self.entries.try_lock_for(LOCK_TIMEOUT) {

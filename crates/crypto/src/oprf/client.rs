@@ -12,7 +12,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use super::blinding::Blind;
 use super::group::{decompress_key, derive_tokens, generate_scalar, hash_to_group};
 use super::interpolation::{compute_coefficients, compute_evaluation_scale};
-use super::{Blinds, Element, EvaluationLog, OprfError, PublicKeys, Verification};
+use super::{Blinds, Element, OprfError, PublicKeys, Verification};
 use crate::Token;
 
 static GENERATOR_TABLE: LazyLock<BaseTable> =
@@ -29,7 +29,7 @@ impl fmt::Debug for Canary {
 }
 
 /// One quorum's decoded evaluations of one request.
-pub(super) struct Evaluations {
+struct Evaluations {
     quorum: Vec<u8>,
     /// All of the first server's points, then all of the second's, and so on.
     points: Vec<Point>,
@@ -118,18 +118,6 @@ impl Client {
         inputs: &[&[u8]],
         partials: &[(u8, &[Element])],
     ) -> Result<Vec<Token>, OprfError> {
-        self.finalize_and_log(blinds, inputs, partials, &mut EvaluationLog::default())
-    }
-
-    /// Does what [`finalize`](Self::finalize) does, and adds the evaluations of a successful
-    /// unchecked request to `log`.
-    pub fn finalize_and_log(
-        &self,
-        blinds: &Blinds,
-        inputs: &[&[u8]],
-        partials: &[(u8, &[Element])],
-        log: &mut EvaluationLog,
-    ) -> Result<Vec<Token>, OprfError> {
         if inputs.len() != blinds.input_count() {
             return Err(OprfError::InputCountMismatch {
                 expected: blinds.input_count(),
@@ -138,9 +126,9 @@ impl Client {
         }
         let evaluations = self.decode_evaluations(blinds, partials)?;
         let combined = evaluations.interpolate_at(0);
-        if blinds.check_weights.is_none() {
-            log.append(blinds, &evaluations, &combined);
-        } else if !is_check_satisfied(blinds, &combined, |blind| blind.unblinding_term) {
+        if blinds.check_weights.is_some()
+            && !is_check_satisfied(blinds, &combined, |blind| blind.unblinding_term)
+        {
             return Err(self.check_each_server(blinds, &evaluations).expect_err(
                 "the check is linear and PublicKeys is consistent, so one server fails it",
             ));
@@ -182,7 +170,7 @@ impl Client {
     }
 
     /// Decodes the first t of `partials`.
-    pub(super) fn decode_evaluations(
+    fn decode_evaluations(
         &self,
         blinds: &Blinds,
         partials: &[(u8, &[Element])],
@@ -212,13 +200,13 @@ impl Client {
     }
 
     /// Returns `aggregator`'s correct evaluation of `scalar` times the generator.
-    pub(super) fn predict_evaluation(&self, aggregator: u8, scalar: &Scalar) -> Point {
+    fn predict_evaluation(&self, aggregator: u8, scalar: &Scalar) -> Point {
         let generator_evaluation = self.generator_evaluations[usize::from(aggregator)];
         Backend::get_active().multiply_points(&[generator_evaluation], scalar)[0]
     }
 
     /// Applies the check of a checked request to each server's own evaluations.
-    pub(super) fn check_each_server(
+    fn check_each_server(
         &self,
         blinds: &Blinds,
         evaluations: &Evaluations,

@@ -18,7 +18,6 @@
 
 mod blinding;
 mod client;
-mod deferred;
 mod error;
 mod group;
 mod interpolation;
@@ -26,7 +25,6 @@ mod keys;
 
 pub use blinding::{BlindPool, Blinds, Verification};
 pub use client::{Canary, Client};
-pub use deferred::{Challenge, ChallengeOutcome, EvaluationLog};
 pub use error::OprfError;
 pub(crate) use interpolation::compute_lagrange_coefficients;
 pub use keys::{CombinedKey, KeyShare, PublicKeys};

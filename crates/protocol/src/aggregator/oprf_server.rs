@@ -131,7 +131,9 @@ impl OprfServer {
                 let (key_share, queue_time) =
                     (self.key_shares.get(&roster).cloned(), self.queue_time);
                 jobs.push_back(Job {
-                    kind: JobKind::Evaluate,
+                    kind: JobKind::Evaluate {
+                        request_count: requests.len(),
+                    },
                     item_count: element_count,
                     is_bulk,
                     run: Box::new(move |now| {

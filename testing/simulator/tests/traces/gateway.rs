@@ -9,7 +9,7 @@ use nilhaven_protocol::message::{AggregatorMessage, MemberMessage, Rejection, Si
 use nilhaven_protocol::timing::{GATEWAY_TIMEOUT, MAX_SLACK, QUERY_DEADLINE};
 use nilhaven_simulator::Answer;
 
-use crate::covering::start_system;
+use crate::covering::{get_sums, run_request, start_system};
 use crate::*;
 
 const UPLINK: NodeId = get_node(0);
@@ -316,8 +316,7 @@ fn a_submitted_query_whose_opening_has_not_begun_or_has_stopped_is_refused_with_
 
 /// The gateway has every token, so no OPRF request shows the failure.
 #[test]
-#[should_panic(expected = "still refused after 500 ms")]
-fn known_issue_a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_late() {
+fn a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_within_500_ms() {
     for (coordinator, phase_ms) in itertools::iproduct!(A[..3].iter().copied(), [0, 170, 340]) {
         let mut cluster = start_system(1);
         cluster.kill_node(FORWARDER);
@@ -345,5 +344,35 @@ fn known_issue_a_coordinator_that_sends_batches_but_receives_nothing_is_avoided_
                 "still refused after 500 ms: {answer:?}"
             );
         }
+    }
+}
+
+#[test]
+fn an_oprf_server_that_passes_its_canaries_and_then_cheats_hides_no_flag() {
+    let run_query = |cluster: &mut Cluster, member| {
+        run_request(cluster, Request::new(member, cluster.get_unix_ms(), 0))
+    };
+    let (_, expected) = get_sums(run_query(&mut start_system(1), 3));
+    assert!(expected[0].flagged_by > 1);
+    // No gateway of these clusters has the token in its cache.
+    for server in A[..3].iter().copied() {
+        let mut cluster = start_system(1);
+        // The server answers the periodic canaries correctly, and then returns each previous evaluation.
+        cluster.run_for(SECOND);
+        let other_element = Cell::new(None);
+        cluster.alter_frames(move |frame| {
+            if frame.sender == server
+                && let Message::Aggregator(AggregatorMessage::Evaluated {
+                    result: Ok(elements),
+                    ..
+                }) = &mut frame.message
+            {
+                elements[0] = other_element
+                    .replace(Some(elements[0]))
+                    .unwrap_or(elements[0]);
+            }
+        });
+        run_query(&mut cluster, 4);
+        assert_eq!(get_sums(run_query(&mut cluster, 3)).1, expected);
     }
 }

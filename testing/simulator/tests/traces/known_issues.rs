@@ -92,34 +92,6 @@ fn known_issue_a_coordinator_replaces_a_token() {
 }
 
 #[test]
-#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
-fn known_issue_an_oprf_server_hides_flags_until_it_is_identified() {
-    let expected = query_tally(&mut start_system(1));
-    // No gateway of this cluster has the token in its cache. Only one server is faulty in each run.
-    for server in A[..3].iter().copied() {
-        let mut cluster = start_system(1);
-        // The server answers the periodic canaries correctly, and then returns each previous evaluation.
-        cluster.run_for(SECOND);
-        let other_element = Cell::new(None);
-        cluster.alter_frames(move |frame| {
-            if frame.sender == server
-                && let Message::Aggregator(AggregatorMessage::Evaluated {
-                    result: Ok(elements),
-                    ..
-                }) = &mut frame.message
-            {
-                elements[0] = other_element
-                    .replace(Some(elements[0]))
-                    .unwrap_or(elements[0]);
-            }
-        });
-        let other_request = Request::new(QUERIER + 1, cluster.get_unix_ms(), 0);
-        run_request(&mut cluster, other_request);
-        assert_no_wrong_verdict(run_query(&mut cluster), expected);
-    }
-}
-
-#[test]
 #[should_panic(expected = "a complete verdict has")]
 fn known_issue_a_coordinator_asks_for_an_outdated_table() {
     let mut cluster = start_system(1);

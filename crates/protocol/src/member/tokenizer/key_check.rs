@@ -2,7 +2,7 @@
 //!
 //! A wrong share would give wrong tokens, and so turn every verdict into `clear`. The manifest's
 //! verification share predicts a canary's evaluation. A server can recognize a canary by its timing,
-//! so canaries detect only faults. The verifier detects a server that cheats.
+//! so canaries detect only faults. Each request's check element detects a server that cheats.
 
 use std::collections::BTreeMap;
 

@@ -1,11 +1,12 @@
 //! Turns identifiers into tokens: from a cache, or through OPRF requests that one step's callers share.
+//!
+//! Every request verifies its evaluations before their tokens are used. A wrong token would give a final `clear`, or hide a report.
 
 mod evaluation;
 mod key_check;
 mod request;
 #[cfg(test)]
 mod tests;
-mod verifier;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -23,7 +24,6 @@ use smallvec::SmallVec;
 
 use self::key_check::KeyChecks;
 use self::request::{Progress, Request, RequestOutput, Waiter};
-use self::verifier::{PendingChallenge, Verifier};
 use super::gateway::Ticket;
 use super::links::{AggregatorAddress, KeyState};
 use super::node::{Context, MemberEvent};
@@ -31,7 +31,6 @@ use crate::message::{MAX_ELEMENTS, MAX_MERGED_ELEMENTS, Rejection};
 use crate::node::DroppedWork;
 use crate::query::PerIdentifier;
 use crate::time::Micros;
-use crate::timing::GATEWAY_TIMEOUT;
 use crate::tuning::Tuning;
 
 /// Enough for the identifiers that are being reported many times a second.
@@ -80,17 +79,16 @@ pub(super) type Tokens = PerIdentifier<Token>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     Query,
-    /// A wrong token would hide a report for ever, so its evaluation is verified before it is used.
     Report,
     /// Like [`Self::Report`], under the import quota.
     Import,
 }
 
 impl Purpose {
-    /// Returns the most identifiers in a request, which leaves room for a check element and a challenge.
+    /// Returns the most identifiers in a request, which leaves room for its check element.
     fn get_request_size(self) -> usize {
         match self {
-            Self::Query => MAX_MERGED_ELEMENTS - 2,
+            Self::Query => MAX_MERGED_ELEMENTS - 1,
             Self::Report | Self::Import => MAX_ELEMENTS - 1,
         }
     }
@@ -123,19 +121,12 @@ impl Lookup {
 }
 
 /// The result of a member node's job.
-pub struct TokenizerOutput(JobOutput);
-
-enum JobOutput {
-    Request(RequestOutput),
-    /// A challenge, and the latest time to send it.
-    Challenge(Arc<PendingChallenge>, Micros),
-}
+pub struct TokenizerOutput(RequestOutput);
 
 pub(super) struct Tokenizer {
     /// The roster of new requests, whose public keys are in `pool`.
     roster: u32,
     pool: Arc<BlindPool>,
-    verifier: Verifier,
     pub key_checks: KeyChecks,
     /// Indexed by [`Purpose`].
     sources: [TokenSource; 3],
@@ -166,7 +157,6 @@ impl Tokenizer {
         Self {
             roster: manifest.roster,
             pool: create_pool(manifest),
-            verifier: Verifier::default(),
             key_checks: KeyChecks::default(),
             sources: capacities.map(|capacity| TokenSource {
                 cache: Cache::new(capacity),
@@ -271,87 +261,21 @@ impl Tokenizer {
             context
                 .events
                 .push_back(MemberEvent::ServerExcluded(server));
-            self.discard_unverified_tokens();
         }
-    }
-
-    fn discard_unverified_tokens(&mut self) {
-        self.sources[Purpose::Query as usize].cache.clear();
-        self.requests
-            .values_mut()
-            .for_each(|request| request.discard_evaluations());
-    }
-
-    fn suspend_server(&mut self, server: AggregatorAddress, context: &mut Context, now: Micros) {
-        self.key_checks.suspend_server(server, now);
-        self.set_key_state(server, KeyState::Wrong, context);
     }
 
     pub fn handle_job_output(
         &mut self,
-        output: TokenizerOutput,
+        TokenizerOutput(output): TokenizerOutput,
         context: &mut Context,
         now: Micros,
     ) {
-        match output.0 {
-            JobOutput::Request(output) => self.handle_request_output(output, context, now),
-            JobOutput::Challenge(challenge, send_by) => {
-                self.verifier.queue_challenge(challenge, send_by)
-            }
-        }
-    }
-
-    fn handle_request_output(&mut self, output: RequestOutput, context: &mut Context, now: Micros) {
         self.due_requests.push(output.request_id);
         let request = self.requests.get_mut(&output.request_id);
         let request = request.expect("a request outlives its job");
-        let input = match request.handle_job_output(output, now) {
-            Ok(input) => input,
-            Err(server) => return self.suspend_server(server, context, now),
-        };
-        if request.roster == self.roster {
-            self.verifier.add_evaluations(input.evaluations, now);
-        }
-        if let Some(outcome) = input.outcome {
-            let challenge = request
-                .challenge
-                .take()
-                .expect("an outcome has a challenge");
-            let aggregators = self.verifier.handle_outcome(&challenge, outcome, now);
-            // A server that has disconnected is reported too.
-            let committee_count = context.versions.get_newest().manifest.committee_count();
-            for aggregator in aggregators {
-                for committee in 0..committee_count {
-                    self.suspend_server(
-                        AggregatorAddress {
-                            committee,
-                            aggregator,
-                        },
-                        context,
-                        now,
-                    );
-                }
-            }
-        }
-    }
-
-    /// Advances the verifier, and creates a request for each challenge that cannot wait for a query.
-    fn advance_verifier(&mut self, context: &mut Context, now: Micros) {
-        if self.verifier.handle_timeout(&self.pool, context, now) {
-            self.discard_unverified_tokens();
-        }
-        while let Some(challenge) = self.verifier.take_challenge(now) {
-            let request_id = context.rng.next_u64();
-            let mut request = Box::new(Request::new(
-                request_id,
-                Purpose::Query,
-                self.roster,
-                &self.pool,
-                now,
-            ));
-            request.challenge = Some(challenge);
-            self.requests.insert(request_id, request);
-            self.due_requests.push(request_id);
+        if let Err(server) = request.handle_job_output(output, now) {
+            self.key_checks.suspend_server(server, now);
+            self.set_key_state(server, KeyState::Wrong, context);
         }
     }
 
@@ -362,8 +286,6 @@ impl Tokenizer {
         }
         (self.roster, self.pool) = (manifest.roster, create_pool(manifest));
         self.key_checks.restart_pending_checks();
-        self.verifier.abandon_logs();
-        self.sources[Purpose::Query as usize].cache.clear();
     }
 
     /// Sends the due canaries, and advances the due requests.
@@ -376,7 +298,6 @@ impl Tokenizer {
             now,
             &mut context.outbox,
         );
-        self.advance_verifier(context, now);
         self.sources
             .iter_mut()
             .for_each(|source| source.open_request = None);
@@ -391,18 +312,10 @@ impl Tokenizer {
                 continue;
             };
             self.request_timeouts.retain(|entry| entry.0 != request_id);
-            if request.can_carry_challenge() && request.roster == self.roster {
-                request.challenge = self.verifier.take_challenge(Micros::MAX);
-            }
-            let progress = request.advance(self.verifier.get_verification(now), context, now);
-            match progress {
+            match request.advance(context, now) {
                 Progress::WaitUntil(time) => self.request_timeouts.push((request_id, time)),
                 Progress::MustRestart => self.restart_request(request_id, context),
                 Progress::Finished(result) => {
-                    if let Some(challenge) = request.challenge.take() {
-                        self.verifier
-                            .queue_challenge(challenge, now + GATEWAY_TIMEOUT);
-                    }
                     if request.purpose == Purpose::Query {
                         let earliest_end =
                             request.started_at + context.pacing.path.quorum_round_trip;
@@ -438,9 +351,7 @@ impl Tokenizer {
         let source = &mut self.sources[request.purpose as usize];
         for (index, key) in request.keys.iter().enumerate() {
             source.pending.remove(key);
-            if let Ok(tokens) = result
-                && request.roster == self.roster
-            {
+            if let Ok(tokens) = result {
                 source.cache.insert(*key, tokens[index]);
             }
         }
@@ -466,7 +377,7 @@ impl Tokenizer {
     pub fn get_timeout(&self) -> Micros {
         if self.due_requests.is_empty() && self.finished.is_empty() {
             let timeouts = self.request_timeouts.iter().map(|entry| entry.1);
-            timeouts.fold(self.verifier.get_timeout(), Micros::min)
+            timeouts.min().unwrap_or(Micros::MAX)
         } else {
             0
         }

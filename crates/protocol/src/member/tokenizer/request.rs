@@ -3,15 +3,12 @@
 use std::sync::Arc;
 
 use nilhaven_crypto::Token;
-use nilhaven_crypto::oprf::{
-    BlindPool, Blinds, ChallengeOutcome, Element, EvaluationLog, OprfError, Verification,
-};
+use nilhaven_crypto::oprf::{BlindPool, Blinds, Element, Verification};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::evaluation::{Evaluation, Partials};
-use super::verifier::PendingChallenge;
-use super::{CacheKey, Identifier, JobOutput, LookupId, Purpose, TokenizerOutput};
+use super::{CacheKey, Identifier, LookupId, Purpose, TokenizerOutput};
 use crate::member::links::{AggregatorAddress, Links};
 use crate::member::node::{Context, MemberEvent};
 use crate::message::{Allowance, Evaluate, MAX_MERGED_ELEMENTS, Rejection};
@@ -35,14 +32,7 @@ enum JobResult {
     Expired,
     Blinded(Blinds, Vec<Element>),
     /// An error names the server whose evaluation is wrong.
-    Finalized(Result<(Vec<Token>, Box<VerifierInput>), Option<AggregatorAddress>>),
-}
-
-/// What a finalized request gives the verifier.
-#[derive(Default)]
-pub(super) struct VerifierInput {
-    pub evaluations: EvaluationLog,
-    pub outcome: Option<ChallengeOutcome>,
+    Finalized(Result<Vec<Token>, Option<AggregatorAddress>>),
 }
 
 /// A caller that waits for one token of a request.
@@ -79,18 +69,12 @@ pub(super) struct Request {
     /// Since when its first caller has waited.
     pub started_at: Micros,
     /// The roster whose key shares evaluate the request, and whose public keys are in `pool`.
-    pub roster: u32,
+    roster: u32,
     pool: Arc<BlindPool>,
     identifiers: Vec<Identifier>,
     pub keys: Vec<CacheKey>,
     pub waiters: Vec<Waiter>,
-    /// Its elements follow those of the identifiers.
-    pub challenge: Option<Arc<PendingChallenge>>,
     stage: Stage,
-    /// How the latest attempt is verified.
-    verification: Verification,
-    /// Whether unverified tokens were discarded after the request was blinded.
-    may_be_wrong: bool,
 }
 
 impl Request {
@@ -110,10 +94,7 @@ impl Request {
             identifiers: Vec::new(),
             keys: Vec::new(),
             waiters: Vec::new(),
-            challenge: None,
             stage: Stage::Unsent,
-            verification: Verification::Checked,
-            may_be_wrong: false,
         }
     }
 
@@ -124,21 +105,10 @@ impl Request {
         self.keys.len() - 1
     }
 
-    /// Makes an unverified request start over instead of returning its tokens.
-    pub fn discard_evaluations(&mut self) {
-        self.may_be_wrong = self.verification == Verification::Unchecked && !self.keys.is_empty();
-    }
-
     /// Makes the request unsent. `request_id` must be new, because a late reply to the previous
     /// attempt would otherwise count as a wrong evaluation of the newly blinded elements.
     pub fn restart(&mut self, request_id: u64) {
         (self.request_id, self.stage) = (request_id, Stage::Unsent);
-    }
-
-    pub fn can_carry_challenge(&self) -> bool {
-        self.purpose == Purpose::Query
-            && matches!(self.stage, Stage::Unsent)
-            && self.challenge.is_none()
     }
 
     /// Takes a server's reply. Returns whether the request must now advance.
@@ -159,11 +129,10 @@ impl Request {
         &mut self,
         output: RequestOutput,
         now: Micros,
-    ) -> Result<VerifierInput, AggregatorAddress> {
+    ) -> Result<(), AggregatorAddress> {
         self.identifiers = output.identifiers;
         self.stage = match output.result {
-            JobResult::Blinded(blinds, mut elements) => {
-                elements.extend(self.challenge.iter().flat_map(|pending| &pending.elements));
+            JobResult::Blinded(blinds, elements) => {
                 let (allowance, timeout) = match self.purpose {
                     Purpose::Query => (Allowance::Live, GATEWAY_TIMEOUT),
                     Purpose::Report => (Allowance::Live, REPORT_TIMEOUT),
@@ -185,23 +154,15 @@ impl Request {
                 return Err(server);
             }
             JobResult::Finalized(Err(None)) => Stage::Finished(Err(Rejection::Unavailable)),
-            JobResult::Finalized(Ok((tokens, verifier_input))) => {
-                self.stage = Stage::Finished(Ok(tokens));
-                return Ok(*verifier_input);
-            }
+            JobResult::Finalized(Ok(tokens)) => Stage::Finished(Ok(tokens)),
         };
-        Ok(VerifierInput::default())
+        Ok(())
     }
 
     /// Starts the next stage, if the current one has ended.
-    pub fn advance(
-        &mut self,
-        query_verification: Verification,
-        context: &mut Context,
-        now: Micros,
-    ) -> Progress {
+    pub fn advance(&mut self, context: &mut Context, now: Micros) -> Progress {
         match std::mem::replace(&mut self.stage, Stage::InJob) {
-            Stage::Unsent => self.start_blinding(query_verification, context, now),
+            Stage::Unsent => self.start_blinding(context, now),
             Stage::InJob => {}
             Stage::Evaluating(blinds, mut evaluation) => {
                 match evaluation.poll(&mut context.links, now, &mut context.outbox) {
@@ -219,28 +180,16 @@ impl Request {
                 return Progress::Finished(Err(Rejection::Unavailable));
             }
             Stage::Rejected => return Progress::MustRestart,
-            Stage::Finished(_) if self.may_be_wrong => return Progress::MustRestart,
             Stage::Finished(result) => return Progress::Finished(result),
         }
         Progress::WaitUntil(Micros::MAX)
     }
 
-    fn start_blinding(
-        &mut self,
-        query_verification: Verification,
-        context: &mut Context,
-        now: Micros,
-    ) {
-        self.may_be_wrong = false;
-        let verification = match self.purpose {
-            Purpose::Query => query_verification,
-            Purpose::Report | Purpose::Import => Verification::Checked,
-        };
-        self.verification = verification;
+    fn start_blinding(&mut self, context: &mut Context, now: Micros) {
         let mut rng = StdRng::from_rng(&mut context.rng);
         let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Blind, context, now, move |inputs| {
-            let (blinds, elements) = pool.blind(inputs, verification, &mut rng);
+            let (blinds, elements) = pool.blind(inputs, Verification::Checked, &mut rng);
             JobResult::Blinded(blinds, elements)
         });
     }
@@ -252,17 +201,12 @@ impl Request {
         context: &mut Context,
         now: Micros,
     ) {
-        let (challenge, mut rng) = (self.challenge.clone(), StdRng::from_rng(&mut context.rng));
         let pool = Arc::clone(&self.pool);
         self.start_job(JobKind::Finalize, context, now, move |inputs| {
-            let result = finalize_request(
-                &pool,
-                &blinds,
-                inputs,
-                challenge.as_deref(),
-                &partials,
-                &mut rng,
+            let evaluations = Vec::from_iter(
+                (partials.iter()).map(|(server, elements)| (server.aggregator, &elements[..])),
             );
+            let result = pool.client().finalize(&blinds, inputs, &evaluations);
             JobResult::Finalized(result.map_err(|error| {
                 let mut servers = partials.iter().map(|partial| partial.0);
                 servers.find(|server| Some(server.aggregator) == error.faulty_aggregator())
@@ -292,44 +236,12 @@ impl Request {
                         identifiers.iter().map(|identifier| &identifier.0[..]),
                     ))
                 };
-                TokenizerOutput(JobOutput::Request(RequestOutput {
+                TokenizerOutput(RequestOutput {
                     request_id,
                     identifiers,
                     result,
-                }))
+                })
             }),
         });
     }
-}
-
-fn finalize_request(
-    pool: &BlindPool,
-    blinds: &Blinds,
-    inputs: &[&[u8]],
-    pending: Option<&PendingChallenge>,
-    partials: &Partials,
-    rng: &mut StdRng,
-) -> Result<(Vec<Token>, Box<VerifierInput>), OprfError> {
-    let challenge_length = pending.map_or(0, |pending| pending.elements.len());
-    let (input_partials, challenge_partials): (Vec<_>, Vec<_>) = partials
-        .iter()
-        .map(|(server, elements)| {
-            let (head, tail) = elements.split_at(elements.len().saturating_sub(challenge_length));
-            ((server.aggregator, head), (server.aggregator, tail))
-        })
-        .unzip();
-    let mut evaluations = EvaluationLog::default();
-    let tokens =
-        pool.client()
-            .finalize_and_log(blinds, inputs, &input_partials, &mut evaluations)?;
-    let outcome = pending
-        .map(|pending| pending.challenge.verify(&challenge_partials, pool, rng))
-        .transpose()?;
-    Ok((
-        tokens,
-        Box::new(VerifierInput {
-            evaluations,
-            outcome,
-        }),
-    ))
 }

@@ -6,20 +6,18 @@ use nilhaven_manifest::{MemberId, NodeId};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
-use super::verifier::{MAX_LOG_AGE, MAX_LOG_LENGTH, MAX_SEND_DELAY, VERIFICATION_TIMEOUT};
 use super::*;
 use crate::consortium::{Consortium, Version, Versions};
 use crate::member::links::Links;
 use crate::message::{Evaluate, MemberMessage, Message, Status};
 use crate::time::{MILLISECOND, Now, SECOND};
-use crate::timing::Pacing;
+use crate::timing::{GATEWAY_TIMEOUT, Pacing};
 
 const LOCAL_NODE: NodeId = NodeId::Member {
     member: MemberId(0),
     node: 0,
 };
 const STEP_TIME: Micros = 10 * MILLISECOND;
-const DETECTION_TIME: Micros = MAX_LOG_AGE + MAX_SEND_DELAY + 4 * STEP_TIME;
 /// One of the three nearest servers.
 const FAULTY_SERVER: AggregatorAddress = get_address(1);
 
@@ -50,20 +48,14 @@ fn create_status(ping_time: Micros) -> Status {
     }
 }
 
-/// How [`FAULTY_SERVER`] answers requests other than canaries.
-#[derive(Clone, Copy)]
-enum Fault {
-    CorruptFirstElement,
-    RefuseSingleElements,
-}
-
 struct Fixture {
     tokenizer: Tokenizer,
     context: Context,
     key_shares: Vec<KeyShare>,
     key: CombinedKey,
     now: Micros,
-    fault: Option<Fault>,
+    /// Whether [`FAULTY_SERVER`] corrupts the first element of each request other than a canary.
+    is_faulty: bool,
     /// The size of each request to [`FAULTY_SERVER`], other than canaries.
     request_sizes: Vec<usize>,
     /// The servers that do not answer for now.
@@ -98,7 +90,7 @@ impl Fixture {
                 jobs: VecDeque::new(),
             },
             now: SECOND,
-            fault: None,
+            is_faulty: false,
             request_sizes: Vec::new(),
             paused_servers: Vec::new(),
             unanswered_requests: Vec::new(),
@@ -165,12 +157,8 @@ impl Fixture {
         let is_canary = request.expires_at == Micros::MAX;
         if server == FAULTY_SERVER && !is_canary {
             self.request_sizes.push(elements.len());
-            match self.fault {
-                Some(Fault::CorruptFirstElement) => elements[0] = request.elements[0],
-                Some(Fault::RefuseSingleElements) if elements.len() == 1 => {
-                    return Err(Rejection::Overloaded);
-                }
-                _ => {}
+            if self.is_faulty {
+                elements[0] = request.elements[0];
             }
         }
         Ok(elements)
@@ -219,72 +207,53 @@ impl Fixture {
 }
 
 #[test]
-fn challenge_is_appended_to_a_query_request_and_keeps_the_cache() {
+fn a_request_has_one_check_element_and_its_tokens_are_cached() {
     let mut fixture = Fixture::new(5);
-    let request_count = MAX_LOG_LENGTH / 32;
-    for index in 0..=request_count {
-        assert!(fixture.check_tokens(32 * index..32 * (index + 1), Purpose::Query));
+    for _ in 0..2 {
+        assert!(fixture.check_tokens(0..32, Purpose::Query));
+        fixture.run_for(3 * SECOND);
     }
-    fixture.run_for(2 * VERIFICATION_TIMEOUT);
-    assert!(fixture.check_tokens(0..32, Purpose::Query));
-    // The last request is verified by a challenge in a request of its own.
-    assert_eq!(
-        fixture.request_sizes,
-        [vec![32; request_count], vec![33, 1]].concat()
-    );
+    assert_eq!(fixture.request_sizes, [33]);
     assert_eq!(fixture.list_excluded_servers(), []);
 }
 
 #[test]
-fn one_wrong_element_excludes_its_server_on_an_idle_gateway() {
-    let mut fixture = Fixture::new(5);
-    assert!(fixture.check_tokens(1..4, Purpose::Query));
-    fixture.fault = Some(Fault::CorruptFirstElement);
-    assert!(!fixture.check_tokens(0..1, Purpose::Query));
-    fixture.fault = None;
-    fixture.run_for(DETECTION_TIME);
-    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
-    assert!(fixture.check_tokens(0..1, Purpose::Query));
-}
-
-#[test]
-fn excluded_server_cannot_corrupt_a_token_after_reconnecting() {
-    let mut fixture = Fixture::new(5);
-    fixture.fault = Some(Fault::CorruptFirstElement);
-    assert!(!fixture.check_tokens(0..2, Purpose::Query));
-    fixture.run_for(DETECTION_TIME);
-    fixture.connect_server(FAULTY_SERVER);
-    assert!(fixture.check_tokens(0..4, Purpose::Query));
-    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER; 2]);
-}
-
-#[test]
-fn server_that_blocks_the_challenge_cannot_keep_a_wrong_token_cached() {
-    let mut fixture = Fixture::new(3);
-    fixture.fault = Some(Fault::CorruptFirstElement);
-    assert!(!fixture.check_tokens(0..2, Purpose::Query));
-    fixture.fault = Some(Fault::RefuseSingleElements);
-    fixture.run_for(MAX_LOG_AGE + VERIFICATION_TIMEOUT);
-    assert!(fixture.check_tokens(0..2, Purpose::Query));
-    fixture.run_for(DETECTION_TIME);
-    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
-}
-
-#[test]
-fn report_never_gets_a_wrong_token() {
-    for purpose in [Purpose::Report, Purpose::Import] {
+fn no_caller_ever_gets_a_wrong_token() {
+    for purpose in [Purpose::Query, Purpose::Report, Purpose::Import] {
         let mut fixture = Fixture::new(5);
-        fixture.fault = Some(Fault::CorruptFirstElement);
-        assert!(!fixture.check_tokens(0..1, Purpose::Query));
+        fixture.is_faulty = true;
         assert!(fixture.check_tokens(0..1, purpose));
         assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
     }
 }
 
 #[test]
+fn excluded_server_cannot_corrupt_a_token_after_reconnecting() {
+    let mut fixture = Fixture::new(5);
+    fixture.is_faulty = true;
+    assert!(fixture.check_tokens(0..2, Purpose::Query));
+    fixture.connect_server(FAULTY_SERVER);
+    assert!(fixture.check_tokens(0..4, Purpose::Query));
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER; 2]);
+}
+
+#[test]
+fn a_query_is_refused_if_one_of_exactly_t_servers_is_faulty() {
+    let mut fixture = Fixture::new(3);
+    fixture.is_faulty = true;
+    fixture.request_tokens(0..2, Purpose::Query);
+    fixture.run_for(GATEWAY_TIMEOUT);
+    assert!(matches!(
+        fixture.tokenizer.finished.make_contiguous(),
+        [(_, _, Err(Rejection::Unavailable))]
+    ));
+    assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
+}
+
+#[test]
 fn late_reply_to_a_previous_attempt_does_not_exclude_a_correct_server() {
     let mut fixture = Fixture::new(5);
-    fixture.fault = Some(Fault::CorruptFirstElement);
+    fixture.is_faulty = true;
     let hedged_servers = [3, 4].map(get_address);
     fixture.paused_servers = [&hedged_servers[..], &[FAULTY_SERVER]].concat();
     let expected = fixture.request_tokens(0..2, Purpose::Report);
@@ -309,11 +278,14 @@ fn late_reply_to_a_previous_attempt_does_not_exclude_a_correct_server() {
 #[test]
 fn server_that_disconnects_after_a_wrong_evaluation_is_reported() {
     let mut fixture = Fixture::new(5);
-    fixture.fault = Some(Fault::CorruptFirstElement);
-    assert!(!fixture.check_tokens(0..2, Purpose::Query));
+    fixture.is_faulty = true;
+    let expected = fixture.request_tokens(0..2, Purpose::Query);
+    while fixture.request_sizes.is_empty() {
+        fixture.run_step();
+    }
     fixture.context.links.remove(FAULTY_SERVER);
     fixture.tokenizer.key_checks.remove_server(FAULTY_SERVER);
-    fixture.run_for(DETECTION_TIME);
+    assert_eq!(fixture.wait_for_tokens(), expected);
     assert_eq!(fixture.list_excluded_servers(), [FAULTY_SERVER]);
 }
 

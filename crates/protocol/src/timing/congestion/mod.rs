@@ -31,7 +31,7 @@ const MAX_DELAY_RATIO: Micros = 4;
 const MIN_QUEUE_DELAY: Micros = MIN_MARGIN / 4;
 
 /// The part of a surge's rate that a new window leaves.
-const INITIAL_FRACTION: f64 = 0.7;
+const INITIAL_FRACTION: f64 = 0.6;
 
 /// Events per second, smoothed over about three updates.
 #[derive(Default)]
