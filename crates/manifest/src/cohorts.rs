@@ -76,3 +76,17 @@ pub fn count_tolerated_absences(cohorts: &[Vec<MemberId>], min_responders: u16) 
     };
     (0..sizes.len()).map(count_for_querier).min()
 }
+
+/// Partitions the members other than `querier` into the units that count in its sums whole or not at all.
+pub(crate) fn list_units(cohorts: &[Vec<MemberId>], querier: MemberId) -> Vec<Vec<MemberId>> {
+    let mut units = cohorts.to_vec();
+    if let Some(own) = cohorts.iter().position(|cohort| cohort.contains(&querier)) {
+        units[own].retain(|&member| member != querier);
+        if units[own].len() == 1 {
+            let successor = std::mem::take(&mut units[(own + 1) % cohorts.len()]);
+            units[own].extend(successor);
+        }
+    }
+    units.retain(|unit| !unit.is_empty());
+    units
+}

@@ -145,7 +145,8 @@ impl<'a> WholeCohorts<'a> {
         self.are_all_whole() || sets.iter().all(self.create_membership_test(member_index))
     }
 
-    fn are_all_whole(&self) -> bool {
+    /// Returns whether every member is present.
+    pub(crate) fn are_all_whole(&self) -> bool {
         self.member_count == self.consortium.cohort_indices.len()
     }
 

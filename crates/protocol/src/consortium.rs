@@ -10,7 +10,7 @@ use nilhaven_standby::{HolderKind, OwnerCover};
 use crate::time::{Micros, SECOND};
 
 /// How long a gateway waits before it uses a new version, so that the version reaches every node.
-const ACTIVATION_DELAY: Micros = 3 * SECOND;
+pub(crate) const ACTIVATION_DELAY: Micros = 3 * SECOND;
 /// How long a superseded version still serves new queries. Retries use it without limit.
 pub(crate) const GRACE_PERIOD: Micros = 15 * SECOND;
 
@@ -125,7 +125,7 @@ pub struct Version<S> {
 }
 
 impl<S> Version<S> {
-    fn is_older_than(&self, age: Micros, now: Micros) -> bool {
+    pub(crate) fn is_older_than(&self, age: Micros, now: Micros) -> bool {
         self.installed_at.is_none_or(|time| now >= time + age)
     }
 }
@@ -134,6 +134,8 @@ impl<S> Version<S> {
 #[derive(Debug)]
 pub struct Versions<S> {
     by_number: BTreeMap<u32, Arc<Version<S>>>,
+    /// The highest version that removes a member.
+    last_removal: Option<Arc<Version<S>>>,
     /// The versions that weaken the local member's privacy, and that its operator has not approved.
     pub unapproved: BTreeSet<u32>,
 }
@@ -142,6 +144,7 @@ impl<S> Clone for Versions<S> {
     fn clone(&self) -> Self {
         Self {
             by_number: self.by_number.clone(),
+            last_removal: self.last_removal.clone(),
             unapproved: self.unapproved.clone(),
         }
     }
@@ -152,6 +155,7 @@ impl<S> Versions<S> {
     pub fn new(first: Version<S>) -> Self {
         let mut versions = Self {
             by_number: BTreeMap::new(),
+            last_removal: None,
             unapproved: BTreeSet::new(),
         };
         versions.insert(first);
@@ -161,10 +165,28 @@ impl<S> Versions<S> {
     /// Adds a version. Versions are added in ascending order.
     pub fn insert(&mut self, mut version: Version<S>) {
         let number = version.consortium.manifest.version;
+        let mut is_removal = false;
         if let Some((_, previous)) = self.by_number.range(..number).next_back() {
             version.consortium.inherit_holders(&previous.consortium);
+            is_removal = (previous.consortium.manifest.members.iter())
+                .any(|entry| version.consortium.get_member_index(entry.id).is_none());
         }
-        self.by_number.insert(number, Arc::new(version));
+        let version = Arc::new(version);
+        if is_removal {
+            self.last_removal = Some(version.clone());
+        }
+        self.by_number.insert(number, version);
+    }
+
+    /// Lists the versions up to `manifest_version`, in ascending order.
+    pub(crate) fn list_manifests(&self, manifest_version: u32) -> Vec<&Manifest> {
+        let versions = self.by_number.range(..=manifest_version);
+        (versions.map(|(_, version)| &version.consortium.manifest)).collect()
+    }
+
+    /// Returns the highest version that removes a member.
+    pub(crate) fn find_last_removal(&self) -> Option<&Arc<Version<S>>> {
+        self.last_removal.as_ref()
     }
 
     /// Returns the version numbered `manifest_version`.
@@ -184,11 +206,16 @@ impl<S> Versions<S> {
             .contains(&self.get_newest().manifest.version)
     }
 
-    /// Returns the version under which a gateway submits new queries.
+    /// Returns the version under which a gateway submits new queries. A removal applies at once,
+    /// since the removed member's cohort is no longer whole under any earlier version.
     pub fn get_active(&self, now: Micros) -> &Arc<Version<S>> {
         let mut descending = self.by_number.values().rev();
+        let is_removal = |version| {
+            self.find_last_removal()
+                .is_some_and(|last| Arc::ptr_eq(last, version))
+        };
         descending
-            .find(|version| version.is_older_than(ACTIVATION_DELAY, now))
+            .find(|version| version.is_older_than(ACTIVATION_DELAY, now) || is_removal(version))
             .or_else(|| self.by_number.values().next())
             .expect("never empty")
     }

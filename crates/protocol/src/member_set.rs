@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A set of indices into one manifest version's member list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MemberSet(Vec<u8>);
 
 impl MemberSet {

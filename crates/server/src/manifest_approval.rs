@@ -8,7 +8,7 @@ use nilhaven_manifest::{Manifest, MemberId, MemberSecrets, NamedHolders, SignedM
 use nilhaven_protocol::consortium::Versions;
 
 /// Returns the newest manifest. While that is not approved, `member` has no holders in the result,
-/// so it publishes nothing and withdraws its coverage.
+/// so it publishes nothing and withdraws its coverage. The withdrawal states the approved cohort size.
 pub(crate) fn get_publishing_manifest(
     versions: &Versions<MemberSecrets>,
     member: MemberId,
@@ -19,6 +19,13 @@ pub(crate) fn get_publishing_manifest(
         .filter(|_| versions.awaits_approval())
     {
         manifest.members[index].declaration.holders = Some(NamedHolders::default());
+        let approved = (1..manifest.version)
+            .filter(|number| !versions.unapproved.contains(number))
+            .filter_map(|number| versions.get(number))
+            .next_back();
+        if let Some(approved) = approved {
+            manifest.cohort_size = approved.consortium.manifest.cohort_size;
+        }
     }
     manifest
 }

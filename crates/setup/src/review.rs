@@ -49,6 +49,31 @@ pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
     applicable.map(|(_, text)| text.to_owned()).collect()
 }
 
+/// Names the members whose levels a querier can compute from sums before and after `manifest`.
+pub fn list_exposure_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<String> {
+    let get_name = |member| {
+        let entry = manifest.get_member(member).or(previous.get_member(member));
+        entry.map(|entry| entry.name.as_str())
+    };
+    let exposure = manifest.find_exposure(previous);
+    let mut warnings = Vec::new();
+    if let Some(name) = exposure.by_complete_verdicts.and_then(get_name) {
+        warnings.push(format!(
+            "this version exposes the levels of {name} to every querier: verdicts from before and \
+             after it differ by them; add or remove at least two members in one version to avoid that"
+        ));
+    }
+    let names = Vec::from_iter((exposure.by_incomplete_verdicts.into_iter()).filter_map(get_name));
+    if !names.is_empty() {
+        warnings.push(format!(
+            "a querier that has verdicts from before and after this version, of which some omit a \
+             cohort, can compute the levels of: {}",
+            names.join(", ")
+        ));
+    }
+    warnings
+}
+
 /// Lists the members that do not score under the last version of `chain` until they approve it, if
 /// they have approved the first `approved_count` versions and no later one.
 pub fn list_approvers<'a>(chain: &[&'a Manifest], approved_count: usize) -> Vec<&'a str> {

@@ -35,6 +35,8 @@ impl Holdings {
 pub struct CoverPlan {
     /// An owner without an entry is uncovered.
     pub owners: BTreeMap<MemberId, OwnerCover>,
+    /// The approved cohort size of each member that has signed a minimum, covered or not.
+    pub cohort_sizes: BTreeMap<MemberId, u16>,
 }
 
 impl CoverPlan {

@@ -25,6 +25,7 @@ mod replay;
 mod responders;
 mod shares;
 mod sync_monitor;
+mod transitions;
 mod witnesses;
 
 pub use acceptor::{Acceptor, AcceptorState};

@@ -479,6 +479,9 @@ impl StandbyAggregator {
                 })
                 .map(|(&owner, choice)| (owner, choice.cover.clone()))
                 .collect(),
+            cohort_sizes: (self.minimums.list_minimums())
+                .map(|minimum| (minimum.owner, minimum.cohort_size))
+                .collect(),
         })
     }
 }

@@ -117,6 +117,9 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders);
             println!("tolerated absences: any {} members", absences.unwrap_or(0));
             print_approvers(manifest, earlier);
+            for warning in review::list_exposure_warnings(manifest, previous) {
+                println!("warning: {warning}");
+            }
         }
     }
     for warning in review::list_warnings(manifest) {

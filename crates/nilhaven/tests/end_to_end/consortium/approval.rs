@@ -1,9 +1,24 @@
 //! A member's approval of a manifest that weakens its privacy.
 
 use super::changes::wait_for_verdict;
-use super::load::report_at_every_member;
+use super::load::{DEVICE, report_at_every_member};
 use super::{Operators, list_nodes};
-use crate::harness::{TestCluster, run_failing};
+use crate::harness::{TestCluster, build_query, run_failing, wait_until};
+
+/// Waits for sums under k = 3 that lack m05's former unit, which for m03 includes its mate.
+fn wait_for_sums_without_m05(cluster: &TestCluster) {
+    for (node, flagged_by) in [("m00-0", 4), ("m03-0", 3)] {
+        wait_until("a verdict under the weaker manifest", || {
+            let body = cluster.query_once(node, &build_query(&[DEVICE])).json;
+            let is_weaker = body["status"] == "verdict" && body["min_responders"] == 3;
+            let sum = body["identifiers"][0]["flagged_by"].as_u64();
+            assert!(!is_weaker || sum <= Some(flagged_by), "{body}");
+            (is_weaker && sum == Some(flagged_by))
+                .then_some(())
+                .ok_or(body)
+        });
+    }
+}
 
 #[test]
 fn member_is_in_no_sum_under_a_weaker_manifest_until_it_approves() {
@@ -27,12 +42,8 @@ fn member_is_in_no_sum_under_a_weaker_manifest_until_it_approves() {
     operators.approve_manifest(&cluster.file.members[..5], &hash);
     operators.publish_manifests(&cluster, &hash, &nodes);
     // m05 is neither live nor covered.
-    wait_for_sum(3, 5);
     for _ in 0..20 {
-        wait_for_verdict(&cluster, |body| {
-            assert_ne!(body["identifiers"][0]["flagged_by"], 6, "{body}");
-            true
-        });
+        wait_for_sums_without_m05(&cluster);
     }
 
     // A restart approves nothing.
@@ -76,15 +87,15 @@ fn absent_member_is_covered_under_a_stricter_manifest_but_not_under_a_weaker_one
     for node in nodes.extract_if(.., |name| name.starts_with("m05")) {
         cluster.processes.kill_node(node).unwrap();
     }
-    for (min_responders, cohort_size, flagged_by) in [(5, 2, 6), (3, 1, 5)] {
-        let changes = format!("--min-responders {min_responders} --cohort-size {cohort_size}");
-        let hash = operators.sign_version(&changes, &[]);
+    let change_manifest = |changes| {
+        let hash = operators.sign_version(changes, &[]);
         operators.approve_manifest(&cluster.file.members[..5], &hash);
         operators.publish_manifests(&cluster, &hash, &nodes);
-        wait_for_verdict(&cluster, |body| {
-            let sum = &body["identifiers"][0]["flagged_by"];
-            assert!(body["min_responders"] != 3 || sum != 6, "{body}");
-            body["min_responders"] == min_responders && sum == flagged_by
-        });
-    }
+    };
+    change_manifest("--min-responders 5");
+    wait_for_verdict(&cluster, |body| {
+        body["min_responders"] == 5 && body["identifiers"][0]["flagged_by"] == 6
+    });
+    change_manifest("--min-responders 3 --cohort-size 1");
+    wait_for_sums_without_m05(&cluster);
 }

@@ -20,6 +20,8 @@ fn publication_fails_at_nodes_that_cannot_pass_the_version_on() {
     let cluster = TestCluster::start();
     let operators = Operators::for_cluster(&cluster);
     operators.sign_version("--remove m01", &["m00"]);
+    let review = operators.run_command("m00", "manifest verify");
+    assert!(review.contains("exposes the levels of m01"), "{review}");
     let arguments = format_publication(&cluster, &["m01-0"]);
     let stderr = run_failing(&mut operators.build_command("m01", &arguments));
     assert!(

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::{Collection, Context, OpenQuery};
 use crate::aggregator::node::AggregatorEvent;
 use crate::cohort_rule::{ResponderSet, WholeCohorts};
+use crate::member_set::MemberSet;
 use crate::message::Rejection;
 use crate::query::PerIdentifier;
 use crate::value::{Basis, Entry, Scoring};
@@ -25,9 +26,39 @@ impl Collection {
     ) -> Vec<OpenQuery> {
         let mut unanswered = Vec::new();
         for (choice, queries) in self.group_by_covers(queries, context) {
-            self.propose_sums(&choice, queries, &mut unanswered, context);
+            for (excluded, queries) in self.group_by_exclusions(&choice, queries, context) {
+                self.propose_sums(&choice, &excluded, queries, &mut unanswered, context);
+            }
         }
         unanswered
+    }
+
+    /// Groups `queries` by the present members that their sums must omit, which are nearly always none.
+    fn group_by_exclusions(
+        &self,
+        choice: &CoverChoice,
+        queries: Vec<OpenQuery>,
+        context: &mut Context<'_>,
+    ) -> BTreeMap<MemberSet, Vec<OpenQuery>> {
+        let absent = (self.missing.iter().copied())
+            .filter(|&index| choice.iter().all(|cover| cover.0 != index));
+        if absent.clone().next().is_none() {
+            return [(MemberSet::default(), queries)].into();
+        }
+        let mut by_querier = BTreeMap::<usize, MemberSet>::new();
+        let mut groups = BTreeMap::<MemberSet, Vec<OpenQuery>>::new();
+        for query in queries {
+            let excluded = by_querier.entry(query.querier_index).or_insert_with(|| {
+                context.transitions.list_excluded_members(
+                    &self.version.consortium,
+                    query.querier_index,
+                    absent.clone(),
+                    context.cover_plan,
+                )
+            });
+            groups.entry(excluded.clone()).or_default().push(query);
+        }
+        groups
     }
 
     /// Nearly always all queries fall into one group.
@@ -78,13 +109,16 @@ impl Collection {
     fn propose_sums(
         &self,
         choice: &CoverChoice,
+        excluded: &MemberSet,
         queries: Vec<OpenQuery>,
         unanswered: &mut Vec<OpenQuery>,
         context: &mut Context<'_>,
     ) {
-        let members = self.members.iter().enumerate();
+        let members =
+            (self.members.iter().enumerate()).filter(|(index, _)| !excluded.contains(*index));
+        let choice = choice.iter().filter(|cover| !excluded.contains(cover.0));
         let live = members.filter_map(|(index, progress)| Some((index, progress.scores.as_ref()?)));
-        let covered = choice.iter().map(|&(index, position)| {
+        let covered = choice.clone().map(|&(index, position)| {
             let cover = self.members[index].cover.as_ref();
             (
                 index,
@@ -95,8 +129,14 @@ impl Collection {
         let cohorts = WholeCohorts::new(
             &self.version.consortium,
             &answered,
-            choice.iter().map(|cover| cover.0),
+            choice.map(|cover| cover.0),
         );
+        let (version, now) = (self.batch.manifest_version, context.now);
+        if !cohorts.are_all_whole()
+            && (context.transitions).requires_complete_sums(version, context.responders, now)
+        {
+            return unanswered.extend(queries);
+        }
 
         let mut closed = Vec::with_capacity(queries.len());
         let (mut slots, mut sets) = (Vec::<usize>::new(), Vec::<ResponderSet>::new());

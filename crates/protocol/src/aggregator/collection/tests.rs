@@ -1,15 +1,16 @@
 //! The rules that depend on a batch's own manifest version.
 
 use nilhaven_crypto::sealing::SealedToken;
-use nilhaven_manifest::NodeId;
+use nilhaven_crypto::sharing::{FieldElement, Nonce};
 use nilhaven_manifest::testing::generate_consortium;
+use nilhaven_manifest::{Manifest, NodeId};
 use nilhaven_standby::{OwnerCover, VersionId};
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::*;
 use crate::aggregator::Position;
-use crate::consortium::Consortium;
+use crate::consortium::{Consortium, Versions};
 use crate::message::{AcceptorMessage, AggregatorMessage, Message, Ping, Promise, Submit};
 use crate::query::QueryId;
 use crate::time::SECOND;
@@ -33,41 +34,112 @@ fn decode_messages(outbox: Outbox) -> Vec<Message> {
     messages
 }
 
-/// Polls a prepared batch of version 1 while the members in `linked` are available, and returns what it sends.
-/// Member 0 has a cover that requires `approved`: a k and a cohort size.
-fn poll_batch(
-    linked: std::ops::Range<u16>,
-    approved: (u16, u16),
+/// A coordinator's state, and a prepared batch with one query by member 1.
+struct Scenario {
+    /// Derives version 2, which is installed at time 0.
+    change: Option<fn(&mut Manifest)>,
+    batch_version: u32,
+    /// The ready members, each with its newest version.
+    linked: Vec<(u16, u32)>,
+    /// Whether the linked members have answered, if they hold `batch_version`.
+    has_scores: bool,
+    /// The k and the cohort size that member 0 requires for its cover, if it has one.
+    approved: Option<(u16, u16)>,
+    /// The cohort size in each minimum.
+    cohort_sizes: Vec<(u16, u16)>,
+    peer_version: u32,
     shortfall_version: Option<u32>,
-) -> Vec<Message> {
+}
+
+impl Scenario {
+    fn new(linked: std::ops::Range<u16>, change: Option<fn(&mut Manifest)>) -> Self {
+        let version = 1 + u32::from(change.is_some());
+        Self {
+            change,
+            batch_version: version,
+            linked: linked.map(|member| (member, version)).collect(),
+            has_scores: true,
+            approved: None,
+            cohort_sizes: Vec::new(),
+            peer_version: version,
+            shortfall_version: None,
+        }
+    }
+
+    fn create_versions(&self, rng: &mut StdRng) -> Versions<AggregatorSecrets> {
+        let generated = generate_consortium(MEMBER_COUNT, 3, COHORT_SIZE, MIN_RESPONDERS, rng);
+        let create_version = |manifest, installed_at| Version {
+            consortium: Consortium::new(manifest),
+            secrets: generated.aggregator_secrets[0].clone(),
+            installed_at,
+        };
+        let mut versions = Versions::new(create_version(generated.manifest.clone(), None));
+        if let Some(change) = self.change {
+            let mut successor = generated.manifest.draft_successor();
+            change(&mut successor);
+            successor.reassign_cohorts();
+            versions.insert(create_version(successor, Some(0)));
+        }
+        versions
+    }
+
+    fn asks_holders(mut self) -> bool {
+        self.has_scores = false;
+        poll_batch(&self).iter().any(|message| {
+            matches!(message, Message::Aggregator(AggregatorMessage::Batch(request))
+                if !request.standby_requests.is_empty())
+        })
+    }
+
+    /// Returns the live members of the proposed value, or `None` for a provisional refusal.
+    fn list_proposed_members(&self) -> Option<Vec<usize>> {
+        match poll_batch(self).remove(0) {
+            Message::Acceptor(AcceptorMessage::Accept(accept)) => {
+                let scoring = accept.proposal.basis.scoring.as_ref().unwrap();
+                Some(scoring.answered.iter().collect())
+            }
+            Message::Aggregator(AggregatorMessage::Rejected { .. }) => None,
+            other => panic!("expected an accept or a rejection, got {other:?}"),
+        }
+    }
+}
+
+/// Polls the batch of `scenario`, and returns what it sends.
+fn poll_batch(scenario: &Scenario) -> Vec<Message> {
     let mut rng = StdRng::seed_from_u64(0);
-    let mut generated = generate_consortium(MEMBER_COUNT, 3, COHORT_SIZE, MIN_RESPONDERS, &mut rng);
-    let consortium = Consortium::new(generated.manifest);
+    let versions = scenario.create_versions(&mut rng);
+    let version = versions.get(scenario.batch_version).unwrap().clone();
+    let consortium = &version.consortium;
     let key_holders = consortium.holders[0].key.iter();
-    let cover = OwnerCover {
+    let cover = scenario.approved.map(|approved| OwnerCover {
         version_id: VersionId([0; 16]),
         holder_nodes: (1..MEMBER_COUNT).map(|id| (MemberId(id), 1)).collect(),
         key_holders: key_holders.map(|&index| MemberId(index as u16)).collect(),
         valid_until: SECOND,
         min_responders: approved.0,
         cohort_size: approved.1,
-    };
+    });
     let mut responders = Responders::new(MEMBER_COUNT.into());
-    let ping = Ping {
-        sent_at: 0,
-        round_trip: Some(0),
-        min_round_trip: 0,
-        manifest_version: 1,
-        is_responder_ready: true,
-    };
-    linked.for_each(|member| responders.handle_ping(MemberId(member), 0, &ping, 0));
+    let mut transitions = Transitions::new(versions);
+    transitions.observe_peer_version(scenario.peer_version, 0);
+    for &(member, manifest_version) in &scenario.linked {
+        let ping = Ping {
+            sent_at: 0,
+            round_trip: Some(0),
+            min_round_trip: 0,
+            manifest_version,
+            is_responder_ready: true,
+        };
+        responders.handle_ping(MemberId(member), 0, &ping, 0);
+        transitions.observe_ping(MemberId(member), &ping);
+    }
     let query = MemberQuery {
         member: MemberId(1),
         node: 0,
         submit: Submit {
             query_id: QueryId([1; 16]),
             fingerprint: Fingerprint([1; 16]),
-            manifest_version: 1,
+            manifest_version: scenario.batch_version,
             sealed_tokens: vec![SealedToken([2; 16])].into(),
             cut_off: SECOND,
             expires_at: SECOND,
@@ -78,6 +150,7 @@ fn poll_batch(
         },
     };
 
+    let nonce = Nonce::generate(&mut rng);
     let (mut proposer, mut outbox) = (Proposer::new(POSITION, 0, rng), Outbox::default());
     proposer.start_query(query.get_key(), 0, &query.submit, 0);
     proposer.send_prepares(0, &mut outbox);
@@ -92,24 +165,33 @@ fn poll_batch(
         };
         proposer.handle_promise(sender, promise, 0, &mut outbox);
     }
-    let version = Arc::new(Version {
-        consortium,
-        secrets: generated.aggregator_secrets.remove(0),
-        installed_at: None,
-    });
     let pending = PendingQuery {
         querier_index: 1,
         query,
     };
-    Collection::new(0, version, &[pending], 0, 0).poll(&mut Context {
+    let mut collection = Collection::new(0, version, &[pending], 0, 0);
+    for &(member, manifest_version) in &scenario.linked {
+        if scenario.has_scores && manifest_version >= scenario.batch_version {
+            let values = vec![FieldElement::ZERO];
+            collection.add_scores(MemberId(member), MaskedValues { nonce, values });
+        }
+    }
+    collection.poll(&mut Context {
         responders: &mut responders,
         hedge_budget: &mut HedgeBudget::default(),
         member_round_trip: 0,
         cover_plan: &CoverPlan {
-            owners: [(MemberId(0), cover)].into(),
+            owners: cover
+                .map(|cover| (MemberId(0), cover))
+                .into_iter()
+                .collect(),
+            cohort_sizes: (scenario.cohort_sizes.iter())
+                .map(|&(member, size)| (MemberId(member), size))
+                .collect(),
         },
+        transitions: &mut transitions,
         proposer: &mut proposer,
-        shortfall_version,
+        shortfall_version: scenario.shortfall_version,
         is_isolated: false,
         now: 0,
         outbox: &mut outbox,
@@ -121,11 +203,9 @@ fn poll_batch(
 #[test]
 fn a_batch_uses_no_cover_whose_owner_has_not_approved_its_version() {
     let asks_holders = |approved| {
-        let messages = poll_batch(1..MEMBER_COUNT, approved, None);
-        messages.iter().any(|message| {
-            matches!(message, Message::Aggregator(AggregatorMessage::Batch(request))
-                if !request.standby_requests.is_empty())
-        })
+        let mut scenario = Scenario::new(1..MEMBER_COUNT, None);
+        scenario.approved = Some(approved);
+        scenario.asks_holders()
     };
     assert!(asks_holders((MIN_RESPONDERS, COHORT_SIZE)));
     assert!(!asks_holders((MIN_RESPONDERS + 1, COHORT_SIZE)));
@@ -134,7 +214,11 @@ fn a_batch_uses_no_cover_whose_owner_has_not_approved_its_version() {
 
 #[test]
 fn only_a_batch_of_the_newest_version_is_refused_finally() {
-    let refuse_batch = |newest_version| poll_batch(0..0, (0, 0), Some(newest_version)).remove(0);
+    let refuse_batch = |newest_version| {
+        let mut scenario = Scenario::new(0..0, None);
+        scenario.shortfall_version = Some(newest_version);
+        poll_batch(&scenario).remove(0)
+    };
     assert!(matches!(
         refuse_batch(1),
         Message::Acceptor(AcceptorMessage::Accept(_))
@@ -143,4 +227,79 @@ fn only_a_batch_of_the_newest_version_is_refused_finally() {
         refuse_batch(2),
         Message::Aggregator(AggregatorMessage::Rejected { .. })
     ));
+}
+
+#[test]
+fn a_regrouping_suspends_the_cover_of_an_owner_that_has_not_approved_it() {
+    let asks_holders = |change| {
+        let mut scenario = Scenario::new(1..MEMBER_COUNT, Some(change));
+        scenario.approved = Some((MIN_RESPONDERS, COHORT_SIZE));
+        scenario.cohort_sizes = vec![(0, COHORT_SIZE)];
+        scenario.asks_holders()
+    };
+    assert!(asks_holders(|manifest| manifest.cohort_size = 3));
+    assert!(!asks_holders(|manifest| manifest.cohorts.swap(1, 2)));
+}
+
+#[test]
+fn an_absent_member_takes_its_former_mate_out_unless_it_has_approved_the_lower_size() {
+    let mut scenario = Scenario::new(0..5, Some(|manifest| manifest.cohort_size = 1));
+    assert_eq!(scenario.list_proposed_members().unwrap(), [0, 1, 2, 3]);
+    scenario.cohort_sizes = vec![(5, COHORT_SIZE)];
+    assert_eq!(scenario.list_proposed_members().unwrap(), [0, 1, 2, 3]);
+    scenario.cohort_sizes = vec![(5, 1)];
+    assert_eq!(scenario.list_proposed_members().unwrap(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn newcomers_that_have_never_run_take_whole_former_units_out() {
+    // They follow the cohort of the querier, whose mate was in one unit with members 2 and 3.
+    let mut scenario = Scenario::new(
+        0..MEMBER_COUNT,
+        Some(|manifest| {
+            let template = manifest.members[0].clone();
+            let newcomers = [(); 2].map(|()| {
+                manifest.add_member(template.to_enrolment(&manifest.consortium), template.quotas)
+            });
+            manifest.cohorts.insert(1, newcomers.into());
+        }),
+    );
+    assert_eq!(scenario.list_proposed_members().unwrap(), [1, 4, 5]);
+    scenario.cohort_sizes = vec![(6, COHORT_SIZE), (7, COHORT_SIZE)];
+    assert_eq!(scenario.list_proposed_members().unwrap().len(), 6);
+}
+
+#[test]
+fn a_removal_applies_at_once_and_causes_no_incomplete_sum() {
+    let get_active = |change| {
+        let versions =
+            Scenario::new(0..0, Some(change)).create_versions(&mut StdRng::seed_from_u64(0));
+        versions.get_active(0).consortium.manifest.version
+    };
+    let remove_member: fn(&mut Manifest) = |manifest| drop(manifest.members.pop());
+    assert_eq!(get_active(remove_member), 2);
+    assert_eq!(get_active(|manifest| manifest.retention_s = 1), 1);
+
+    let mut scenario = Scenario::new(0..5, Some(remove_member));
+    assert_eq!(scenario.list_proposed_members().unwrap().len(), 5);
+    scenario.batch_version = 1;
+    assert_eq!(scenario.list_proposed_members(), None);
+
+    // The removal has reached a peer, but not this coordinator.
+    let mut scenario = Scenario::new(0..5, None);
+    assert!(scenario.list_proposed_members().is_some());
+    scenario.peer_version = 2;
+    assert_eq!(scenario.list_proposed_members(), None);
+
+    // Member 0 is down, and then only lacks the version.
+    let mut scenario = Scenario::new(
+        1..5,
+        Some(|manifest| {
+            manifest.members.pop();
+            manifest.min_responders = 1;
+        }),
+    );
+    assert!(scenario.list_proposed_members().is_some());
+    scenario.linked.push((0, 1));
+    assert_eq!(scenario.list_proposed_members(), None);
 }
