@@ -11,6 +11,9 @@
 **Witnesses.** A recovery finds every value that was chosen before it. A member node that names such a value, which the store lacks, therefore proves a loss,
 whatever its cause. Its age is measured on monotonic clocks. The acceptor then expires every ID that can precede its recovery. See "Aggregator recovery" in `docs/protocol.md`.
 
+The first version kept openings only in memory, so a restart of the whole network lost them. A saved opening can be dated only by a wall clock. It therefore counts only against
+a recovery without a voting or attested quorum, so that a clock error expires nothing in an ordinary restart.
+
 A deferred epoch needs no new argument: that store is a bad disk until it has recovered, and a bad disk may lose any write.
 
 | other attempt | result |
@@ -21,14 +24,15 @@ A deferred epoch needs no new argument: that store is a bad disk until it has re
 | an acceptor recovers again when a member names a higher epoch | rejected on paper: one member could stop the committee at any time |
 
 **Cost.** After such a loss the committee refuses queries for 60 s. A member can feign one after an aggregator's restart, and is then named in its log. Member nodes of 0.4.0 are no witnesses.
+A member node with queries syncs one small file every 10 s.
 
 ## What stays open
 
-- **No witness runs.** Member nodes keep their last opening in memory. If all that had one have restarted, empty disks pass for a first start. A witness on the members' disks would need the wall
-  clock for its age, and is not built. No fix is complete: once those disks are lost too, or their members are down, every node has the state of a real first start, in which it must answer.
-  A witness also misses a loss that spares its last value.
+- **No witness connects.** If every member node that had an answer is down or has lost its file, empty disks pass for a first start. No fix exists: every running node then has
+  the state of a real first start, in which it must answer. A witness also misses a loss that spares its last value, and a restarted one misses earlier machines with intact markers.
 - **A replaced majority still runs.** Its processes never recover, and form a quorum for a gateway that reaches only them. They have seen nothing but a partition from the minority, in which they must answer.
   Only stopping the replaced machines prevents it.
 
-**Tests.** `testing/simulator/tests/traces/lost_values.rs`, and `earlier_answer_expires_after_all_aggregator_disks_are_emptied` on processes. `known_issue_empty_disks_reopen_ids_after_every_witness_has_restarted`
+**Tests.** `testing/simulator/tests/traces/lost_values.rs`, and on processes `earlier_answer_expires_after_all_aggregator_disks_are_emptied` and
+`restarted_member_node_shows_that_all_aggregator_disks_are_emptied`. `known_issue_empty_disks_reopen_ids_if_the_witnesses_are_lost_too`
 and `known_issue_a_replaced_majority_that_still_runs_forms_a_quorum` are expected to fail.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use nilhaven_config::MemberConfig;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, build_query, build_report, wait_until};
@@ -196,24 +197,53 @@ fn answers_stay_correct_while_aggregators_and_a_member_are_down() {
     check_answers("m00-0", 6, json!([3, 3]));
 }
 
-#[test]
-fn earlier_answer_expires_after_all_aggregator_disks_are_emptied() {
+/// Empties all aggregators' disks after an answer at m00-0, which is down until they vote if `restarts_querier`.
+fn assert_answer_expires_with_empty_disks(restarts_querier: bool) {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
     let mut retry = build_query(&["mule"]);
     retry["query_id"] = cluster.wait_for_responders("m00-0", &["mule"], 6)["query_id"].clone();
     let aggregators = ["a0", "a1", "a2"];
+    if restarts_querier {
+        let config = MemberConfig::load(&cluster.file.find_node("m00-0").unwrap().config).unwrap();
+        let path = config.manifest_dir.join("openings.json");
+        wait_until("the opening to be saved", || path.metadata());
+        cluster.kill_member("m00");
+    }
     for name in aggregators {
         cluster.processes.kill_node(name).unwrap();
         cluster.processes.erase_data(name).unwrap();
     }
-    for name in aggregators {
-        cluster.processes.start_node(name).unwrap();
+    if restarts_querier {
+        cluster.restart_nodes(&aggregators);
+        cluster.processes.start_node("m00-0").unwrap();
+    } else {
+        for name in aggregators {
+            cluster.processes.start_node(name).unwrap();
+        }
     }
-    for name in aggregators {
-        cluster.wait_for_log(name, "the watermark is ahead");
-    }
-    let response = cluster.query_once("m00-0", &retry);
+    // The last node may recover from the other two before they know of the loss.
+    wait_until("a majority to report the loss", || {
+        let has_loss = |name: &&&str| {
+            let log = std::fs::read_to_string(&cluster.file.find_node(name).unwrap().log);
+            log.unwrap().contains("the watermark is ahead")
+        };
+        let count = aggregators.iter().filter(has_loss).count();
+        (count >= 2).then_some(()).ok_or(count)
+    });
+    let response = wait_until("m00-0 to respond", || {
+        cluster.try_send("m00-0", "POST", "/v1/verdicts", &retry.to_string())
+    });
     assert_ne!(response.json["final"], true, "{response:?}");
+}
+
+#[test]
+fn earlier_answer_expires_after_all_aggregator_disks_are_emptied() {
+    assert_answer_expires_with_empty_disks(false);
+}
+
+#[test]
+fn restarted_member_node_shows_that_all_aggregator_disks_are_emptied() {
+    assert_answer_expires_with_empty_disks(true);
 }
 
 #[test]

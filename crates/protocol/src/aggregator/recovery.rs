@@ -20,6 +20,7 @@ use rand::rngs::StdRng;
 use super::attestation::Attestor;
 use super::position::Position;
 use super::registers::Registers;
+use super::witnesses::Merge;
 use crate::consortium::Versions;
 use crate::decision_store::{BucketDigest, DecisionStore, Marks, Sequence};
 use crate::member::AggregatorAddress;
@@ -148,10 +149,13 @@ impl Recovery {
         self.confirmed_unix_ms = self.confirmed_unix_ms.or(unix_ms);
     }
 
-    /// Returns, once the values are merged, until when they were chosen, and a timestamp above all of their IDs.
-    pub fn get_merged_range(&self) -> Option<(Micros, u64)> {
-        let unix_ms = self.final_sequence.and(self.confirmed_unix_ms)?;
-        Some((self.confirmed_at, unix_ms.saturating_add(MAX_FUTURE_MS)))
+    /// Returns the merge, once it is finished and the committee's clock is known.
+    pub fn get_merge(&self) -> Option<Merge> {
+        Some(Merge {
+            started_at: self.confirmed_at,
+            started_at_ms: self.final_sequence.and(self.confirmed_unix_ms)?,
+            has_intact_quorum: self.is_quorum(self.find_intact_sources()),
+        })
     }
 
     /// Returns the epoch that the last attempt has introduced.

@@ -60,8 +60,10 @@ pub struct Witness {
     pub query_id: QueryId,
     /// The ballot in which the value was chosen.
     pub ballot: Ballot,
-    /// The time since the opening.
+    /// At least this much time has passed since the opening.
     pub age: Micros,
+    /// The committee's clock at the opening, if that preceded the sender's process.
+    pub opened_at_ms: Option<u64>,
 }
 
 /// From an aggregator node to a member node.

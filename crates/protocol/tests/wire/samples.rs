@@ -389,6 +389,7 @@ pub fn list_version_4_additions() -> Vec<Message> {
             query_id: KEY.query_id,
             ballot: BALLOT,
             age: 2_000_000,
+            opened_at_ms: Some(NOW.unix_ms),
         })
         .into(),
     ]

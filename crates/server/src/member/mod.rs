@@ -10,6 +10,7 @@ mod history;
 mod levels;
 mod node;
 mod observed_time;
+mod opening_file;
 mod query;
 mod query_log;
 mod reports;

@@ -23,6 +23,7 @@ use super::declines::Declines;
 use super::faults::MemberFaults;
 use super::history::has_run_release_0_2_0;
 use super::levels::{ResponderControls, StoredLevels};
+use super::opening_file::{load_openings, save_openings};
 use super::query::Queries;
 use super::token_backup::TokenBackups;
 use super::waiters::Waiters;
@@ -142,7 +143,7 @@ impl Node {
             faults: Arc::clone(&faults),
         });
         let fingerprint_key = identity.fingerprint_key;
-        let state = MemberNode::new(
+        let mut state = MemberNode::new(
             member,
             config.node,
             tuning,
@@ -151,6 +152,7 @@ impl Node {
             levels,
             rand::random(),
         );
+        state.restore_openings(load_openings(&config.manifest_dir), read_monotonic());
         let organization = manifest.get_member(member).map_or("", |entry| &entry.name);
         let admission_filter = Arc::clone(state.get_admission_filter());
         let driver = Driver::new(state, network);
@@ -209,6 +211,10 @@ impl Node {
         ));
         let driver = Arc::clone(&node.driver);
         tokio::spawn(export_gateway_load(move || driver.lock_node().get_load()));
+        tokio::spawn(save_openings(
+            Arc::clone(&node.driver),
+            config.manifest_dir.clone(),
+        ));
         tokio::spawn(Arc::clone(&node).detect_faults());
         tokio::spawn(Arc::clone(&node).record_aggregator_contacts());
         let explainer = Arc::clone(&node);

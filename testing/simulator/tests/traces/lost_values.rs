@@ -20,6 +20,7 @@ fn restart_together(cluster: &mut Cluster, nodes: &[NodeId], fault: DiskFault) {
     nodes.iter().for_each(|&node| cluster.start_node(node));
 }
 
+/// Simulated member nodes save no openings.
 fn restart_querier(cluster: &mut Cluster) {
     let nodes = cluster.list_member_nodes(QUERIER);
     restart_together(cluster, &nodes, ProcessKilled);
@@ -69,7 +70,7 @@ fn another_member_is_a_witness_for_a_querier_that_has_restarted() {
 
 #[test]
 #[should_panic(expected = "the query ID has a second value")]
-fn known_issue_empty_disks_reopen_ids_after_every_witness_has_restarted() {
+fn known_issue_empty_disks_reopen_ids_if_the_witnesses_are_lost_too() {
     let mut cluster = start_system(1);
     let request = decide_request(&mut cluster, QUERIER);
     restart_querier(&mut cluster);
