@@ -21,7 +21,9 @@ use crate::replica::Replica;
 use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
 use crate::storage::schema::Progress;
 use crate::store::Store;
-use crate::writer::{commit_operations, commit_ungated_operation, take_batch};
+use crate::writer::{
+    commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
+};
 
 const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -52,7 +54,18 @@ impl Store {
         }
     }
 
-    /// Returns whether lookups fail for the reason in [`Self::record_aggregator_contact`].
+    /// Records the epoch of a witness that one aggregator has. If that is of a later history, the
+    /// node answers no lookup until it has read the witness again, which needs a majority.
+    pub fn record_witness_epoch(&self, epoch: u64) {
+        let history = &self.inner.node.history;
+        if (history.get_identity()).is_some_and(|own| get_history_number(epoch) > own.number) {
+            history.isolation.invalidate_check();
+            history.request_recheck();
+        }
+    }
+
+    /// Returns whether lookups fail for the reason in [`Self::record_aggregator_contact`] or
+    /// [`Self::record_witness_epoch`].
     pub fn awaits_witness_after_isolation(&self) -> bool {
         !self.inner.node.history.isolation.is_check_valid()
     }
@@ -182,11 +195,10 @@ impl Store {
         Ok(())
     }
 
-    /// Waits until the aggregators have a witness of every committed entry, by writing one without effect.
+    /// Waits until the aggregators have a witness of every committed entry.
     pub(crate) async fn wait_for_witness(&self) -> Result<(), Unavailability> {
-        self.write_operation(Operation::RaiseEpoch(0))
+        self.run_on_store_thread(|node| async move { wait_for_publication(&node).await })
             .await
-            .map(drop)
     }
 
     pub(crate) fn has_accepted_loss(&self) -> Result<bool, Unavailability> {

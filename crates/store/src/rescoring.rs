@@ -17,13 +17,14 @@ use crate::error::{StoreError, Unavailability};
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation, Outcome};
-use crate::refusals::RetrySchedule;
+use crate::refusals::{RetrySchedule, SweepRefusals};
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
 use crate::storage::schema::{PROGRESS_KEY, Progress};
 use crate::storage::service_levels::{ScoringBatch, ServiceReply};
 use crate::storage::state::State;
 use crate::store::Store;
+use crate::writer::withdraw_cover;
 
 const MAX_BATCH_SIZE: usize = 1000;
 /// Limits the service to 20,000 identifiers and the log to 20 entries per second.
@@ -382,14 +383,14 @@ impl ScoringService {
         if !is_sweep && batch.levels.is_empty() {
             return Ok(false);
         }
-        let mut refusal_count = 0;
+        let mut refused_report_ids = Vec::new();
         if !batch.items.is_empty() {
             let new_levels =
                 (self.score_due_items(node, replica, current.state, &batch, cursor)).await?;
-            let refused_report_ids = Vec::from_iter(
+            refused_report_ids.extend(
                 (batch.items.iter().zip(&new_levels))
                     .filter(|(_, level)| level.is_none())
-                    .map(|(item, _)| &item.report_ids[0]),
+                    .map(|(item, _)| item.report_ids[0].clone()),
             );
             let mut new_levels = new_levels.into_iter().map(|level| level.map(Level::value));
             // A refused identifier stays out of the reply, so it keeps its level and any unscored row.
@@ -403,16 +404,11 @@ impl ScoringService {
                 });
                 !is_refused
             });
-            match (refused_report_ids.first(), current.progress.service.sweep) {
-                (Some(report_id), Some((request_index, _))) if is_sweep => {
-                    // Before the reply, because that may end the sweep.
-                    refusal_count = refused_report_ids.len() as u64;
-                    (node.sweep_records).add_refusals(request_index, refusal_count, report_id);
-                }
-                (Some(&report_id), _) if batch.levels.is_empty() => {
-                    return Err(BatchError::Refused(report_id.clone()));
-                }
-                _ => {}
+            if !is_sweep
+                && batch.levels.is_empty()
+                && let Some(report_id) = refused_report_ids.first()
+            {
+                return Err(BatchError::Refused(report_id.clone()));
             }
         }
         // Outside a sweep, a hash without a new level still has an unscored row to delete.
@@ -424,9 +420,16 @@ impl ScoringService {
             levels: batch.levels,
             swept_hash: is_sweep.then_some(batch.last_hash),
         });
+        if is_sweep && batch.last_hash == u64::MAX && current.progress.is_switching_to_service() {
+            withdraw_cover(node).await?;
+        }
         let is_applied = commit_reply(node, replica, operation).await?;
-        if !is_applied {
-            node.sweep_records.local.lock().count -= refusal_count;
+        if is_sweep
+            && is_applied
+            && let Some((request_index, _)) = current.progress.service.sweep
+        {
+            let part = SweepRefusals::new(next_hash..=batch.last_hash, &refused_report_ids);
+            node.sweep_records.record_part(request_index, &part);
         }
         Ok(is_applied)
     }

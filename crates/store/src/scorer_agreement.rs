@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
+use crate::writer::withdraw_cover;
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,6 +53,12 @@ async fn update_scorer(node: &Node, replica: &Replica) -> Result<(), Unavailabil
     let is_upgraded = node.links.are_all_peers_upgraded();
     let scorer = select_scorer(configured, current.as_ref(), is_upgraded);
     if Some(scorer) != current.as_ref() {
+        // A switch to a service with a floor changes no level until its first sweep ends.
+        let starts_switch =
+            scorer.has_floor() && matches!(current, Some(ScorerSettings::BuiltIn(_)));
+        if current.is_some() && !starts_switch {
+            withdraw_cover(node).await?;
+        }
         let operation = Operation::SetScorer(scorer.clone());
         replica.commit_operation(node, operation).await?;
         tracing::info!("replicated the member's scorer");

@@ -91,7 +91,7 @@ pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
         .machine
         .inspect_progress(|progress| match time_range {
             Some(time_range) => is_valid_throughout(progress, time_range, lag_ms),
-            None => time_ms.is_none_or(|time_ms| progress.has_expired_through(time_ms - lag_ms)),
+            None => time_ms.is_none_or(|time_ms| is_valid_at(progress, time_ms, lag_ms)),
         });
     if is_certain == check.is_failing() {
         let since_ms = if is_certain { 0 } else { get_boot_time_ms() };
@@ -99,15 +99,27 @@ pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     }
 }
 
+fn has_decay(progress: &Progress) -> bool {
+    progress.live_report_count > 0
+        && (progress.scorer.as_ref()).is_some_and(ScorerSettings::depends_on_day)
+}
+
+/// Returns whether the state is that of a time at most `lag_ms` before `time_ms`.
+fn is_valid_at(progress: &Progress, time_ms: i64, lag_ms: i64) -> bool {
+    let is_day_outdated =
+        progress.is_day_outdated(time_ms) && progress.is_day_outdated(time_ms - lag_ms);
+    progress.has_expired_through(time_ms - lag_ms)
+        && !progress.is_cursor_ahead_of(time_ms)
+        && !(has_decay(progress) && is_day_outdated)
+}
+
 fn is_valid_throughout(progress: &Progress, time_range: RangeInclusive<i64>, lag_ms: i64) -> bool {
     let (earliest_ms, latest_ms) = (*time_range.start(), time_range.end() - lag_ms);
-    let has_decay = progress.live_report_count > 0
-        && (progress.scorer.as_ref()).is_some_and(ScorerSettings::depends_on_day);
     let is_day_uncertain =
         progress.is_day_outdated(earliest_ms) || progress.is_day_outdated(latest_ms);
     progress.has_expired_through(latest_ms)
         && !progress.is_cursor_ahead_of(earliest_ms)
-        && !(has_decay && is_day_uncertain)
+        && !(has_decay(progress) && is_day_uncertain)
 }
 
 /// Discards the shards while expiry is uncertain, which makes the publisher withdraw the member.

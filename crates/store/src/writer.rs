@@ -15,7 +15,7 @@ use crate::import_volume::ImportVolume;
 use crate::network::messages::Request;
 use crate::node::{GATE_TIMEOUT, Node};
 use crate::raft_types::{LogPosition, Operation, Outcome};
-use crate::recovery::history::HistoryRequirement;
+use crate::recovery::history::{HistoryError, HistoryRequirement};
 use crate::replica::Replica;
 
 /// A batch is closed once it reaches this size, about 2,700 single-identifier reports.
@@ -247,6 +247,34 @@ pub(crate) async fn commit_ungated_operation(
     let (_, outcomes) =
         commit_operations(node, Arc::new(vec![operation]), requirement, deadline).await?;
     Ok(outcomes[0])
+}
+
+/// Waits until the aggregators have a witness of every committed entry, and no standby answer can
+/// omit one, by writing an entry without effect.
+pub(crate) async fn wait_for_publication(node: &Node) -> Result<(), Unavailability> {
+    commit_gated_operation(node, Operation::RaiseEpoch(0), false).await
+}
+
+/// Discards the shards, and waits until the aggregators know that the member is withdrawn. It precedes
+/// a change of every level, which a crash would otherwise hide from the member's cover.
+pub(crate) async fn withdraw_cover(node: &Node) -> Result<(), Unavailability> {
+    // A store that is behind cannot publish, and answers no lookup.
+    if node.wait_for_history_check().await == Err(HistoryError::Behind) {
+        return Ok(());
+    }
+    // For an import, the publisher withdraws at once, and delays its rebuild.
+    commit_gated_operation(node, Operation::DiscardShards, true).await
+}
+
+async fn commit_gated_operation(
+    node: &Node,
+    operation: Operation,
+    is_import: bool,
+) -> Result<(), Unavailability> {
+    let deadline = Instant::now() + node.get_request_timeout();
+    let (operations, requirement) = (Arc::new(vec![operation]), HistoryRequirement::Current);
+    let (position, _) = commit_operations(node, operations, requirement, deadline).await?;
+    pass_gate(node, position, is_import).await
 }
 
 /// Waits until the current leader has `position` in its history, and its write gate passes it.

@@ -82,6 +82,8 @@ pub struct StandbyMember {
     session_count: u32,
     witness: Witness,
     witness_reader: WitnessReader,
+    /// See [`Self::poll_witness_epoch`].
+    witness_epoch: Option<u64>,
     inventories: InventorySender,
     /// See [`Self::take_holdings_due`].
     are_holdings_due: bool,
@@ -119,6 +121,7 @@ impl StandbyMember {
             session_count: context.rng.random::<u32>() >> 16,
             witness: Witness::default(),
             witness_reader: WitnessReader::default(),
+            witness_epoch: None,
             context,
             publisher: None,
             inventories: InventorySender::default(),
@@ -174,6 +177,11 @@ impl StandbyMember {
     /// never stored a minimum.
     pub fn poll_witness(&mut self) -> Option<Witness> {
         self.witness_reader.poll_witness(&self.context)
+    }
+
+    /// Returns the highest epoch of this member's minimums that any relay has sent since the last call.
+    pub fn poll_witness_epoch(&mut self) -> Option<u64> {
+        self.witness_epoch.take()
     }
 
     /// Returns the argument of the last [`Self::set_leader_term`].
@@ -269,6 +277,7 @@ impl StandbyMember {
                 self.witness_reader.handle_minimum(relay, signed.clone());
                 let session = signed.minimum.stamp.session;
                 if self.witness_reader.is_trusted(&signed, &self.context) {
+                    self.witness_epoch = self.witness_epoch.max(Some(session.term.epoch));
                     self.update_publisher(now, |publisher, context| {
                         publisher.handle_superseded(session, context)
                     });

@@ -99,6 +99,16 @@ fn read_does_not_trust_relays_that_restarted_on_old_disks() {
 }
 
 #[test]
+fn one_relay_shows_the_epoch_of_the_witness_without_completing_a_read() {
+    let mut cluster = Cluster::start(8);
+    cluster.kill_nodes(&Vec::from_iter((1..RELAY_COUNT).map(get_relay)));
+    cluster.restart_nodes(&list_nodes(OWNER));
+    assert_eq!(cluster.read_witness(1, SECOND), None);
+    let expected = cluster.store.get_witness().epoch;
+    assert_eq!(cluster.poll_witness_epoch(1), Some(expected));
+}
+
+#[test]
 fn owner_that_never_published_reads_no_witness() {
     let mut cluster = Cluster::start(4);
     cluster.disks.clear();

@@ -60,9 +60,9 @@ struct ClockFile {
     /// `None` if the kernel's is unreadable.
     boot_id: Option<String>,
     observation: Observation,
-    /// Absent from a file of release 0.4.0.
-    #[serde(default)]
-    aggregator_starts: AggregatorStarts,
+    /// Absent from a file of release 0.4.0, and until a gap from that release is closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    aggregator_starts: Option<AggregatorStarts>,
 }
 
 impl Document for ClockFile {
@@ -83,12 +83,14 @@ fn read_state(path: &Path, boot_id: Option<&str>) -> anyhow::Result<State> {
     let is_same_boot = boot_id.is_some()
         && boot_id == file.boot_id.as_deref()
         && file.observation.boot_time_ms <= after_gap.boot_time_ms;
+    let observation = match is_same_boot {
+        true => file.observation,
+        false => after_gap,
+    };
     Ok(State {
-        observation: Some(match is_same_boot {
-            true => file.observation,
-            false => after_gap,
-        }),
-        aggregator_starts: file.aggregator_starts,
+        observation: Some(observation),
+        has_inherited_gap: observation.time.has_gap && file.aggregator_starts.is_none(),
+        aggregator_starts: file.aggregator_starts.unwrap_or_default(),
         ..State::default()
     })
 }
@@ -97,6 +99,8 @@ fn read_state(path: &Path, boot_id: Option<&str>) -> anyhow::Result<State> {
 struct State {
     observation: Option<Observation>,
     aggregator_starts: AggregatorStarts,
+    /// Whether the observation has a gap from release 0.4.0, which recorded nothing that can close it.
+    has_inherited_gap: bool,
     /// Whether the node had an observation that it cannot read. It then does not start a new one.
     is_file_unreadable: bool,
     /// Whether the siblings that could have a better observation have been asked.
@@ -113,6 +117,20 @@ impl State {
             Some(last) => self.has_asked_siblings || !last.time.has_gap,
             None => self.has_asked_siblings && !self.is_file_unreadable,
         }
+    }
+
+    /// Release 0.4.0 followed the wall clocks after a gap, and the store's expiry already has their
+    /// time. So the observation continues from them, under the conditions of a first start.
+    fn close_inherited_gap(&mut self, clocks: WallClocks) {
+        let Some(mut time) = self.get_observed_time().filter(|_| self.has_inherited_gap) else {
+            return;
+        };
+        if time.has_gap && is_same_time(clocks.agreed_ms, clocks.local_ms) {
+            time.advance_to(clocks.agreed_ms);
+            time.follow_agreed_time(clocks.agreed_ms, 0);
+            self.replace_observation(time);
+        }
+        self.has_inherited_gap = time.has_gap;
     }
 
     fn replace_observation(&mut self, time: ObservedTime) {
@@ -226,6 +244,9 @@ impl AgreedClock {
                 state.replace_observation(time);
             }
         }
+        if let Some(clocks) = clocks.filter(|_| siblings.is_complete) {
+            state.close_inherited_gap(clocks);
+        }
         if let Some(clocks) = clocks
             && state.observation.is_none()
             && !state.is_file_unreadable
@@ -245,9 +266,13 @@ impl AgreedClock {
     /// Writes the observation, unless the file has the same one of less than a write interval ago.
     async fn update_file(&self) -> anyhow::Result<()> {
         let mut written_time = self.written_time.lock().await;
-        let (observation, aggregator_starts) = {
+        let (observation, aggregator_starts, has_inherited_gap) = {
             let state = self.state.lock();
-            (state.observation, state.aggregator_starts.clone())
+            (
+                state.observation,
+                state.aggregator_starts.clone(),
+                state.has_inherited_gap,
+            )
         };
         let Some(observation) = observation else {
             return Ok(());
@@ -268,7 +293,8 @@ impl AgreedClock {
         let file = ClockFile {
             boot_id,
             observation,
-            aggregator_starts: aggregator_starts.clone(),
+            aggregator_starts: (!(has_inherited_gap && time.has_gap))
+                .then(|| aggregator_starts.clone()),
         };
         tokio::task::spawn_blocking(move || file.write_to(&path)).await??;
         *written_time = Some((time, aggregator_starts));
@@ -454,6 +480,32 @@ mod tests {
         const NOW_MS: u64 = 1_800_000_000_000;
         for (lag_ms, expected) in [(0, 0), (10_000, 10_000), (86_400_000, 0)] {
             assert_eq!(compute_agreeing_offset(NOW_MS, NOW_MS - lag_ms), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_gap_from_release_0_4_0_is_closed_by_wall_clocks_that_agree() {
+        const NOW_MS: u64 = 1_900_000_000_000;
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/clock-v1.json");
+        let directory = tempfile::tempdir().unwrap();
+        let current_path = directory.path().join(FILE_NAME);
+        let mut file = ClockFile::read_from(&path).unwrap();
+        file.aggregator_starts = Some(AggregatorStarts::default());
+        file.write_to(&current_path).unwrap();
+        for (path, local_ms, is_closed) in [
+            (&path, NOW_MS, true),
+            (&path, NOW_MS - 60_000, false),
+            (&current_path, NOW_MS, false),
+        ] {
+            let clocks = WallClocks {
+                agreed_ms: NOW_MS,
+                local_ms,
+            };
+            let mut state = read_state(path, Some("boot-2")).unwrap();
+            state.close_inherited_gap(clocks);
+            let time = state.get_observed_time().unwrap();
+            assert_eq!(time.find_possible_times(Some(clocks)).is_none(), is_closed);
+            assert_eq!(time.has_gap, !is_closed);
         }
     }
 

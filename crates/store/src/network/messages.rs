@@ -76,8 +76,8 @@ pub(crate) enum Request {
     Clock,
     /// Since [`PROTOCOL_4`]. The response is the receiver's `Fitness`.
     Fitness,
-    /// Since [`PROTOCOL_4`]. The response is the receiver's own `SweepRefusals`.
-    SweepRefusals,
+    /// Since [`PROTOCOL_4`]. The response is the receiver's `SweepRefusals` of that sweep.
+    SweepRefusals { request_index: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

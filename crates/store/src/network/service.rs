@@ -82,7 +82,9 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             node,
             &*node.get_replica()?,
         ))),
-        Request::SweepRefusals => encode_reply(Ok(&*node.sweep_records.local.lock())),
+        Request::SweepRefusals { request_index } => {
+            encode_reply(Ok(node.sweep_records.get_refusals(request_index)))
+        }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

@@ -191,13 +191,13 @@ fn messages_of_version_4_keep_their_bytes() {
     };
     assert_eq!(encode(&(Request::Fitness, fitness)), [13, 1, 0, 1, 1]);
     let refusals = crate::refusals::SweepRefusals {
-        request_index: 9,
+        hash_count: 7,
         count: 2,
         first_report_id: "a".to_owned(),
     };
     assert_eq!(
-        encode(&(Request::SweepRefusals, refusals)),
-        [14, 9, 2, 1, b'a']
+        encode(&(Request::SweepRefusals { request_index: 9 }, refusals)),
+        [14, 9, 7, 2, 1, b'a']
     );
 }
 

@@ -34,6 +34,11 @@ impl Isolation {
         was_isolated
     }
 
+    /// Distrusts every check that has started so far, as the end of an isolation does.
+    pub(crate) fn invalidate_check(&self) {
+        self.ended_count.fetch_add(1, Ordering::AcqRel);
+    }
+
     pub(crate) fn get_ended_count(&self) -> u64 {
         self.ended_count.load(Ordering::Acquire)
     }

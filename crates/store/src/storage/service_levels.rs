@@ -74,7 +74,7 @@ impl Progress {
         self.uses_service() && self.service.rescored_index == 0
     }
 
-    fn is_switching_to_service(&self) -> bool {
+    pub(crate) fn is_switching_to_service(&self) -> bool {
         matches!(self.scorer, Some(ScorerSettings::SwitchingToService(_)))
     }
 

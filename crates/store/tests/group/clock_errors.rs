@@ -7,7 +7,8 @@ use nilhaven_scoring::ScorerConfig;
 use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
 
 use crate::harness::{
-    Group, create_report, create_reports, look_up_level, save_with_retries, wait_until,
+    Group, create_report, create_reports, look_up_level, save_with_retries, wait_for_lookup,
+    wait_until,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -31,7 +32,7 @@ async fn shard_that_was_built_under_a_wrong_clock_is_discarded_after_the_correct
         set_time(store, next_noon_ms + error_days * DAY_MS);
         let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
         assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
-        assert_eq!(look_up_level(store, 1), Some(wrong_level));
+        assert_eq!(wait_for_lookup(store, 1).await, wrong_level);
         set_time(store, next_noon_ms);
         group.wait_for_level(1, 3).await;
         let shards = store.read_changes(0).await.unwrap().shards;
@@ -151,13 +152,7 @@ async fn node_answers_no_lookup_after_an_outage_until_overdue_reports_have_expir
     assert_eq!(look_up_level(group.get_store(0), 1), Some(1));
     group.kill_all();
     group.start_node(0);
-    let mut first_level = None;
-    wait_until("a lookup succeeds", || {
-        first_level = look_up_level(group.get_store(0), 1);
-        first_level.is_some()
-    })
-    .await;
-    assert_eq!(first_level, Some(0));
+    assert_eq!(wait_for_lookup(group.get_store(0), 1).await, 0);
 }
 
 #[tokio::test]
@@ -217,4 +212,29 @@ async fn purge_stops_at_a_report_whose_expiry_is_not_proven() {
     assert!(purged_count == 1 && next_after.is_some());
     let error = purge_from(next_after).await.unwrap_err().to_string();
     assert!(error.contains("nilhaven confirm-time"), "{error}");
+}
+
+#[tokio::test]
+async fn follower_answers_no_lookup_while_the_expiry_or_the_day_is_not_that_of_its_time() {
+    let mut group = Group::new(3);
+    group.scorers.fill(ScorerConfig::RecencyDecay {
+        half_life_days: 1.0,
+        thresholds: [0.2, 0.4, 0.8],
+    });
+    group.start_all().await;
+    let noon_ms = 10 * DAY_MS + DAY_MS / 2;
+    (0..3).for_each(|node| set_time(group.get_store(node), noon_ms));
+    let mut reports = create_reports(0..2);
+    reports[0].content.expires_at_ms = Some(noon_ms - 1);
+    save_with_retries(group.get_store(0), reports).await;
+    let follower = group.get_store((group.find_leader().await + 1) % 3);
+    for time_ms in [noon_ms - DAY_MS / 4, noon_ms + DAY_MS] {
+        wait_until("the follower answers", || {
+            look_up_level(follower, 0) == Some(0)
+        })
+        .await;
+        set_time(follower, time_ms);
+        wait_until("the check fails", || follower.is_expiry_uncertain()).await;
+        set_time(follower, noon_ms);
+    }
 }

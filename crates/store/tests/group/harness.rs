@@ -70,6 +70,17 @@ pub fn look_up_level(store: &Store, token_number: u64) -> Option<u8> {
     Some(levels[0])
 }
 
+/// Returns the result of the first lookup that succeeds. Lookups fail briefly after a jump of the clock.
+pub async fn wait_for_lookup(store: &Store, token_number: u64) -> u8 {
+    let mut level = None;
+    wait_until("a lookup succeeds", || {
+        level = look_up_level(store, token_number);
+        level.is_some()
+    })
+    .await;
+    level.unwrap()
+}
+
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
     while !condition() {

@@ -603,6 +603,19 @@ async fn isolated_node_answers_no_lookup_until_it_has_read_the_witness_again() {
 }
 
 #[tokio::test]
+async fn witness_of_a_later_history_at_one_aggregator_stops_lookups_until_a_majority_answers() {
+    let member = Member::start(3).await;
+    let witness = member.group.witness.send_replace(None);
+    let store = member.group.get_store(0);
+    store.record_witness_epoch((1 << 32) - 1);
+    assert!(!store.awaits_witness_after_isolation());
+    store.record_witness_epoch(1 << 32);
+    assert_eq!(look_up_level(store, 9), None);
+    member.group.witness.send_replace(witness);
+    wait_until("lookups resume", || look_up_level(store, 9).is_some()).await;
+}
+
+#[tokio::test]
 async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_reports() {
     let is_available = Arc::new(AtomicBool::new(true));
     let availability = is_available.clone();

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
     Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
-    wait_until,
+    wait_for_lookup, wait_until,
 };
 
 const TOKEN_COUNT: u64 = 300;
@@ -185,16 +185,16 @@ async fn level_decays_by_the_day_of_its_shard_or_else_by_the_current_day() {
             scan.read_levels().unwrap(),
             [(create_token(1).to_hash(), expected)]
         );
-        assert_eq!(look_up_level(store, 1), Some(4));
+        assert_eq!(wait_for_lookup(store, 1).await, 4);
         time_ms.fetch_add(ms_before_commit, Ordering::Relaxed);
         assert!(store.commit_shard(&scan, Vec::new()).await.unwrap());
         time_ms.fetch_add(DAY_MS - ms_before_commit, Ordering::Relaxed);
         // Any command logs the new day.
         store.request_rescoring().await.unwrap();
-        assert_eq!(look_up_level(store, 1), Some(expected));
+        assert_eq!(wait_for_lookup(store, 1).await, expected);
     }
     store.discard_shards().await.unwrap();
-    assert_eq!(look_up_level(store, 1), Some(2));
+    assert_eq!(wait_for_lookup(store, 1).await, 2);
     time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
     group.wait_for_level(1, 1).await;
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use nilhaven_scoring::messages::Item;
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
-use nilhaven_store::BUCKET_COUNT;
+use nilhaven_store::{BUCKET_COUNT, Store};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
@@ -446,4 +446,87 @@ async fn requested_sweep_sends_an_identifier_whose_retry_is_delayed() {
     })
     .await;
     assert_eq!(look_up_level(store, 1), Some(3));
+}
+
+/// Makes each call of the write gate send its `is_import`, and wait for the receiver's decision.
+fn intercept_gate(store: &Store) -> mpsc::UnboundedReceiver<(bool, oneshot::Sender<()>)> {
+    let (sender, calls) = mpsc::unbounded_channel();
+    store.set_write_gate(Arc::new(move |_, is_import| {
+        let (decision, receiver) = oneshot::channel();
+        let _ = sender.send((is_import, decision));
+        Box::pin(async { receiver.await.is_ok() })
+    }));
+    calls
+}
+
+#[tokio::test]
+async fn new_scorer_takes_effect_only_after_the_withdrawal_of_the_cover() {
+    let service = start_constant_service(&Arc::new(AtomicU32::new(4)));
+    let built_in = ScorerConfig::ReportCount {
+        thresholds: [1.0; 3],
+    };
+    for scorer in [built_in, create_config(&service, 86_400)] {
+        let mut group = Group::start(1).await;
+        save_with_retries(group.get_store(0), create_reports(0..1)).await;
+        group.kill_all();
+        group.scorers[0] = scorer;
+        let witness = group.witness.send_replace(None);
+        group.start_node(0);
+        let store = group.get_store(0);
+        let mut calls = intercept_gate(store);
+        group.witness.send_replace(witness);
+        group.wait_until_ready().await;
+        // A second call shows that the refusal of the first has been handled.
+        for _ in 0..2 {
+            wait_until("a call of the gate", || !calls.is_empty()).await;
+            let (is_import, _) = calls.recv().await.unwrap();
+            assert!(is_import);
+            assert_ne!(look_up_level(store, 0), Some(4));
+        }
+        store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+        drop(calls);
+        group.wait_for_level(0, 4).await;
+    }
+}
+
+#[tokio::test]
+async fn sweep_counts_as_complete_only_once_its_levels_are_published() {
+    let service_level = Arc::new(AtomicU32::new(9));
+    let service = start_constant_service(&service_level);
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(0..1)).await;
+    let log_index = store.request_rescoring().await.unwrap();
+    let mut calls = intercept_gate(store);
+    service_level.store(4, Ordering::Relaxed);
+    group.wait_for_level(0, 4).await;
+    for _ in 0..2 {
+        wait_until("a call of the gate", || !calls.is_empty()).await;
+        calls.recv().await.unwrap();
+        assert!(store.get_status().rescored_index < log_index);
+    }
+    store.set_write_gate(Arc::new(|_, _| Box::pin(ready(true))));
+    drop(calls);
+    wait_until("the sweep counts", || {
+        store.get_status().rescored_index >= log_index
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sweep_whose_refusals_a_restart_has_lost_is_repeated() {
+    let service = start_selective_service(|| ready(Some(Status::internal(""))));
+    let mut group = Group::start(1).await;
+    save_with_retries(group.get_store(0), create_reports(0..8)).await;
+    group.scorers[0] = create_config(&service, 86_400);
+    // The switch leaves no unscored row, so only a sweep meets the refusal.
+    for _ in 0..2 {
+        group.kill_all();
+        group.start_all().await;
+        let store = group.get_store(0);
+        group.wait_for_level(1, 3).await;
+        wait_until("a sweep counts", || store.get_status().rescored_index > 0).await;
+        let error = store.get_status().scoring_error.unwrap();
+        assert!(error.contains("refused 1 identifiers"), "{error}");
+    }
 }
