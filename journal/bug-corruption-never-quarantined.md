@@ -10,7 +10,7 @@ end, and a member of three saved little or nothing.
 | the index's background compaction reads a corrupt file | It only logged the error. | The next transaction fails as corrupt. |
 
 Quarantining after three equal failures of any kind was rejected: a cause that all nodes share, such as wrong permissions or a failing storage network, would quarantine every copy.
-A lasting `EIO` therefore still needs an operator.
+A lasting `EIO` has [its own rule](bug-unreadable-store-file.md).
 
 **Cost.** A reopening after such a failure takes as long as reading the store.
 

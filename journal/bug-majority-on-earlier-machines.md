@@ -16,7 +16,7 @@ case again, in schedules with the witness, and fails without the witness. The sc
 
 The restored case showed one more effect. If nothing was acknowledged after the move, that majority passes the check, and the third
 node quarantines an intact disk for its unacknowledged entries. The model counts it as a bad disk, once the leader has every acknowledged
-entry. It found no violation in 40,000 schedules.
+entry, and only in a schedule in which a majority has returned with its markers. It found no violation in 40,000 schedules.
 
 **Cost.** Two running machines with one number take the vote from each other until one is stopped.
 

@@ -19,6 +19,6 @@ A mass change often outlasts the discard, so the rebuilt shards began with delta
 minutes. A discard now resets the change budget, and the shards are rebuilt once more if that costs less than 32 such deltas.
 
 **Cost.** A rebuild for new holders withdraws the owner if it takes over 2 s, and so does a new leader that gets no version confirmed in 2 s.
-A leader that crashes within a second of such a change, before its next read, still leaves the previous levels.
+A crash before the leader's next read is [a bug of its own](bug-crash-after-level-change.md).
 
 **Tests.** `level_changes` in crates/publishing/tests/simulation.

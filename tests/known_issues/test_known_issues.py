@@ -39,23 +39,16 @@ REPRODUCTIONS = [
     expect_failure("empty_disk_of_release_0_3_0"),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
-    expect_failure("polling_scorer_misses_new_report"),
-    expect_failure("crash_after_new_scorer_keeps_old_levels", is_race=True),
-    expect_failure("rescore_hides_refusals_of_paused_node", is_race=True),
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),
-    expect_failure("upgrade_after_reboot_omits_member"),
     expect_failure("rolling_upgrade_omits_members", is_race=True),
     expect_failure("removal_isolates_member"),
     expect_failure("uncovered_member_exposes_cohort"),
     expect_failure("return_exposes_expired_levels"),
     expect_failure("undeclared_aggregator_becomes_holder"),
-    expect_failure("isolated_node_accepts_revoked_token", is_race=True),
     expect_failure("replaced_aggregator_blocks_retry"),
     expect_failure("maintenance_advice_reserves_nothing"),
-    expect_failure("refusing_scorer_blocks_switch"),
     expect_failure("paused_gateway_answers_late"),
-    expect_failure("restored_retraction_gives_404"),
 ]
 
 

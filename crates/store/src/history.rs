@@ -222,15 +222,29 @@ impl Store {
         outcomes.into_iter().map(convert_outcome).collect()
     }
 
-    /// Like [`Self::restore_reports`], for a retraction.
+    /// Retracts a report that a backup lists as retracted, also in a store that is behind.
+    ///
+    /// It saves an empty report in the same entry, so that the tombstone is not that of an unknown ID.
     pub async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, StoreError> {
         validate_report_id(report_id, 0)?;
         let report_id = report_id.to_owned();
-        match self
-            .write_while_behind([Operation::Retract { report_id }].into_iter())
-            .await?[..]
-        {
-            [Outcome::Retract(outcome)] => Ok(outcome),
+        let placeholder = StoredReport::create_empty(report_id.clone());
+        let operations = [
+            Operation::Save(placeholder),
+            Operation::Retract { report_id },
+        ]
+        .into_iter();
+        let outcomes = match self.check_history() {
+            Err(HistoryError::Behind) => self.write_while_behind(operations).await?,
+            _ => {
+                self.inner
+                    .live_writes
+                    .write(&self.inner.node, operations, true)
+                    .await?
+            }
+        };
+        match outcomes[..] {
+            [_, Outcome::Retract(outcome)] => Ok(outcome),
             _ => Err(Unavailability::InvalidMessage.into()),
         }
     }

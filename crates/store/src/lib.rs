@@ -29,6 +29,7 @@ mod pacing;
 mod publishing;
 mod query_traces;
 mod raft_types;
+mod rechecks;
 mod recovery;
 mod refusals;
 mod replica;

@@ -201,7 +201,8 @@ async fn publish_sweeps(node: &Node, mut collected: watch::Receiver<(u64, SweepR
 async fn collect_sweeps(node: &Node, replica: &Replica) {
     let machine = &replica.storage.machine;
     let get_index = |progress: &Progress| {
-        Some(progress.service.rescored_index).filter(|&index| index > 0 && progress.uses_service())
+        (progress.uses_service() && !progress.is_in_first_sweep())
+            .then_some(progress.service.rescored_index)
     };
     loop {
         let request_index = machine.inspect_progress(get_index);

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt;
 
-use nilhaven_api::ValidReport;
+use nilhaven_api::{Category, ValidReport};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_identifier::add_equivalents;
@@ -81,6 +81,23 @@ impl<'de> Deserialize<'de> for StoredReport {
 }
 
 impl StoredReport {
+    /// Returns a report without identifiers, which changes no level.
+    pub(crate) fn create_empty(report_id: String) -> Self {
+        let content = ValidReport {
+            report_id,
+            identifiers: Vec::new(),
+            category: Category::Other,
+            confirmed_at_ms: 0,
+            amount_minor: None,
+            currency: None,
+            expires_at_ms: None,
+        };
+        Self {
+            content,
+            tokens: Vec::new(),
+        }
+    }
+
     /// Returns what this report contributes to the features of each of its tokens.
     pub fn to_features(&self) -> Features {
         let confirmed_unix_s = self.content.confirmed_at_ms.div_euclid(1000);

@@ -17,6 +17,7 @@ use crate::error::{StoreError, Unavailability};
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation, Outcome};
+use crate::rechecks::RECHECK_DURATION;
 use crate::refusals::{RetrySchedule, SweepRefusals};
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
@@ -131,11 +132,20 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
     let mut cursors = [false, true].map(Cursor::new);
     let mut next_warning_at = Instant::now();
     let mut wrote_last_reply = false;
+    // A follower rechecks what it has scored, because the leader's service may be failing.
+    let mut recheck_until = Instant::now();
     let get_request_index = || machine.inspect_progress(|progress| progress.service.request_index);
     let mut request_index = get_request_index();
     loop {
         if service.request_sweep_if_due(node, replica).await {
             request_index = get_request_index();
+        }
+        if (replica.raft.is_leader() || Instant::now() < recheck_until) && node.is_up_to_date() {
+            let limit = cursors[0].batch_size.min(cursors[1].batch_size);
+            // The identifiers have levels, and the next round repeats the call.
+            if let Err(error) = service.recheck_identifiers(node, replica, limit).await {
+                tracing::debug!(%error, "cannot score recently changed identifiers again");
+            }
         }
         if !machine.inspect_progress(has_work) {
             (*service.error.lock(), wrote_last_reply) = (None, false);
@@ -181,6 +191,9 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
             let is_refused = matches!(result, Err(BatchError::Refused(_)));
             // A refusal shows that the service works, so a follower continues.
             wrote_last_reply = matches!(result, Ok(true)) || (is_refused && wrote_last_reply);
+            if wrote_last_reply && !cursor.is_sweep {
+                recheck_until = started_at + RECHECK_DURATION;
+            }
             cursor.error = result.err().map(|error| error.to_string());
             if let Some(error) = &cursor.error {
                 if !is_refused || cursor.next_hash == 0 {
@@ -258,6 +271,13 @@ impl ScoringService {
             interval_ms =
                 interval_ms.min((duration.as_millis() as u64).max(FIRST_REPEAT_INTERVAL_MS));
         }
+        if state
+            .rechecks
+            .lock()
+            .is_sweep_due(Instant::now().into_std())
+        {
+            interval_ms = 0;
+        }
         let requested_at_ms = progress.service.requested_at_ms;
         let read = move || state.read_retokenization_time();
         if let Ok(Some(retokenized_at_ms)) = replica.storage.disk.run(read).await {
@@ -275,6 +295,47 @@ impl ScoringService {
                 .is_ok()
     }
 
+    /// Scores up to `limit` identifiers of the [`crate::rechecks::RecheckSchedule`], and commits the levels that differ.
+    async fn recheck_identifiers(
+        &self,
+        node: &Node,
+        replica: &Replica,
+        limit: usize,
+    ) -> Result<(), BatchError> {
+        let AppliedState { state, progress } = replica.storage.machine.get_current();
+        let hashes = state
+            .rechecks
+            .lock()
+            .take_due_hashes(limit, Instant::now().into_std());
+        if hashes.is_empty() || !progress.uses_service() {
+            return Ok(());
+        }
+        let read = replica
+            .storage
+            .disk
+            .run(move || state.read_recheck_batch(hashes));
+        let mut batch = read.await.map_err(Unavailability::from)?;
+        if batch.items.is_empty() {
+            return Ok(());
+        }
+        let request = create_request(node, std::mem::take(&mut batch.items))?;
+        let levels = self
+            .client
+            .score_with_former_tokens(request, &batch.former_tokens)
+            .await?;
+        batch.set_new_levels(levels.into_iter().map(Some));
+        batch.levels.retain(|(_, levels)| !levels.is_empty());
+        if !batch.levels.is_empty() {
+            let operation = Operation::ApplyServiceReply(ServiceReply {
+                read_index: progress.get_position().index,
+                levels: batch.levels,
+                swept_hash: None,
+            });
+            commit_reply(node, replica, operation).await?;
+        }
+        Ok(())
+    }
+
     /// Returns a level for each of `items`, or `None` if the service refuses it and scores others.
     async fn score_items(
         &self,
@@ -284,10 +345,7 @@ impl ScoringService {
         items: Vec<Item>,
         former_tokens: &[Vec<Token>],
     ) -> Result<Vec<Option<Level>>, BatchError> {
-        let request = ScoreBatchRequest {
-            items,
-            unix_ms: node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64,
-        };
+        let request = create_request(node, items)?;
         let client = &self.client;
         let error = match client
             .score_with_former_tokens(request.clone(), former_tokens)
@@ -299,7 +357,13 @@ impl ScoringService {
         };
         let sample = replica.storage.disk.run(move || read_sample(&state)).await;
         let candidates = sample.map_err(Unavailability::from)?;
-        let levels = client.score_around_refusals(&request, former_tokens, candidates, error);
+        // A first sweep must end, whereas a later one can wait for a node whose service works.
+        let needs_control = !replica
+            .storage
+            .machine
+            .inspect_progress(Progress::is_in_first_sweep);
+        let levels =
+            client.score_around_refusals(&request, former_tokens, candidates, needs_control, error);
         Ok(levels.await?)
     }
 
@@ -392,18 +456,7 @@ impl ScoringService {
                     .filter(|(_, level)| level.is_none())
                     .map(|(item, _)| item.report_ids[0].clone()),
             );
-            let mut new_levels = new_levels.into_iter().map(|level| level.map(Level::value));
-            // A refused identifier stays out of the reply, so it keeps its level and any unscored row.
-            batch.levels.retain_mut(|(_, levels)| {
-                let mut is_refused = false;
-                levels.retain_mut(|(_, level)| {
-                    let new_level = new_levels.next().flatten();
-                    is_refused |= new_level.is_none();
-                    new_level
-                        .is_some_and(|new_level| std::mem::replace(level, new_level) != new_level)
-                });
-                !is_refused
-            });
+            batch.set_new_levels(new_levels);
             if !is_sweep
                 && batch.levels.is_empty()
                 && let Some(report_id) = refused_report_ids.first()
@@ -433,6 +486,11 @@ impl ScoringService {
         }
         Ok(is_applied)
     }
+}
+
+fn create_request(node: &Node, items: Vec<Item>) -> Result<ScoreBatchRequest, Unavailability> {
+    let unix_ms = node.get_unix_time_ms().ok_or(Unavailability::Recovering)? as u64;
+    Ok(ScoreBatchRequest { items, unix_ms })
 }
 
 async fn commit_reply(

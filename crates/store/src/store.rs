@@ -63,7 +63,7 @@ pub struct Store {
 pub(crate) struct Inner {
     pub node: Arc<Node>,
     pub runtime: Handle,
-    live_writes: WriteQueue,
+    pub live_writes: WriteQueue,
     pub imports: WriteQueue,
     read_permits: Semaphore,
     /// Dropping the sender stops the thread. Sending on it asks for a handover first.

@@ -9,7 +9,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api_tokens::cache::follow_stored_tokens;
+use crate::api_tokens::cache::{detect_missed_entries, follow_stored_tokens};
 use crate::compaction::run_compactions;
 use crate::handover::run_fitness_checks;
 use crate::lease::run_lease_renewal;
@@ -17,7 +17,7 @@ use crate::maintenance::run_maintenance;
 use crate::node::Node;
 use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
-use crate::recovery::coordinator::{STEP_TIMEOUT, create_log_report};
+use crate::recovery::coordinator::{STEP_TIMEOUT, create_log_report, probe_nodes};
 use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::refusals::track_finished_sweeps;
@@ -31,6 +31,10 @@ const MIN_REOPEN_DELAY: Duration = Duration::from_millis(250);
 const MAX_REOPEN_DELAY: Duration = Duration::from_secs(8);
 /// Storage that worked for this long starts again from the shortest delay.
 const HEALTHY_RUN_DURATION: Duration = Duration::from_secs(120);
+/// The files are searched for a read error after this many failures. A search reads the whole store,
+/// so the number of failures between searches then doubles, up to a limit.
+const FIRST_SEARCH_FAILURE_COUNT: u32 = 4;
+const MAX_SEARCH_STEP: u32 = 64;
 
 /// A step of group recovery, with the channel for its response.
 pub(crate) enum Control {
@@ -54,6 +58,7 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
     metrics::counter!("nilhaven_scoring_service_errors_total").increment(0);
     let mut reopen_delay = MIN_REOPEN_DELAY;
     let mut last_failure = None;
+    let (mut failure_count, mut search_failure_count) = (0, FIRST_SEARCH_FAILURE_COUNT);
     loop {
         let (disk, opened_at) = (DiskExecutor::default(), Instant::now());
         let Err(error) = run_on_storage(node, disk.clone(), last_failure, &mut controls).await;
@@ -66,6 +71,19 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
         tokio::time::sleep(reopen_delay).await;
         reopen_delay = MAX_REOPEN_DELAY.min(reopen_delay * 2);
         last_failure = disk.get_failure();
+        failure_count += 1;
+        if last_failure != Some(Failure::Corrupt)
+            && failure_count >= search_failure_count
+            && has_working_majority(node).await
+        {
+            search_failure_count = failure_count + search_failure_count.min(MAX_SEARCH_STEP);
+            let directory = node.directory.clone();
+            let search = tokio::task::spawn_blocking(move || directory.find_unreadable_file());
+            if let Ok(Some(path)) = search.await {
+                tracing::error!(path = %path.display(), "a file of the store is unreadable");
+                last_failure = Some(Failure::Corrupt);
+            }
+        }
         if last_failure == Some(Failure::Corrupt) {
             tracing::error!(
                 "moving the store's data to quarantine; it will be fetched from the other nodes"
@@ -77,6 +95,16 @@ pub(crate) async fn supervise_node(node: &Node, mut controls: mpsc::Receiver<Con
                 .await;
         }
     }
+}
+
+/// Returns whether a majority of the group has usable data. Otherwise a read error may have a cause
+/// that all nodes share, and this node's copy may be needed.
+async fn has_working_majority(node: &Node) -> bool {
+    let reports = probe_nodes(node).await;
+    let working = reports
+        .iter()
+        .filter(|report| !report.is_damaged && !report.is_empty);
+    working.count() * 2 > node.group.len()
 }
 
 async fn run_on_storage(
@@ -142,6 +170,7 @@ async fn run_until_freeze(
             run_scorer_agreement(node, replica),
             run_compactions(node, replica),
             follow_stored_tokens(node, replica),
+            detect_missed_entries(node, replica),
             replica.defer_elections_after_votes()
         )
     };

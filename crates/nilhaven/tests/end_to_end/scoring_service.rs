@@ -70,8 +70,10 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     cluster.save_report("m02-0", "case-1", &["mule"]);
     wait_for_sums([4, 0]);
 
-    case_level.store(3, Ordering::Relaxed);
+    // Level 9 is an invalid reply, on which no query depends.
+    case_level.store(9, Ordering::Relaxed);
     wait_for_sums([4, 0]);
+    case_level.store(3, Ordering::Relaxed);
     assert_eq!(
         run_on_member(&cluster, "rescore"),
         "every level is up to date\n"

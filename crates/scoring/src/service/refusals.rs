@@ -13,6 +13,9 @@ use crate::Level;
 /// How long a service that has exited during a call may take to listen again.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const INVALID_ARGUMENT: ScoringError = ScoringError::Rejected {
+    code: Code::InvalidArgument,
+};
 
 /// If `may_restart`, repeats `call` while the service refuses connections.
 async fn call_after_restart<T, F>(
@@ -53,12 +56,14 @@ impl ServiceClient {
     /// Like [`Self::score_with_former_tokens`], for a `request` that has failed. It bisects the items.
     ///
     /// An item has no level if it fails alone twice, and a control succeeds in between. The control
-    /// is the first of `candidates` that the service scores; without one, the result is `error`.
+    /// is the first of `candidates` that the service scores; without one, the result is `error`. Unless
+    /// `needs_control`, the status `INVALID_ARGUMENT` is a refusal even then, because it blames the item.
     pub async fn score_around_refusals(
         &self,
         request: &ScoreBatchRequest,
         former_tokens: &[Vec<Token>],
         candidates: Vec<Item>,
+        needs_control: bool,
         error: ScoringError,
     ) -> Result<Vec<Option<Level>>, ScoringError> {
         let create_request = |items: &[Item]| ScoreBatchRequest {
@@ -78,10 +83,13 @@ impl ServiceClient {
         let mut candidates = candidates.chunks(1).map(create_request);
         let control = loop {
             let Some(candidate) = candidates.next() else {
-                return Err(error);
+                if needs_control || error != INVALID_ARGUMENT {
+                    return Err(error);
+                }
+                break None;
             };
             match score_control(candidate.clone()).await {
-                Ok(_) => break candidate,
+                Ok(_) => break Some(candidate),
                 Err(error) if error.may_be_refusal(1) => {}
                 Err(error) => return Err(error),
             }
@@ -94,8 +102,13 @@ impl ServiceClient {
             match score_range(range.clone()).await {
                 Ok(scored) => levels.extend(scored.into_iter().map(Some)),
                 Err(error) if !error.may_be_refusal(range.len()) => return Err(error),
+                Err(error) if control.is_none() && error != INVALID_ARGUMENT => return Err(error),
                 Err(_) if range.len() > 1 => ends.extend([end, range.start.midpoint(end)]),
                 Err(_) => {
+                    let Some(control) = &control else {
+                        levels.push(None);
+                        continue;
+                    };
                     score_control(control.clone()).await?;
                     match score_range(range).await {
                         Err(error) if !error.may_be_refusal(1) => return Err(error),

@@ -25,7 +25,6 @@ use nilhaven_store::StoreError;
 use uuid::Uuid;
 
 use crate::attestation::describe_wait;
-use crate::member::history::WritePath;
 use crate::member::node::Node;
 use crate::member::reports::convert_record;
 
@@ -304,10 +303,8 @@ impl MemberBackend for Node {
     }
 
     async fn restore_retraction(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
-        convert_retraction(match self.select_write_path(true).await? {
-            WritePath::Published => self.store.retract_report(report_id).await,
-            WritePath::Restore => self.store.restore_retraction(report_id).await,
-        })
+        self.select_write_path(true).await?;
+        convert_retraction(self.store.restore_retraction(report_id).await)
     }
 
     async fn export_reports(

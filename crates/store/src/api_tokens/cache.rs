@@ -15,14 +15,16 @@ use super::inheritance::Inheritance;
 use super::table::{SecretHash, TokenRecord, TokenTable};
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
-use crate::lease::read_current_state;
+use crate::lease::{LEASE_DURATION, read_current_state};
 use crate::node::Node;
+use crate::recovery::history::is_witness_on_disk;
 use crate::recovery::rules::get_required_copy_count;
 use crate::replica::Replica;
 
 const DEFAULT_TIMEOUT_MS: u64 = 3_600_000;
 /// Bounds the heartbeat rounds that requests with unknown tokens can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(10);
+const WITNESS_READ_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The response to `Request::ApiTokens`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +43,10 @@ pub(crate) struct TokenCache {
     timeout_ms: u64,
     /// The boot time at which the last confirmation expires.
     confirmed_until_ms: AtomicU64,
+    /// The same while `lacks_witness`.
+    recently_confirmed_until_ms: AtomicU64,
+    /// Whether the other nodes are known to have committed entries that this one lacks.
+    lacks_witness: AtomicBool,
     /// Serializes the updates of `known`.
     update_lock: Mutex<()>,
     /// Notified when the table has changed.
@@ -85,7 +91,11 @@ impl TokenCache {
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
-        get_boot_time_ms() < self.confirmed_until_ms.load(Ordering::Acquire)
+        let until_ms = match self.lacks_witness.load(Ordering::Acquire) {
+            true => &self.recently_confirmed_until_ms,
+            false => &self.confirmed_until_ms,
+        };
+        get_boot_time_ms() < until_ms.load(Ordering::Acquire)
     }
 
     pub(super) fn was_ever_confirmed(&self) -> bool {
@@ -127,6 +137,9 @@ impl TokenCache {
         if freshness == Some(TokenFreshness::Confirmed) {
             let until_ms = get_boot_time_ms().saturating_add(self.timeout_ms);
             self.confirmed_until_ms.store(until_ms, Ordering::Release);
+            let until_ms = until_ms.min(get_boot_time_ms() + LEASE_DURATION.as_millis() as u64);
+            self.recently_confirmed_until_ms
+                .store(until_ms, Ordering::Release);
         }
     }
 }
@@ -162,6 +175,34 @@ pub(crate) async fn follow_stored_tokens(node: &Node, replica: &Replica) {
         machine
             .wait_for_state(|current| !Arc::ptr_eq(&current.state.api_tokens.load(), &table))
             .await;
+    }
+}
+
+/// Without a lease, asks the aggregators whether the group has continued without this node. A node
+/// cannot otherwise tell siblings that are down from ones that have revoked a token.
+pub(crate) async fn detect_missed_entries(node: &Node, replica: &Replica) {
+    let cache = &node.api_tokens;
+    loop {
+        tokio::time::sleep(WITNESS_READ_INTERVAL).await;
+        // Without a confirmation there is nothing to end, and a start reads the witness anyway.
+        if !cache.was_ever_confirmed() {
+            continue;
+        }
+        let check = async {
+            let witness = node.history.read_witness().await;
+            matches!(is_witness_on_disk(node, replica, witness).await, Ok(false))
+        };
+        let wait_for_lease = async {
+            while !node.has_lease() {
+                tokio::time::sleep(WITNESS_READ_INTERVAL).await;
+            }
+        };
+        let lacks_witness = tokio::select! {
+            biased;
+            () = wait_for_lease => false,
+            lacks_witness = check => lacks_witness,
+        };
+        cache.lacks_witness.store(lacks_witness, Ordering::Release);
     }
 }
 

@@ -95,7 +95,7 @@ pub(crate) async fn run_coordinator(node: &Node) {
 }
 
 /// Returns the reports of the nodes that reply.
-async fn probe_nodes(node: &Node) -> Vec<NodeReport> {
+pub(crate) async fn probe_nodes(node: &Node) -> Vec<NodeReport> {
     let peers = node
         .links
         .list_connected_peers()

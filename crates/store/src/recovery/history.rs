@@ -387,7 +387,7 @@ impl History {
         self.is_current.store(result.is_ok(), Ordering::Release);
     }
 
-    async fn read_witness(&self) -> Witness {
+    pub(crate) async fn read_witness(&self) -> Witness {
         let source = self.source.wait().await;
         source().await
     }
@@ -510,6 +510,17 @@ async fn is_in_applied_state(node: &Node, replica: &Replica, witness: Witness) -
     replica.storage.disk.run(check).await
 }
 
+/// The state can lack entries that the log has, as after a power loss.
+pub(crate) async fn is_witness_on_disk(
+    node: &Node,
+    replica: &Replica,
+    witness: Witness,
+) -> io::Result<bool> {
+    let last_log_id = replica.storage.log.get_last_log_id();
+    let is_in_log = last_log_id.is_some_and(|last| witness.is_in_tail_of(last));
+    Ok(is_in_log || is_in_applied_state(node, replica, witness).await?)
+}
+
 /// Fails unless the group has the newest witness.
 pub(crate) async fn confirm_history(node: &Node) -> Result<(), Unavailability> {
     let witness = node.history.read_witness().await;
@@ -546,10 +557,7 @@ pub(crate) async fn handle_refusal(node: &Node, replica: &Replica) -> io::Result
     let Some(witness) = node.history.get_witness() else {
         return Ok(());
     };
-    // After a power loss, the state can lack entries that the log has.
-    let last_log_id = replica.storage.log.get_last_log_id();
-    let is_in_log = last_log_id.is_some_and(|last| witness.is_in_tail_of(last));
-    if is_in_log || is_in_applied_state(node, replica, witness).await? {
+    if is_witness_on_disk(node, replica, witness).await? {
         node.history.run.lock().founder = Some(replica.raft_id);
         node.history.set_result(Err(HistoryError::AwaitingNodes));
     } else {

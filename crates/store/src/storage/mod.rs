@@ -16,6 +16,7 @@ mod migration;
 mod pending_rows;
 pub(crate) mod quarantine;
 mod read_ahead;
+mod read_errors;
 mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Instant;
 
 use nilhaven_crypto::Token;
-use nilhaven_scoring::ScorerSettings;
 use nilhaven_scoring::messages::{Item, MAX_REPORT_IDS};
+use nilhaven_scoring::{Level, ScorerSettings};
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
@@ -61,6 +62,24 @@ pub(crate) struct ScoringBatch {
     pub former_tokens: Vec<Vec<Token>>,
     /// The end of the range, inclusive.
     pub last_hash: u64,
+    byte_count: usize,
+}
+
+impl ScoringBatch {
+    /// Takes one of `new_levels` for each item, and keeps only the tokens whose level differs. A hash
+    /// with a refused item is removed, so that it keeps its levels and any unscored row.
+    pub(crate) fn set_new_levels(&mut self, new_levels: impl IntoIterator<Item = Option<Level>>) {
+        let mut new_levels = new_levels.into_iter().map(|level| level.map(Level::value));
+        self.levels.retain_mut(|(_, levels)| {
+            let mut is_refused = false;
+            levels.retain_mut(|(_, level)| {
+                let new_level = new_levels.next().flatten();
+                is_refused |= new_level.is_none();
+                new_level.is_some_and(|new_level| std::mem::replace(level, new_level) != new_level)
+            });
+            !is_refused
+        });
+    }
 }
 
 impl Progress {
@@ -78,9 +97,13 @@ impl Progress {
         matches!(self.scorer, Some(ScorerSettings::SwitchingToService(_)))
     }
 
+    pub(crate) fn is_in_first_sweep(&self) -> bool {
+        self.awaits_first_sweep() || self.is_switching_to_service()
+    }
+
     /// Returns how many identifiers wait for a level. For a first sweep it is an estimate.
     pub(crate) fn count_unscored(&self, token_count: u64) -> u64 {
-        let is_first_sweep = self.awaits_first_sweep() || self.is_switching_to_service();
+        let is_first_sweep = self.is_in_first_sweep();
         let unswept_count =
             (self.service.sweep.filter(|_| is_first_sweep)).map_or(0, |(_, next_hash)| {
                 token_count
@@ -126,6 +149,10 @@ impl Transaction<'_> {
             self.progress.get_position().index,
             self.progress.uses_service(),
         );
+        self.state
+            .rechecks
+            .lock()
+            .record_sweep_request(Instant::now());
         let service = &mut self.progress.service;
         service.request_index = log_index;
         service.requested_at_ms = unix_time_ms.unwrap_or(service.requested_at_ms);
@@ -151,6 +178,7 @@ impl Transaction<'_> {
                 }
                 self.progress.service.unscored_count -= 1;
                 self.pending_rows.insert(key, None);
+                self.state.rechecks.lock().add_hash(*hash, Instant::now());
             }
             for &(token, level) in levels {
                 self.set_service_level(token, level)?;
@@ -197,7 +225,7 @@ impl State {
         } else {
             UNSCORED_PREFIX
         };
-        let (mut batch, mut byte_count) = (ScoringBatch::default(), 0);
+        let mut batch = ScoringBatch::default();
         let version = self.database.get_version()?;
         let is_retokenized = self.read_retokenization_time()?.is_some();
         for row in
@@ -213,25 +241,49 @@ impl State {
             {
                 continue;
             }
-            let mut levels = Vec::new();
-            for (token, level, item, mut former_tokens) in self.read_items(hash)? {
-                byte_count += item.identifier_value.len();
-                byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
-                levels.push((token, level));
-                if is_retokenized {
-                    former_tokens.extend(self.read_former_tokens(token, &item.report_ids)?);
-                }
-                batch.former_tokens.push(former_tokens);
-                batch.items.push(item);
-            }
-            batch.levels.push((hash, levels));
-            if batch.levels.len() >= limit || byte_count >= MAX_BATCH_BYTES {
+            self.add_to_batch(&mut batch, hash, is_retokenized)?;
+            if batch.levels.len() >= limit || batch.byte_count >= MAX_BATCH_BYTES {
                 batch.last_hash = hash;
                 return Ok(batch);
             }
         }
         batch.last_hash = u64::MAX;
         Ok(batch)
+    }
+
+    /// Reads the identifiers with `hashes` that are not unscored, as far as one batch holds them.
+    pub(crate) fn read_recheck_batch(&self, hashes: BTreeSet<u64>) -> io::Result<ScoringBatch> {
+        let mut batch = ScoringBatch::default();
+        let is_retokenized = self.read_retokenization_time()?.is_some();
+        for hash in hashes {
+            let change_index: Option<u64> =
+                self.read_value(&create_hash_key(UNSCORED_PREFIX, hash))?;
+            if change_index.is_none() && batch.byte_count < MAX_BATCH_BYTES {
+                self.add_to_batch(&mut batch, hash, is_retokenized)?;
+            }
+        }
+        Ok(batch)
+    }
+
+    fn add_to_batch(
+        &self,
+        batch: &mut ScoringBatch,
+        hash: u64,
+        is_retokenized: bool,
+    ) -> io::Result<()> {
+        let mut levels = Vec::new();
+        for (token, level, item, mut former_tokens) in self.read_items(hash)? {
+            batch.byte_count += item.identifier_value.len();
+            batch.byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
+            levels.push((token, level));
+            if is_retokenized {
+                former_tokens.extend(self.read_former_tokens(token, &item.report_ids)?);
+            }
+            batch.former_tokens.push(former_tokens);
+            batch.items.push(item);
+        }
+        batch.levels.push((hash, levels));
+        Ok(())
     }
 
     /// Reads each live identifier with `hash`.

@@ -35,6 +35,7 @@ use crate::api_tokens::table::TokenTable;
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::config::StoreOptions;
 use crate::raft_types::LogId;
+use crate::rechecks::RecheckSchedule;
 use crate::report::ReportRecord;
 
 pub(super) const RECORDS_DIRECTORY: &str = "records";
@@ -95,6 +96,7 @@ pub(crate) struct State {
     pub api_tokens: ArcSwap<TokenTable>,
     /// A copy of the row `ERASURE_KEY`.
     pub erasure: Mutex<Erasure>,
+    pub rechecks: Mutex<RecheckSchedule>,
     pub(super) compacted_index: AtomicU64,
     pub(super) database: WriteBehindDatabase,
     checkpoints: Mutex<CheckpointState>,
@@ -164,6 +166,7 @@ impl State {
                     .unwrap_or_default(),
             ),
             erasure: Mutex::default(),
+            rechecks: Mutex::default(),
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
             ),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use nilhaven_api::TokenFreshness::{Confirmed, Current, Local};
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
-use nilhaven_store::Store;
+use nilhaven_store::{Store, Witness};
 
 use crate::harness::*;
 
@@ -244,4 +244,43 @@ async fn a_revocation_beside_reports_does_not_wait_for_publication() {
     for (_, store) in group.list_running() {
         assert_eq!(check_token(store, Credential::Config, Local), Some(false));
     }
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness() {
+    let group = Group::start(5).await;
+    let secret = create_token(&group, "operator").await;
+    let leader = group.find_leader().await;
+    let isolated_node = if leader == 4 { 3 } else { 4 };
+    let isolated = group.get_store(isolated_node);
+    group.set_partition(isolated_node, true, true);
+    wait_until("the lease ends", || !isolated.is_ready()).await;
+    let check = || check_token(isolated, to_credential(&secret), Confirmed);
+    assert_eq!(check(), Some(true));
+
+    for (_, store) in group.list_running() {
+        let witness = group.witness.clone();
+        store.set_write_gate(Arc::new(move |position, _| {
+            witness.send_replace(Some(Witness {
+                epoch: position.epoch,
+                leader: position.leader as u32,
+                index: position.index,
+            }));
+            Box::pin(std::future::ready(true))
+        }));
+    }
+    let mut revocation_count = 0;
+    while *group.witness.borrow() == Some(Witness::default()) {
+        // On a busy machine, the wait for the witness can time out.
+        assert!(revocation_count < 20, "no revocation has a witness");
+        revocation_count += 1;
+        revoke_token(&group, "operator").await;
+    }
+    wait_until("the node refuses the token", || check().is_none()).await;
+    group.set_partition(isolated_node, false, false);
+    wait_until("the node knows the revocation", || check() == Some(false)).await;
+    wait_until("the node is confirmed", || {
+        isolated.has_confirmed_api_tokens()
+    })
+    .await;
 }

@@ -616,6 +616,23 @@ async fn witness_of_a_later_history_at_one_aggregator_stops_lookups_until_a_majo
 }
 
 #[tokio::test]
+async fn retraction_can_be_repeated_after_its_restore() {
+    let mut member = Member::start(3).await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(0);
+    store.restore_retraction("while-behind").await.unwrap();
+    assert!(store.accept_loss(None).await.unwrap());
+    member.group.wait_until_ready().await;
+    store.restore_retraction("while-current").await.unwrap();
+    for report_id in ["while-behind", "while-current"] {
+        let outcome = store.retract_report(report_id).await.unwrap();
+        assert_eq!(outcome, RetractOutcome::AlreadyRetracted);
+    }
+    assert_eq!(store.get_status().live_report_count, 0);
+}
+
+#[tokio::test]
 async fn loss_is_accepted_only_once_the_scoring_service_has_scored_the_restored_reports() {
     let is_available = Arc::new(AtomicBool::new(true));
     let availability = is_available.clone();

@@ -64,9 +64,17 @@ async fn sweeps_continue_when_the_leader_has_no_service() {
 #[tokio::test]
 async fn reply_applies_only_to_unchanged_reports() {
     let (sender, mut calls) = mpsc::unbounded_channel::<(Item, oneshot::Sender<u32>)>();
+    let last_report_ids = std::sync::Mutex::new(Vec::new());
     let service = TestService::start(move |mut request| {
-        let (reply, level) = oneshot::channel();
-        let _ = sender.send((request.items.remove(0), reply));
+        let (item, (reply, level)) = (request.items.remove(0), oneshot::channel());
+        // A recheck can come at any time, and fails.
+        let previous_ids = std::mem::replace(
+            &mut *last_report_ids.lock().unwrap(),
+            item.report_ids.clone(),
+        );
+        if previous_ids != item.report_ids {
+            let _ = sender.send((item, reply));
+        }
         async { Ok(vec![level.await.map_err(|_| Status::cancelled(""))?]) }
     });
     let mut group = Group::new(1);
@@ -184,6 +192,7 @@ async fn first_sweep_passes_identifiers_that_the_service_refuses_and_a_later_one
         let expected = if number % 10 == 0 { 1 } else { 3 };
         assert_eq!(look_up_level(store, number), Some(expected), "{number}");
     }
+    wait_until("the sweep counts", || store.get_status().rescored_index > 0).await;
     let error = store.get_status().scoring_error.unwrap();
     assert!(error.contains("refused 10 identifiers"), "{error}");
 
@@ -529,4 +538,42 @@ async fn sweep_whose_refusals_a_restart_has_lost_is_repeated() {
         let error = store.get_status().scoring_error.unwrap();
         assert!(error.contains("refused 1 identifiers"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn new_report_is_scored_again_without_a_sweep_also_by_the_next_leader() {
+    let service_level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&service_level);
+    let mut group = start_group_with_service(3, create_config(&service, 86_400)).await;
+    // A node that lacks the record of a sweep would repeat it.
+    wait_until("the first sweep counts", || {
+        (group.list_running()).all(|(_, store)| store.get_status().rescored_index > 0)
+    })
+    .await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, 2).await;
+    service_level.store(3, Ordering::Relaxed);
+    group.wait_for_level(0, 3).await;
+    let leader = group.find_leader().await;
+    group.kill_node(leader);
+    service_level.store(4, Ordering::Relaxed);
+    group.wait_for_level(0, 4).await;
+}
+
+#[tokio::test]
+async fn first_sweep_ends_although_the_service_calls_every_identifier_invalid() {
+    let service = TestService::start(|_| ready(Err(Status::invalid_argument(""))));
+    let mut group = Group::start(1).await;
+    save_with_retries(group.get_store(0), create_reports(0..20)).await;
+    group.kill_all();
+    group.scorers[0] = create_config(&service, 86_400);
+    group.start_all().await;
+    let store = group.get_store(0);
+    wait_until("the switch ends", || {
+        let status = store.get_status();
+        !status.is_scorer_overridden && status.unscored_count == 0 && status.rescored_index > 0
+    })
+    .await;
+    assert_eq!(look_up_level(store, 0), Some(1));
+    assert!(store.get_status().scoring_error.is_some());
 }

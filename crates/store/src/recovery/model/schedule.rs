@@ -45,6 +45,8 @@ struct World {
     attempts: Vec<Attempt>,
     acknowledged: BTreeSet<LogId>,
     witness: Option<LogId>,
+    /// Whether a majority has been on earlier machines with their markers, which the rules alone exclude.
+    has_majority_returned: bool,
     coverage: Coverage,
 }
 
@@ -62,6 +64,7 @@ pub(super) fn run_schedule(
         attempts: Vec::new(),
         acknowledged: BTreeSet::new(),
         witness: None,
+        has_majority_returned: false,
         coverage: Coverage::default(),
     };
     (0..size).for_each(|node| world.start_run(node, Role::Follower));
@@ -137,6 +140,11 @@ impl World {
         });
     }
 
+    fn count_superseded_markers(&self) -> usize {
+        let is_superseded = |machine: &&Machine| machine.has_bad_disk && machine.marker.is_some();
+        self.machines.iter().filter(is_superseded).count()
+    }
+
     fn crash_node(&mut self, node: usize) {
         let keeps_any_marker = self.has_mutation(Mutation::AttestBadDisk);
         let bad_disk_count = self
@@ -144,9 +152,8 @@ impl World {
             .iter()
             .filter(|machine| machine.has_bad_disk)
             .count();
-        let is_superseded = |machine: &&Machine| machine.has_bad_disk && machine.marker.is_some();
         let may_keep_marker = self.protection == Protection::RulesAndWitness
-            || (self.machines.iter().filter(is_superseded).count() + 1) * 2 <= self.machines.len();
+            || (self.count_superseded_markers() + 1) * 2 <= self.machines.len();
         let machine = &mut self.machines[node];
         machine.role = Role::Down;
         machine.old_disks.push(machine.disk.clone());
@@ -172,6 +179,7 @@ impl World {
             }
             machine.has_bad_disk = true;
             self.coverage.bad_disks += 1;
+            self.has_majority_returned |= self.count_superseded_markers() * 2 > self.machines.len();
         } else if self.rng.random_bool(0.5) {
             machine.is_attested_by_operator = !machine.has_bad_disk;
         }
@@ -284,9 +292,7 @@ impl World {
         }
         // `read_current_state` refuses a later entry of another leader. The rules alone never produce one.
         let get_last_leader = |entries: &[LogId]| entries.last().map(|last| last.leader_id);
-        if self.protection == Protection::RulesAndWitness
-            && get_last_leader(applied) != get_last_leader(history)
-        {
+        if self.has_majority_returned && get_last_leader(applied) != get_last_leader(history) {
             return Ok(());
         }
         let has_witness = self
@@ -343,7 +349,7 @@ impl World {
                 // A majority on earlier machines passes the check if it lacks no acknowledged entry. An
                 // intact disk can then diverge from it by entries that were never acknowledged.
                 let history = &self.machines[leader].disk.applied;
-                if self.protection == Protection::RulesAndWitness
+                if self.has_majority_returned
                     && self
                         .acknowledged
                         .iter()

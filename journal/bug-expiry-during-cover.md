@@ -1,0 +1,17 @@
+# Reports of a covered member do not expire (open)
+
+**Found by** a review of the manual's limits.
+
+**Symptom.** A report expires while its member is down. Complete verdicts count it until the member returns.
+
+**Cause.** A standby table has levels, and no times.
+
+| fix | why it was not built |
+|---|---|
+| End the cover at the owner's next expiry. | A member files 125,000 reports a day. If they have a fixed lifetime, one expires every 0.7 s, so every cover would end at once. One flag too many for the length of an outage would become all of the member's live flags missing, and its cohort mate's too. An acknowledged report must count while its member is down. The minimum would also show the relays when reports expire. |
+| Keep counting, and mark the verdict incomplete. | For the same reason, every verdict would be incomplete whenever any member is slow or down, so `complete` would no longer show an omitted member. Marking only the verdicts on an expired identifier would tell the querier which member flagged it. |
+| Publish deltas for future times. | This is the only exact one. Aggregators would choose a version by wall clocks that the absent owner cannot check, so a clock that is ahead would hide live reports (P7). Sums would change while only the absent owner's tables do, which shows its holders the level (P5). It also needs a new version of every standby format. |
+
+So a cover has the member's reports as of its last second. The error is a flag that lasts too long, by at most the outage, and never a missing one.
+
+**Test.** `expired_report_of_covered_member` in `tests/known_issues`, which is expected to fail.
