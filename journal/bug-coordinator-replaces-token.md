@@ -6,8 +6,8 @@
 
 **Cause.** Only the gateway and the coordinator know which tokens a query has. Acceptors see the batch's digest, and neither the sealed tokens nor any proof that the member asked.
 
-**Attempt.** With [token-pads.patch](patches/token-pads.patch), for fff635c, each live member adds a pseudorandom function of the label and the token to its level, and the gateway subtracts it once for each.
-After a replaced token the sum is random, and the gateway refuses it as out of range. With 40 members, about one such sum in 900,000 is in range. It costs no bytes, and two AES blocks for each token at each member.
+**Attempt.** With [token-pads.patch](patches/token-pads.patch), each live member adds a pseudorandom function of the label and the token to its level, and the gateway subtracts it once for each.
+After a replaced token the sum is random, and the gateway refuses it as out of range. With 40 members, about one such sum in 860,000 is in range. It costs no bytes, and two AES blocks for each token at each member.
 `known_issue_a_coordinator_replaces_a_token` then keeps its promise. No other part of the patch was tested or measured. It was not adopted:
 
 - Members of 0.4.0 add no pad, and stored values have none. A mark in the value would let the coordinator choose, so the manifest must switch pads on, in a new format.
