@@ -1,6 +1,6 @@
 # A node with a certain time answered from a state of another time
 
-**Found by** an independent tester's reading of the code, a model.
+**Found by** an independent tester's reading of the code, and shown by a tester of the operator's tools, both models: with 100,000 reports, complete verdicts said `clear` for 10 s after `confirm-time`.
 
 **Symptom.** After a correction of the time, reports stayed expired in live answers until the leader had revived them all. After an outage over midnight, `recency_decay` levels were those of the previous day until the next entry.
 

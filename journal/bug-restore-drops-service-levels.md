@@ -18,3 +18,13 @@ Marking the store as unscored instead would leave the member out of verdicts, an
 counted at their provisional level; a higher number of live reports now requests a new sweep, which the test above covers. And one refused identifier
 made a restore fail after 120 s although the sweep advanced; only the sweep's progress counts now
 (`a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep`).
+
+**Third pass.** Independent testers of the clients and of the operator's tools, models, found three more ways to a provisional level in a complete verdict.
+
+| case | fix | cost |
+|---|---|---|
+| The service failed for some identifiers, and the sweep passed them. | A store that is behind passes only `INVALID_ARGUMENT`. | An identifier on which the service always fails otherwise blocks the restore. The status names its report. |
+| The service reads each report from the node, which refused while it was behind. | Once a sweep is requested, the read of one live report works. Another sweep follows the new history, for a service that exports or searches. | Such a read can show a report that the lost history had retracted, as the new history will. |
+| A restore retracted as many reports as it added, and reused an earlier sweep. | The sweep must follow the last entry that created or retracted a report. | none |
+
+The tests are `restore_passes_only_identifiers_that_the_service_calls_invalid` and `restored_reports_are_readable_for_the_service_and_each_restore_needs_a_new_sweep`.

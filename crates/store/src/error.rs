@@ -41,7 +41,7 @@ pub enum StoreError {
     UnknownLevels,
     /// A store that is behind has no levels to start a new history with.
     #[error(
-        "the scoring service has not yet scored every identifier of the store, and the member's holders answer for it until then; repeat the request"
+        "the scoring service has not yet scored every identifier of the store, and the member's holders answer for it until then; check `store.scoring_error` in the status, and repeat the request"
     )]
     UnscoredRestore,
     /// The revocation is in effect, in a store that the real volumes may replace.

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -18,8 +19,11 @@ use crate::recovery::history::{
 };
 use crate::recovery::rules;
 use crate::replica::Replica;
-use crate::report::{RetractOutcome, SaveOutcome, StoredReport, validate_report_id};
-use crate::storage::schema::Progress;
+use crate::report::{
+    ReportRecord, ReportState, RetractOutcome, SaveOutcome, StoredReport, validate_report_id,
+};
+use crate::storage::schema::{PROGRESS_KEY, Progress};
+use crate::storage::state::State;
 use crate::store::Store;
 use crate::writer::{
     commit_operations, commit_ungated_operation, take_batch, wait_for_publication,
@@ -168,8 +172,9 @@ impl Store {
         if !inspect_progress(node, Progress::uses_service)? {
             return Ok(());
         }
-        let report_count = inspect_progress(node, |progress| progress.live_report_count)?;
-        let request_index = match node.history.get_restore_sweep_index(report_count) {
+        let read_index = |state: &State| Ok(state.last_write_index.load(Ordering::Acquire));
+        let last_write_index = self.read_records(read_index).await?;
+        let request_index = match node.history.get_restore_sweep_index(last_write_index) {
             Some(log_index) => log_index,
             None => {
                 let request = |node: Arc<Node>| async move {
@@ -180,8 +185,7 @@ impl Store {
                 else {
                     return Err(Unavailability::InvalidMessage.into());
                 };
-                node.history
-                    .set_restore_sweep_index(log_index, report_count);
+                node.history.set_restore_sweep_index(log_index);
                 log_index
             }
         };
@@ -193,6 +197,19 @@ impl Store {
             tokio::time::sleep(SWEEP_POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Returns a live report of a store that is behind, once that store has requested a sweep. The
+    /// scoring service may need it for the level with which the new history starts.
+    pub async fn get_report_for_scoring(&self, report_id: &str) -> Option<ReportRecord> {
+        let history = &self.inner.node.history;
+        history.is_behind_since_before(u64::MAX).then_some(())?;
+        let progress = self.read_records(|state| state.read_value::<Progress>(PROGRESS_KEY));
+        let progress = progress.await.ok()??;
+        (progress.uses_service() && history.is_behind_since_before(progress.service.request_index))
+            .then_some(())?;
+        let record = self.get_report(report_id).await.ok()??;
+        (record.state == ReportState::Live).then_some(record)
     }
 
     /// Waits until the aggregators have a witness of every committed entry.
@@ -315,8 +332,14 @@ async fn start_history(node: &Node, generation_founder: u64) -> Result<(), Unava
     // A later history inherits no API tokens.
     commit_known_tokens(node).await?;
     let epoch = node.history.select_replacement_epoch(get_epoch(node)?);
-    let operation = Operation::RaiseEpoch(epoch.ok_or(Unavailability::Recovering)?);
+    let mut operations = vec![Operation::RaiseEpoch(
+        epoch.ok_or(Unavailability::Recovering)?,
+    )];
+    // The service could not export or search the reports during the last sweep.
+    operations
+        .extend(inspect_progress(node, Progress::uses_service)?.then_some(Operation::RequestSweep));
+    let deadline = Instant::now() + node.get_request_timeout();
     let requirement = HistoryRequirement::BehindInGeneration(generation_founder);
-    commit_ungated_operation(node, operation, requirement).await?;
+    commit_operations(node, Arc::new(operations), requirement, deadline).await?;
     Ok(())
 }

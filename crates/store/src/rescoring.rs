@@ -2,6 +2,7 @@
 //!
 //! The leader calls its own instance. A follower takes over while the leader makes no progress.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation, Outcome};
 use crate::rechecks::RECHECK_DURATION;
+use crate::recovery::history::HistoryError;
 use crate::refusals::{RetrySchedule, SweepRefusals};
 use crate::replica::Replica;
 use crate::storage::machine::AppliedState;
@@ -34,6 +36,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const CONTROL_CANDIDATE_COUNT: usize = 8;
 /// Batches that are read in search of those, in a store whose reports have mostly expired.
 const MAX_SAMPLE_BATCH_COUNT: usize = 100;
+/// How often the levels of one call are proposed while other nodes' replies come first.
+const MAX_COMMIT_ATTEMPTS: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -61,6 +65,10 @@ enum BatchError {
     Store(#[from] Unavailability),
     #[error("the scoring service refuses an identifier of the report {0:?}")]
     Refused(String),
+    #[error(
+        "the scoring service fails on an identifier of the report {0:?}; a restore waits until it gives a level or INVALID_ARGUMENT"
+    )]
+    BlocksRestore(String),
 }
 
 /// The position in the unscored identifiers, or in a sweep.
@@ -318,21 +326,14 @@ impl ScoringService {
         if batch.items.is_empty() {
             return Ok(());
         }
-        let request = create_request(node, std::mem::take(&mut batch.items))?;
+        let request = create_request(node, batch.items.clone())?;
         let levels = self
             .client
             .score_with_former_tokens(request, &batch.former_tokens)
             .await?;
-        batch.set_new_levels(levels.into_iter().map(Some));
+        let answers = record_answers(&mut batch, levels.into_iter().map(Some).collect());
         batch.levels.retain(|(_, levels)| !levels.is_empty());
-        if !batch.levels.is_empty() {
-            let operation = Operation::ApplyServiceReply(ServiceReply {
-                read_index: progress.get_position().index,
-                levels: batch.levels,
-                swept_hash: None,
-            });
-            commit_reply(node, replica, operation).await?;
-        }
+        commit_answers(node, replica, &progress, batch, &answers, None).await?;
         Ok(())
     }
 
@@ -364,7 +365,21 @@ impl ScoringService {
             .inspect_progress(Progress::is_in_first_sweep);
         let levels =
             client.score_around_refusals(&request, former_tokens, candidates, needs_control, error);
-        Ok(levels.await?)
+        let results = levels.await?;
+        // The holders still have the right level, which a new history would replace by a provisional one.
+        let may_be_transient = |result: &Result<_, ScoringError>| {
+            result
+                .as_ref()
+                .is_err_and(|error| !error.is_invalid_argument())
+        };
+        if node.history.get_result() == Err(HistoryError::Behind)
+            && let Some(index) = results.iter().position(may_be_transient)
+        {
+            return Err(BatchError::BlocksRestore(
+                request.items[index].report_ids[0].clone(),
+            ));
+        }
+        Ok(results.into_iter().map(Result::ok).collect())
     }
 
     /// Like [`Self::score_items`], without sending the items whose retry is not due.
@@ -447,7 +462,7 @@ impl ScoringService {
         if !is_sweep && batch.levels.is_empty() {
             return Ok(false);
         }
-        let mut refused_report_ids = Vec::new();
+        let (mut refused_report_ids, mut answers) = (Vec::new(), Answers::new());
         if !batch.items.is_empty() {
             let new_levels =
                 (self.score_due_items(node, replica, current.state, &batch, cursor)).await?;
@@ -456,7 +471,7 @@ impl ScoringService {
                     .filter(|(_, level)| level.is_none())
                     .map(|(item, _)| item.report_ids[0].clone()),
             );
-            batch.set_new_levels(new_levels);
+            answers = record_answers(&mut batch, new_levels);
             if !is_sweep
                 && batch.levels.is_empty()
                 && let Some(report_id) = refused_report_ids.first()
@@ -464,28 +479,100 @@ impl ScoringService {
                 return Err(BatchError::Refused(report_id.clone()));
             }
         }
-        // Outside a sweep, a hash without a new level still has an unscored row to delete.
-        batch
-            .levels
-            .retain(|(_, levels)| !is_sweep || !levels.is_empty());
-        let operation = Operation::ApplyServiceReply(ServiceReply {
-            read_index: current.progress.get_position().index,
-            levels: batch.levels,
-            swept_hash: is_sweep.then_some(batch.last_hash),
-        });
-        if is_sweep && batch.last_hash == u64::MAX && current.progress.is_switching_to_service() {
+        let last_hash = batch.last_hash;
+        if is_sweep && last_hash == u64::MAX && current.progress.is_switching_to_service() {
             withdraw_cover(node).await?;
         }
-        let is_applied = commit_reply(node, replica, operation).await?;
+        let swept_hash = is_sweep.then_some(last_hash);
+        let is_applied = commit_answers(
+            node,
+            replica,
+            &current.progress,
+            batch,
+            &answers,
+            swept_hash,
+        )
+        .await?;
         if is_sweep
             && is_applied
             && let Some((request_index, _)) = current.progress.service.sweep
         {
-            let part = SweepRefusals::new(next_hash..=batch.last_hash, &refused_report_ids);
+            let part = SweepRefusals::new(next_hash..=last_hash, &refused_report_ids);
             node.sweep_records.record_part(request_index, &part);
         }
         Ok(is_applied)
     }
+}
+
+/// The service's level for each item, by token.
+type Answers = HashMap<Vec<u8>, (Item, Option<Level>)>;
+
+/// Sets the new `levels` in `batch`, and moves its items to the result.
+fn record_answers(batch: &mut ScoringBatch, levels: Vec<Option<Level>>) -> Answers {
+    batch.set_new_levels(levels.iter().copied());
+    let answers = batch.items.drain(..).zip(levels);
+    answers
+        .map(|(item, level)| (item.token.clone(), (item, level)))
+        .collect()
+}
+
+/// Commits the new levels of `batch`, which was read at `progress`, and returns whether they were applied.
+///
+/// Any other reply since the read voids this one. The `answers` for unchanged items are then proposed
+/// again without a call, because a slow call would never finish between two replies of other nodes.
+async fn commit_answers(
+    node: &Node,
+    replica: &Replica,
+    progress: &Progress,
+    mut batch: ScoringBatch,
+    answers: &Answers,
+    swept_hash: Option<u64>,
+) -> Result<bool, Unavailability> {
+    let (machine, is_sweep) = (&replica.storage.machine, swept_hash.is_some());
+    let mut read_index = progress.get_position().index;
+    for _ in 0..MAX_COMMIT_ATTEMPTS {
+        // Outside a sweep, a hash without a new level still has an unscored row to delete.
+        batch
+            .levels
+            .retain(|(_, levels)| !is_sweep || !levels.is_empty());
+        let hashes = Vec::from_iter(batch.levels.iter().map(|&(hash, _)| hash));
+        if !is_sweep && hashes.is_empty() {
+            break;
+        }
+        let reply = ServiceReply {
+            read_index,
+            levels: batch.levels,
+            swept_hash,
+        };
+        if commit_reply(node, replica, Operation::ApplyServiceReply(reply)).await? {
+            return Ok(true);
+        }
+        let has_other_reply =
+            |current: &AppliedState| current.progress.service.reply_index > read_index;
+        let _ = timeout(POLL_INTERVAL, machine.wait_for_state(has_other_reply)).await;
+        let current = machine.get_current();
+        let (earlier, latest) = (progress.service, current.progress.service);
+        // A sweep that was requested during the call may have written newer levels.
+        let is_outdated = match is_sweep {
+            true => latest.sweep != earlier.sweep,
+            false => latest.request_index != earlier.request_index,
+        };
+        if is_outdated {
+            break;
+        }
+        read_index = current.progress.get_position().index;
+        let read = move || current.state.reread_batch(hashes);
+        batch = replica.storage.disk.run(read).await?;
+        let find_level = |item: Item| {
+            answers
+                .get(&item.token)
+                .filter(|(scored, _)| *scored == item)?
+                .1
+        };
+        let items = std::mem::take(&mut batch.items);
+        batch.set_new_levels(items.into_iter().map(find_level));
+    }
+    Ok(false)
 }
 
 fn create_request(node: &Node, items: Vec<Item>) -> Result<ScoreBatchRequest, Unavailability> {

@@ -13,9 +13,6 @@ use crate::Level;
 /// How long a service that has exited during a call may take to listen again.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const INVALID_ARGUMENT: ScoringError = ScoringError::Rejected {
-    code: Code::InvalidArgument,
-};
 
 /// If `may_restart`, repeats `call` while the service refuses connections.
 async fn call_after_restart<T, F>(
@@ -40,6 +37,16 @@ where
 }
 
 impl ScoringError {
+    /// Returns whether the service blames the request, so that a retry would fail too.
+    pub fn is_invalid_argument(&self) -> bool {
+        matches!(
+            self,
+            Self::Rejected {
+                code: Code::InvalidArgument
+            }
+        )
+    }
+
     /// Returns whether a single item can have caused the failure of a call with `item_count` items.
     pub fn may_be_refusal(&self, item_count: usize) -> bool {
         match self {
@@ -55,7 +62,7 @@ impl ScoringError {
 impl ServiceClient {
     /// Like [`Self::score_with_former_tokens`], for a `request` that has failed. It bisects the items.
     ///
-    /// An item has no level if it fails alone twice, and a control succeeds in between. The control
+    /// An item has its error instead of a level if it fails alone twice, and a control succeeds in between. The control
     /// is the first of `candidates` that the service scores; without one, the result is `error`. Unless
     /// `needs_control`, the status `INVALID_ARGUMENT` is a refusal even then, because it blames the item.
     pub async fn score_around_refusals(
@@ -65,7 +72,7 @@ impl ServiceClient {
         candidates: Vec<Item>,
         needs_control: bool,
         error: ScoringError,
-    ) -> Result<Vec<Option<Level>>, ScoringError> {
+    ) -> Result<Vec<Result<Level, ScoringError>>, ScoringError> {
         let create_request = |items: &[Item]| ScoreBatchRequest {
             items: items.to_vec(),
             unix_ms: request.unix_ms,
@@ -83,7 +90,7 @@ impl ServiceClient {
         let mut candidates = candidates.chunks(1).map(create_request);
         let control = loop {
             let Some(candidate) = candidates.next() else {
-                if needs_control || error != INVALID_ARGUMENT {
+                if needs_control || !error.is_invalid_argument() {
                     return Err(error);
                 }
                 break None;
@@ -100,19 +107,21 @@ impl ServiceClient {
         while let Some(end) = ends.pop() {
             let range = levels.len()..end;
             match score_range(range.clone()).await {
-                Ok(scored) => levels.extend(scored.into_iter().map(Some)),
+                Ok(scored) => levels.extend(scored.into_iter().map(Ok)),
                 Err(error) if !error.may_be_refusal(range.len()) => return Err(error),
-                Err(error) if control.is_none() && error != INVALID_ARGUMENT => return Err(error),
+                Err(error) if control.is_none() && !error.is_invalid_argument() => {
+                    return Err(error);
+                }
                 Err(_) if range.len() > 1 => ends.extend([end, range.start.midpoint(end)]),
-                Err(_) => {
+                Err(error) => {
                     let Some(control) = &control else {
-                        levels.push(None);
+                        levels.push(Err(error));
                         continue;
                     };
                     score_control(control.clone()).await?;
                     match score_range(range).await {
                         Err(error) if !error.may_be_refusal(1) => return Err(error),
-                        result => levels.push(result.ok().map(|scored| scored[0])),
+                        result => levels.push(result.map(|scored| scored[0])),
                     }
                 }
             }

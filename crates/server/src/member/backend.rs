@@ -283,6 +283,9 @@ impl MemberBackend for Node {
         report_id: &str,
         allows_unverified: bool,
     ) -> Result<Option<SavedReport>, Unavailable> {
+        if let Some(record) = self.store.get_report_for_scoring(report_id).await {
+            return Ok(Some(convert_record(record)));
+        }
         self.check_history_for_read(allows_unverified).await?;
         let record = self.store.get_report(report_id).await;
         Ok(record.map_err(convert_read_error)?.map(convert_record))

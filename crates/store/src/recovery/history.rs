@@ -255,9 +255,10 @@ struct Run {
     witness_term: Option<u64>,
     /// The witness whose loss was accepted while this run was behind.
     replaced_witness: Option<Witness>,
-    /// The log index of the sweep that must end before this node accepts a loss, and the number of
-    /// live reports before it was requested.
-    restore_sweep: Option<(u64, u64)>,
+    /// The log index of the sweep that must end before this node accepts a loss.
+    restore_sweep: Option<u64>,
+    /// The applied log index when the run found its group behind.
+    behind_index: u64,
     /// The ID of the run, if its disk should found a generation.
     founder: Option<RaftId>,
 }
@@ -272,6 +273,7 @@ impl Run {
             witness_term: None,
             replaced_witness: None,
             restore_sweep: None,
+            behind_index: u64::MAX,
             founder: None,
         }
     }
@@ -333,13 +335,18 @@ impl History {
     }
 
     /// Returns `None` if reports have been restored since the sweep was requested.
-    pub(crate) fn get_restore_sweep_index(&self, live_report_count: u64) -> Option<u64> {
-        let (log_index, earlier_count) = self.run.lock().restore_sweep?;
-        (live_report_count <= earlier_count).then_some(log_index)
+    pub(crate) fn get_restore_sweep_index(&self, last_write_index: u64) -> Option<u64> {
+        (self.run.lock().restore_sweep).filter(|&log_index| log_index >= last_write_index)
     }
 
-    pub(crate) fn set_restore_sweep_index(&self, log_index: u64, live_report_count: u64) {
-        self.run.lock().restore_sweep = Some((log_index, live_report_count));
+    pub(crate) fn set_restore_sweep_index(&self, log_index: u64) {
+        self.run.lock().restore_sweep = Some(log_index);
+    }
+
+    /// Returns whether the group is behind, and already was before the entry at `log_index`.
+    pub(crate) fn is_behind_since_before(&self, log_index: u64) -> bool {
+        let run = self.run.lock();
+        run.result == Err(HistoryError::Behind) && run.behind_index < log_index
     }
 
     pub(crate) fn get_run_age(&self) -> Duration {
@@ -450,6 +457,9 @@ async fn wait_until_satisfied(node: &Node, replica: &Replica, witness: Witness) 
         let identity = read_identity(replica).await?;
         history.run.lock().identity = Some(identity);
         history.run.lock().restore_sweep = None;
+        history.run.lock().behind_index = storage
+            .machine
+            .inspect_progress(|progress| progress.get_position().index);
         history.was_behind.store(true, Ordering::Relaxed);
         history.set_result(Err(HistoryError::Behind));
         // An acceptance during this run counts whatever its epoch: release 0.4.0 names no witness.

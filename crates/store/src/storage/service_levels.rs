@@ -251,6 +251,15 @@ impl State {
         Ok(batch)
     }
 
+    /// Reads the identifiers of an earlier batch again.
+    pub(crate) fn reread_batch(&self, hashes: Vec<u64>) -> io::Result<ScoringBatch> {
+        let mut batch = ScoringBatch::default();
+        for hash in hashes {
+            self.add_to_batch(&mut batch, hash, false)?;
+        }
+        Ok(batch)
+    }
+
     /// Reads the identifiers with `hashes` that are not unscored, as far as one batch holds them.
     pub(crate) fn read_recheck_batch(&self, hashes: BTreeSet<u64>) -> io::Result<ScoringBatch> {
         let mut batch = ScoringBatch::default();

@@ -96,6 +96,8 @@ pub(crate) struct State {
     pub api_tokens: ArcSwap<TokenTable>,
     /// A copy of the row `ERASURE_KEY`.
     pub erasure: Mutex<Erasure>,
+    /// No entry after this log index has created or retracted a report.
+    pub last_write_index: AtomicU64,
     pub rechecks: Mutex<RecheckSchedule>,
     pub(super) compacted_index: AtomicU64,
     pub(super) database: WriteBehindDatabase,
@@ -166,6 +168,7 @@ impl State {
                     .unwrap_or_default(),
             ),
             erasure: Mutex::default(),
+            last_write_index: AtomicU64::default(),
             rechecks: Mutex::default(),
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),
@@ -180,6 +183,7 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
+        (state.last_write_index).store(progress.get_position().index, Ordering::Release);
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);
         (state.level_change_count).store(shards.change_count, Ordering::Relaxed);

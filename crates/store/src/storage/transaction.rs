@@ -29,7 +29,7 @@ use super::tally::Tally;
 use crate::api_tokens::table::{TokenChange, TokenTable};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
-use crate::report::{ReportState, SaveOutcome, StoredReport};
+use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 
 pub(super) struct PendingTally {
     tally: Tally,
@@ -182,11 +182,19 @@ impl<'a> Transaction<'a> {
                 Ok(Outcome::ChangeApiToken(self.change_api_token(*change)))
             }
         };
-        let outcomes = command
+        let outcomes: Vec<_> = command
             .operations
             .iter()
             .map(apply_operation)
             .collect::<io::Result<_>>()?;
+        let changes = [
+            Outcome::Save(SaveOutcome::Created),
+            Outcome::Retract(RetractOutcome::Retracted),
+        ];
+        if outcomes.iter().any(|outcome| changes.contains(outcome)) {
+            let log_index = self.progress.get_position().index;
+            (self.state.last_write_index).store(log_index, Ordering::Release);
+        }
         if let Some(unix_time_ms) = command.unix_time_ms {
             self.update_expiry(unix_time_ms)?;
         }

@@ -12,7 +12,8 @@ use nilhaven_store::{
 };
 
 use crate::harness::{
-    Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_until,
+    Group, copy_directory, create_reports, look_up_level, save_with_retries, wait_for_lookup,
+    wait_until,
 };
 
 /// A group whose witness includes reports 0 to 9.
@@ -735,4 +736,74 @@ async fn revocation_in_a_store_that_is_behind_takes_effect_without_an_acknowledg
         "{result:?}"
     );
     assert!(!is_token_valid(&member.group, &secret).await);
+}
+
+/// Returns a member of one node whose scoring service is `service`, on an empty disk.
+async fn start_member_with_lost_disk(service: &TestService) -> Member {
+    let mut group = Group::new(1);
+    group.scorers[0] = ScorerConfig::Grpc(ServiceConfig::new(service.get_url()));
+    group.start_all().await;
+    let mut member = Member { group };
+    member.publish_witness().await;
+    member.replace_disks(false);
+    member.wait_for_error(HistoryError::Behind).await;
+    // Until its first sweep has ended, the new store may have no scorer.
+    let store = member.group.get_store(0);
+    wait_until("the first sweep", || store.get_status().rescored_index > 0).await;
+    member
+}
+
+#[tokio::test]
+async fn restore_passes_only_identifiers_that_the_service_calls_invalid() {
+    let is_invalid = Arc::new(AtomicBool::new(false));
+    let flag = is_invalid.clone();
+    let service = TestService::start(move |request| {
+        let is_refused = (request.items.iter()).any(|item| item.report_ids == ["report-0"]);
+        std::future::ready(match (is_refused, flag.load(Ordering::Relaxed)) {
+            (false, _) => Ok(vec![4; request.items.len()]),
+            (true, false) => Err(Status::internal("")),
+            (true, true) => Err(Status::invalid_argument("")),
+        })
+    });
+    let member = start_member_with_lost_disk(&service).await;
+    let store = member.group.get_store(0);
+    store.restore_reports(create_reports(0..4)).await.unwrap();
+    assert!(store.accept_loss(None).await.is_err());
+    wait_until("the status names the report", || {
+        (store.get_status().scoring_error).is_some_and(|error| error.contains("report-0"))
+    })
+    .await;
+    is_invalid.store(true, Ordering::Relaxed);
+    let accept_loss = async { while store.accept_loss(None).await.is_err() {} };
+    let timeout = std::time::Duration::from_secs(60);
+    tokio::time::timeout(timeout, accept_loss).await.unwrap();
+    assert_eq!(wait_for_lookup(store, 1).await, 4);
+}
+
+#[tokio::test]
+async fn restored_reports_are_readable_for_the_service_and_each_restore_needs_a_new_sweep() {
+    let is_available = Arc::new(AtomicBool::new(false));
+    let flag = is_available.clone();
+    let service = TestService::start(move |request| {
+        let levels = (flag.load(Ordering::Relaxed)).then(|| vec![4; request.items.len()]);
+        std::future::ready(levels.ok_or_else(|| Status::unavailable("")))
+    });
+    let member = start_member_with_lost_disk(&service).await;
+    let store = member.group.get_store(0);
+    store.restore_reports(create_reports(0..2)).await.unwrap();
+    let sweep_index = store.get_status().rescored_index;
+    assert!(store.accept_loss(None).await.is_err());
+    assert!(store.get_report_for_scoring("report-0").await.is_some());
+    assert!(store.get_report_for_scoring("report-2").await.is_none());
+    is_available.store(true, Ordering::Relaxed);
+    wait_until("the sweep ends", || {
+        store.get_status().rescored_index > sweep_index
+    })
+    .await;
+
+    // The number of live reports stays the same.
+    is_available.store(false, Ordering::Relaxed);
+    store.restore_retraction("report-0").await.unwrap();
+    store.restore_reports(create_reports(2..3)).await.unwrap();
+    assert!(store.accept_loss(None).await.is_err());
 }

@@ -577,3 +577,46 @@ async fn first_sweep_ends_although_the_service_calls_every_identifier_invalid() 
     assert_eq!(look_up_level(store, 0), Some(1));
     assert!(store.get_status().scoring_error.is_some());
 }
+
+#[tokio::test]
+async fn reply_of_a_slow_call_applies_although_another_node_has_replied_meanwhile() {
+    // A call with several identifiers waits for a decision, and then gives level 4.
+    let (sender, mut calls) = mpsc::unbounded_channel();
+    let fast_call_count = Arc::new(AtomicU32::new(0));
+    let counter = fast_call_count.clone();
+    let service = TestService::start(move |request| {
+        let (decision, receiver) = oneshot::channel::<()>();
+        let is_slow = request.items.len() > 1;
+        counter.fetch_add((!is_slow).into(), Ordering::Relaxed);
+        if is_slow {
+            let _ = sender.send(decision);
+        }
+        async move {
+            if is_slow && receiver.await.is_err() {
+                return Err(Status::unavailable(""));
+            }
+            Ok(vec![if is_slow { 4 } else { 2 }; request.items.len()])
+        }
+    });
+    let mut group = Group::start(3).await;
+    save_with_retries(group.get_store(0), create_reports(0..8)).await;
+    group.kill_all();
+    group.scorers.fill(ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 600_000,
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    }));
+    group.start_all().await;
+    let first_call = calls.recv().await.unwrap();
+    // Every later call of the sweep fails, so only the first can end it.
+    drop(calls);
+    let store = group.get_store(0);
+    save_with_retries(store, create_reports(8..9)).await;
+    // Each of the two other nodes commits its reply before it calls again.
+    wait_until("another node's reply", || {
+        fast_call_count.load(Ordering::Relaxed) > 2
+    })
+    .await;
+    first_call.send(()).unwrap();
+    group.wait_for_level(0, 4).await;
+}
