@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 use crate::ConfigError;
 
 const DOCUMENT_FORMAT_VERSION: u32 = 1;
+const TEMPORARY_PREFIX: &str = ".tmp";
+const TEMPORARY_RANDOM_LENGTH: usize = 6;
 
 /// Who may read a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,16 +58,43 @@ fn write_atomically(
     let write = || {
         let absolute_path = std::path::absolute(path)?;
         let directory = absolute_path.parent().unwrap_or(&absolute_path);
+        if access == Access::Private {
+            remove_abandoned_files(directory)?;
+        }
         let permissions = Permissions::from_mode(mode);
         let mut file = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .rand_bytes(TEMPORARY_RANDOM_LENGTH)
             .permissions(permissions)
             .tempfile_in(directory)?;
+        // On a file system without locks, `remove_abandoned_files` removes nothing.
+        let _ = file.as_file().lock();
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         persist(file)?;
         File::open(directory)?.sync_all()
     };
     write().map_err(ConfigError::wrap_io("write", path))
+}
+
+/// Removes the temporary files of interrupted writes, which may be copies of secrets. A running
+/// write locks its file while that is still empty.
+fn remove_abandoned_files(directory: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let is_temporary = (entry.file_name().to_str())
+            .and_then(|name| name.strip_prefix(TEMPORARY_PREFIX))
+            .is_some_and(|suffix| suffix.len() == TEMPORARY_RANDOM_LENGTH);
+        if is_temporary
+            && (entry.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+            && let Err(error) = fs::remove_file(entry.path())
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 /// Reads a file of at most [`MAX_MANIFEST_BYTES`], the size of the largest kind.
@@ -162,4 +191,36 @@ fn encode_document<T: Document>(content: &T) -> Zeroizing<Vec<u8>> {
     let mut bytes = serde_json::to_vec_pretty(&container).expect("every document encodes as JSON");
     bytes.push(b'\n');
     Zeroizing::new(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_private_write_removes_the_copies_of_interrupted_writes_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let [abandoned, running, unrelated, target] =
+            [".tmpAbCd12", ".tmpEfGh34", ".tmp-notes.txt", "key.json"]
+                .map(|name| directory.path().join(name));
+        for path in [&abandoned, &running, &unrelated] {
+            fs::write(path, "secret").unwrap();
+        }
+        let running_file = File::open(&running).unwrap();
+        running_file.lock().unwrap();
+        replace_file(&target, b"new", Access::Private).unwrap();
+        assert!(!abandoned.exists() && running.exists() && unrelated.exists());
+    }
+
+    #[test]
+    fn concurrent_writes_keep_each_others_temporary_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let write = |name| replace_file(&directory.path().join(name), b"new", Access::Private);
+        let persist = |file: tempfile::NamedTempFile| {
+            write("second.json").unwrap();
+            file.persist(directory.path().join("first.json"))
+        };
+        let path = directory.path().join("first.json");
+        write_atomically(&path, b"new", Access::Private, persist).unwrap();
+    }
 }
