@@ -95,6 +95,10 @@ spec:
                   mv /volume/new.json "/volume/$file"
                 fi
               done
+              if [ -f manifests/approvals.json ]; then
+                cp manifests/approvals.json /volume/new.json && sync /volume/new.json
+                mv /volume/new.json /volume/manifests/approvals.provisioned.json
+              fi
               rm -rf data manifests
               ln -s /volume/data /volume/manifests .
               nilhaven config check --config node.toml

@@ -164,3 +164,17 @@ def test_volume_gains_the_versions_of_a_renewed_secret(role, consortium, tmp_pat
     pod.unpack_node_directory()
     assert newest.read_bytes() == contents
     assert (manifests / "api-tokens.json").read_text() == "kept"
+
+
+def test_volume_gains_the_approvals_of_a_renewed_secret(consortium, tmp_path):
+    pod = Pod("member", consortium, tmp_path)
+    pod.unpack_node_directory()
+    manifests = tmp_path / "volume/manifests"
+    renewed = (manifests / "approvals.json").read_text()
+    own = re.sub(r"[0-9a-f]{64}", "0" * 64, renewed)
+    assert own != renewed
+    for path in manifests.glob("approvals*.json"):
+        path.write_text(own)
+    pod.unpack_node_directory()
+    assert (manifests / "approvals.json").read_text() == own
+    assert (manifests / "approvals.provisioned.json").read_text() == renewed

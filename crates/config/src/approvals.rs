@@ -10,6 +10,8 @@ use crate::ConfigError;
 use crate::files::{Access, Document, replace_file};
 
 const FILE_NAME: &str = "approvals.json";
+/// Further approvals, from a node directory that is generated elsewhere and copied in. Never written.
+const PROVISIONED_FILE_NAME: &str = "approvals.provisioned.json";
 /// An empty file that says that [`Approvals::migrate`] has run.
 const MARKER_NAME: &str = "approvals-2";
 
@@ -31,11 +33,13 @@ impl Approvals {
 
     /// Reads the approvals in a node's manifest directory. Without a file, nothing is approved.
     pub fn load(manifest_directory: &Path) -> Result<Self, ConfigError> {
-        let path = manifest_directory.join(FILE_NAME);
-        match path.exists() {
-            true => Self::read_from(&path),
-            false => Ok(Self::default()),
+        let mut approvals = Self::default();
+        for path in [FILE_NAME, PROVISIONED_FILE_NAME].map(|name| manifest_directory.join(name)) {
+            if path.exists() {
+                approvals.0.extend(Self::read_from(&path)?.0);
+            }
         }
+        Ok(approvals)
     }
 
     /// Once for each directory, stores what release 0.4.0 or an earlier one took as approved: without

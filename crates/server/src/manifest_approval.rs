@@ -156,6 +156,23 @@ mod tests {
     }
 
     #[test]
+    fn provisioned_approvals_add_to_those_of_the_node() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
+        let save_approval = |index: usize| {
+            let mut approvals = Approvals::default();
+            approvals.insert_hash(chain[index].hash());
+            approvals.save(directory.path()).unwrap();
+        };
+        save_approval(2);
+        let [own, provisioned] = ["approvals.json", "approvals.provisioned.json"]
+            .map(|name| directory.path().join(name));
+        std::fs::rename(own, provisioned).unwrap();
+        save_approval(1);
+        let mut state = ApprovalState::load(directory.path(), MemberId(0), chain).unwrap();
+        assert!(state.evaluate_chain().is_empty());
+    }
+
+    #[test]
     fn stored_approval_applies_after_a_restart() {
         let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain());
         let hash = hex::encode(chain[2].hash());
