@@ -26,5 +26,5 @@ the target's temporary key.
 again. A share that an earlier release repaired stays readable with the old key until the next refresh.
 
 **Tests.** `no_key_that_outlives_a_repair_decrypts_its_messages` in `crates/setup/tests/steps/repair.rs`. The test of inconsistent parts
-there became one of sums from different requests, because a repeated `split` now gives the same key; `repair_refuses_incomplete_or_mixed_terms`
-in `crates/crypto/tests/dkg.rs` still shows that inconsistent terms give no share.
+there became one of sums from different requests, because a repeated `split` now gives the same key; `sums_from_different_mask_keys_store_no_share`
+in `crates/setup/src/repair.rs` signs a second key, and so reaches the check of the share.

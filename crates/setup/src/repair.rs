@@ -225,3 +225,39 @@ pub fn finish_repair(target: &Organization, exchange: &Exchange) -> Result<(), S
     share.write_to(&target.get_key_share_path())?;
     Ok(fs::remove_file(&state_path).map_err(ConfigError::wrap_io("remove", &state_path))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::Terms;
+
+    use super::*;
+    use crate::local::LocalConsortium;
+
+    #[test]
+    fn sums_from_different_mask_keys_store_no_share() {
+        let root = tempfile::tempdir().unwrap();
+        let addresses = [1, 2, 3].map(|port| vec![format!("127.0.0.1:{port}")]);
+        let consortium =
+            LocalConsortium::create(root.path(), 4, &addresses, Terms::for_member_count(4))
+                .unwrap();
+        let exchange = consortium.get_exchange();
+        let [target, a1, a2] =
+            ["a0", "a1", "a2"].map(|name| consortium.open_organization(name).unwrap());
+        fs::remove_file(target.get_key_share_path()).unwrap();
+        request_repair(&target, &exchange, &["a1", "a2"].map(str::to_owned)).unwrap();
+        split_share(&a1, &exchange, "a0").unwrap();
+
+        let repair = Repair::open(&a2, &exchange, "a0").unwrap();
+        let key = dkg::derive_repair_key(&a2.read_key_share().unwrap(), &[0; 32]);
+        let (_, channel) = repair.read_request().unwrap();
+        channel.write_message(&a2, MaskKey { key }).unwrap();
+        sum_parts(&a1, &exchange, "a0").unwrap();
+        split_share(&a2, &exchange, "a0").unwrap();
+        sum_parts(&a2, &exchange, "a0").unwrap();
+
+        let expected = SetupError::from(DkgError::ShareMismatch { aggregator: 0 });
+        let error = finish_repair(&target, &exchange).unwrap_err();
+        assert_eq!(format!("{error:?}"), format!("{expected:?}"));
+        assert!(!target.get_key_share_path().exists());
+    }
+}
