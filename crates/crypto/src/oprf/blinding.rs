@@ -64,7 +64,9 @@ impl Blinds {
         rng: &mut impl CryptoRng,
     ) -> (Self, Vec<Element>) {
         let backend = Backend::get_active();
-        let terms: Vec<Point> = entries.iter().map(|blind| blind.blinding_term).collect();
+        let terms = Zeroizing::new(Vec::from_iter(
+            entries.iter().map(|blind| blind.blinding_term),
+        ));
         let (input_terms, check_terms) = terms.split_at(points.len());
         let mut blinded_points = backend.add_points(points, input_terms);
         let check_weights =
@@ -90,15 +92,40 @@ impl Blinds {
     /// Removes the blinds from the `combined` evaluations of the inputs.
     pub(super) fn unblind_points(&self, combined: &[Point]) -> Vec<Point> {
         let entries = &self.entries[..self.input_count()];
-        let terms: Vec<Point> = entries.iter().map(|blind| blind.unblinding_term).collect();
+        let terms = Zeroizing::new(Vec::from_iter(
+            entries.iter().map(|blind| blind.unblinding_term),
+        ));
         Backend::get_active().add_points(&combined[..terms.len()], &terms)
+    }
+}
+
+/// Blinds that were computed together. The vector never grows or shrinks, which would leave copies.
+#[derive(Default)]
+struct BlindBuffer {
+    blinds: Zeroizing<Vec<Blind>>,
+    /// The number of leading blinds that have been moved out and zeroized.
+    used_count: usize,
+}
+
+impl BlindBuffer {
+    /// Moves blinds to `entries` until that has `count`, or none is left.
+    fn move_blinds(&mut self, entries: &mut Vec<Blind>, count: usize) {
+        let missing_count = count - entries.len();
+        for blind in self.blinds[self.used_count..]
+            .iter_mut()
+            .take(missing_count)
+        {
+            entries.push(blind.clone());
+            blind.zeroize();
+            self.used_count += 1;
+        }
     }
 }
 
 /// Unused blinds for one key. Computing them in bulk fills every vector lane.
 pub struct BlindPool {
     client: Client,
-    entries: Mutex<Zeroizing<Vec<Blind>>>,
+    entries: Mutex<BlindBuffer>,
 }
 
 impl BlindPool {
@@ -126,15 +153,17 @@ impl BlindPool {
         let count = verification.count_elements(points.len());
         let mut entries = Vec::with_capacity(count);
         if let Some(mut pooled) = self.entries.try_lock_for(LOCK_TIMEOUT) {
-            entries.extend(std::iter::from_fn(|| pooled.pop()).take(count));
+            pooled.move_blinds(&mut entries, count);
         }
         if entries.len() < count {
-            let missing_count = count - entries.len();
-            let refill_count = missing_count.next_multiple_of(REFILL_COUNT);
-            let generated = Zeroizing::new(self.client.generate_blinds(refill_count, rng));
-            entries.extend_from_slice(&generated[..missing_count]);
+            let refill_count = (count - entries.len()).next_multiple_of(REFILL_COUNT);
+            let mut generated = BlindBuffer {
+                blinds: Zeroizing::new(self.client.generate_blinds(refill_count, rng)),
+                used_count: 0,
+            };
+            generated.move_blinds(&mut entries, count);
             if let Some(mut pooled) = self.entries.try_lock_for(LOCK_TIMEOUT) {
-                pooled.extend_from_slice(&generated[missing_count..]);
+                *pooled = generated;
             }
         }
         Blinds::apply(entries, points, verification, rng)
@@ -160,6 +189,24 @@ mod tests {
 
     use super::*;
     use crate::dkg::run_local_ceremony;
+
+    #[test]
+    fn pool_keeps_no_copy_of_a_used_blind_and_gives_none_out_twice() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let (public_keys, _) = run_local_ceremony(3, &mut rng).unwrap();
+        let pool = BlindPool::new(Client::new(&public_keys));
+        let mut used = vec![Scalar::ZERO];
+        for _ in 0..REFILL_COUNT {
+            let (blinds, _) = pool.blind(&[b"a", b"b"], Verification::Checked, &mut rng);
+            let pooled = pool.entries.lock();
+            assert_eq!(pooled.blinds.len(), REFILL_COUNT);
+            for scalar in blinds.entries.iter().map(|blind| blind.scalar) {
+                assert!(pooled.blinds.iter().all(|blind| blind.scalar != scalar));
+                assert!(!used.contains(&scalar));
+                used.push(scalar);
+            }
+        }
+    }
 
     #[test]
     fn request_does_not_wait_for_a_paused_thread_that_has_the_pool() {
