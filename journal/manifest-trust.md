@@ -49,8 +49,7 @@ they are most of the file. The hash covers the postcard encoding, so there is no
 
 ## Left open
 
-- A member can sign a ciphertext that does not decrypt. Its recipient cannot install that version. Verifiable
-  encryption would close this; for now every organization can decrypt its own part before a version is published.
+- A member can sign a ciphertext that does not decrypt. Its recipient [does not serve](bug-unreadable-secret-blocks-chain.md) under that version.
 - An aggregator's keys cannot be replaced. It would need new seeds from every member, and its nodes could not open the
   superseded versions that retries depend on.
 - Nodes load and open the whole chain at start: about 35 ms per version for an aggregator with 200 members, by the sum

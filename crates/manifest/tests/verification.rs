@@ -475,32 +475,3 @@ fn seeds_for_another_aggregator_or_committee_size_are_refused() {
     assert!(!can_open(5, 2));
     assert!(!can_open(9, 1));
 }
-
-#[test]
-#[should_panic(expected = "a valid version has seeds that aggregator 1 cannot decrypt")]
-fn known_issue_a_signed_ciphertext_that_does_not_decrypt_blocks_its_recipient() {
-    let consortium = create_consortium();
-    let result = verify_change(&consortium, |draft| {
-        let (author, key) = (&draft.members[0], &consortium.member_keys[0].signing);
-        let mut seeds = draft.generate_seeds(author.id, key, &mut rng()).unwrap();
-        seeds.for_aggregators[1].0.reverse();
-        let header = (&draft.consortium, author.id, &author.keys, draft.version);
-        let recipients = Vec::from_iter(draft.aggregators.iter().map(|entry| &entry.keys));
-        let statement = (
-            header,
-            recipients,
-            &seeds.for_member,
-            &seeds.for_aggregators,
-        );
-        let hash = nilhaven_manifest::hash_value("nilhaven v1 mask seeds", &statement);
-        seeds.signature = key.sign(&hash);
-        draft.members[0].seeds = Some(seeds);
-    });
-    let secret_key = &consortium.aggregator_keys[1].encryption;
-    assert!(
-        !result.is_ok_and(|signed| (signed.manifest())
-            .open_aggregator_secrets(1, secret_key)
-            .is_err()),
-        "a valid version has seeds that aggregator 1 cannot decrypt"
-    );
-}

@@ -222,8 +222,11 @@ impl<S> Versions<S> {
 
     /// Returns the version numbered `manifest_version`, if new batches may still be scored under it.
     pub fn get_current(&self, manifest_version: u32, now: Micros) -> Option<&Arc<Version<S>>> {
-        let successor = self.get(manifest_version.checked_add(1)?);
-        if successor.is_some_and(|version| version.is_older_than(GRACE_PERIOD, now)) {
+        let successor = self
+            .by_number
+            .range(manifest_version.checked_add(1)?..)
+            .next();
+        if successor.is_some_and(|(_, version)| version.is_older_than(GRACE_PERIOD, now)) {
             return None;
         }
         self.get(manifest_version)

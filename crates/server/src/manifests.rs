@@ -9,6 +9,7 @@ use bytes::Bytes;
 use nilhaven_api::{ManifestReceipt, NodeStatus};
 use nilhaven_config::{ConfigError, ManifestDirectory};
 use nilhaven_http::ManifestError;
+use nilhaven_manifest::ManifestError::UnreadableSecret;
 use nilhaven_manifest::{Manifest, MemberId, NodeId, SignedManifest};
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_protocol::message::ManifestMessage;
@@ -56,12 +57,17 @@ impl<S: Send + Sync + 'static> Manifests<S> {
         let approval = member.map(|member| ApprovalState::load(path, member, chain.clone()));
         let mut opened = Vec::new();
         for signed in &chain {
-            opened.extend(open_version(signed.manifest(), &open_secrets, None)?);
+            opened.extend(open_version(
+                signed.manifest(),
+                &open_secrets,
+                None,
+                member.is_some(),
+            )?);
         }
         let mut opened = opened.into_iter();
         let first = opened
             .next()
-            .context("no manifest version names this node's organization")?;
+            .context("no manifest version has secrets that this node's encryption key opens")?;
         let mut versions = Versions::new(first);
         opened.for_each(|version| versions.insert(version));
         let manifests = Arc::new(Self {
@@ -201,6 +207,7 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             signed.manifest(),
             &self.open_secrets,
             Some(read_monotonic()),
+            self.approval.is_some(),
         )
         .map_err(reject)?;
         self.directory.install(&signed).map_err(convert_error)?;
@@ -214,7 +221,10 @@ impl<S: Send + Sync + 'static> Manifests<S> {
             }
             match opened {
                 Some(opened) => self.update_versions(Some(opened)),
-                None => tracing::error!(version, "the manifest no longer names this organization"),
+                None => tracing::error!(
+                    version,
+                    "the manifest no longer names this organization, or has no usable secrets for it"
+                ),
             }
             tracing::info!(version, "installed a manifest");
         }
@@ -272,12 +282,23 @@ impl<S: Send + Sync + 'static> Manifests<S> {
     }
 }
 
+/// A member skips a version whose secrets do not decrypt, so that it can still install the one that
+/// replaces them.
 fn open_version<S>(
     manifest: &Manifest,
     open_secrets: &SecretsOpener<S>,
     installed_at: Option<Micros>,
+    is_member: bool,
 ) -> anyhow::Result<Option<Version<S>>> {
-    let secrets = open_secrets(manifest).with_context(|| {
+    let result = open_secrets(manifest);
+    if let Err(error) = &result
+        && let Some(UnreadableSecret { .. }) = error.downcast_ref()
+        && is_member
+    {
+        tracing::error!(version = manifest.version, %error, "this node cannot serve under the version");
+        return Ok(None);
+    }
+    let secrets = result.with_context(|| {
         format!(
             "cannot open this organization's secrets in manifest version {}",
             manifest.version
@@ -288,4 +309,43 @@ fn open_version<S>(
         secrets,
         installed_at,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+    use nilhaven_protocol::time::SECOND;
+
+    use super::*;
+
+    #[test]
+    fn a_member_follows_the_chain_past_secrets_that_do_not_decrypt() {
+        let directory = tempfile::tempdir().unwrap();
+        let consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+        let mut manifest = consortium.manifest.clone();
+        let genesis = consortium.sign_manifest(manifest.clone());
+        (ManifestDirectory::open(directory.path())
+            .unwrap()
+            .install(&genesis))
+        .unwrap();
+        let load = || {
+            let keys = consortium.member_keys.clone();
+            let open_secrets = move |manifest: &Manifest| {
+                let key = &keys[usize::from(manifest.version == 2)].encryption;
+                Ok(Some(manifest.open_member_secrets(MemberId(0), key)?))
+            };
+            Manifests::load(directory.path(), Some(MemberId(0)), open_secrets).unwrap()
+        };
+        let running = load();
+        for expected_version in [1, 3] {
+            manifest = manifest.draft_successor();
+            let file = consortium.sign_manifest(manifest.clone()).to_bytes();
+            running.install_blocking(&file).unwrap();
+            for versions in [running.get_versions(), load().get_versions()] {
+                assert_eq!(versions.get_newest().manifest.version, expected_version);
+            }
+        }
+        let later = read_monotonic() + 60 * SECOND;
+        assert!(running.get_versions().get_current(1, later).is_none());
+    }
 }

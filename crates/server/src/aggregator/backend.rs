@@ -132,6 +132,14 @@ impl Node {
         {
             reasons.push("the OPRF key share does not match the manifest".to_owned());
         }
+        let newest = versions.get(versions.get_newest().manifest.version);
+        if newest.is_some_and(|version| version.secrets.seeds.is_empty()) {
+            reasons.push(
+                "a member's mask seeds do not decrypt; the log names it, and a version with \
+                 --rotate-seeds replaces them"
+                    .to_owned(),
+            );
+        }
         self.driver.network.explain_not_ready_reasons(reasons)
     }
 

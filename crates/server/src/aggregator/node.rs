@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use nilhaven_config::{AggregatorConfig, ManifestDirectory};
+use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_decisions::DiskStore;
-use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, ManifestError, MemberId};
 use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, AggregatorStage, Position};
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
@@ -60,16 +61,7 @@ impl Node {
         let latest_version =
             ManifestDirectory::open(&config.manifest_dir)?.find_latest_version()?;
         let manifests = Manifests::load(&config.manifest_dir, None, move |manifest: &Manifest| {
-            // A replacement lacks the seeds of earlier versions, and does not vote on their sums.
-            let entry = manifest.aggregators.get(usize::from(aggregator));
-            if manifest.version < latest_version
-                && entry.is_some_and(|entry| entry.keys.encryption != encryption_key.public_key())
-            {
-                return Ok(Some(AggregatorSecrets { seeds: Vec::new() }));
-            }
-            Ok(Some(
-                manifest.open_aggregator_secrets(aggregator, &encryption_key)?,
-            ))
+            open_secrets(manifest, aggregator, &encryption_key, latest_version).map(Some)
         })?;
         let versions = manifests.get_versions();
         let manifest = &versions.get_newest().manifest;
@@ -232,5 +224,50 @@ impl Node {
             ?suspects,
             "holders gave different standby answers: one of them is faulty"
         );
+    }
+}
+
+/// Opens the seeds of `aggregator` in `manifest`. Without them, the node follows the chain, but does not
+/// vote on that version's sums. `latest_version` is the newest version at the node's start.
+fn open_secrets(
+    manifest: &Manifest,
+    aggregator: u8,
+    encryption_key: &EncryptionSecretKey,
+    latest_version: u32,
+) -> anyhow::Result<AggregatorSecrets> {
+    let entry = manifest.aggregators.get(usize::from(aggregator));
+    let is_recipient = entry.map(|entry| entry.keys.encryption == encryption_key.public_key());
+    // A replacement lacks the seeds of earlier versions.
+    if manifest.version < latest_version && is_recipient == Some(false) {
+        return Ok(AggregatorSecrets { seeds: Vec::new() });
+    }
+    match manifest.open_aggregator_secrets(aggregator, encryption_key) {
+        Err(error @ ManifestError::UnreadableSecret { .. }) if is_recipient == Some(true) => {
+            tracing::error!(version = manifest.version, %error, "this node cannot vote under the version");
+            Ok(AggregatorSecrets { seeds: Vec::new() })
+        }
+        result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::testing::generate_consortium;
+
+    use super::*;
+
+    #[test]
+    fn seeds_that_do_not_decrypt_are_an_error_only_with_a_wrong_key() {
+        let mut consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+        let seeds = consortium.manifest.members[0].seeds.as_mut().unwrap();
+        seeds.for_aggregators[1].0.reverse();
+        let count_seeds = |aggregator, key_index: usize| {
+            let key = &consortium.aggregator_keys[key_index].encryption;
+            let secrets = open_secrets(&consortium.manifest, aggregator, key, 1);
+            secrets.ok().map(|secrets| secrets.seeds.len())
+        };
+        assert_eq!(count_seeds(0, 0), Some(4));
+        assert_eq!(count_seeds(1, 1), Some(0));
+        assert_eq!(count_seeds(1, 0), None);
     }
 }
