@@ -1,5 +1,6 @@
 //! `nilhaven org`: an organization's keys and enrolment.
 
+use std::io::IsTerminal as _;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -190,6 +191,9 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
                 RoleName::Member => Role::Member,
                 RoleName::Aggregator => Role::Aggregator,
             };
+            if role == Role::Member && declaration.runs_aggregator.is_none() {
+                report_undeclared_aggregator(std::io::stdout().is_terminal())?;
+            }
             let profile = Profile {
                 consortium,
                 name,
@@ -220,6 +224,16 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
     }
 }
 
+/// Only the operator knows whether two enrolments belong to one organization. An operator at a terminal
+/// must say so, whereas the scripts of earlier releases keep working.
+fn report_undeclared_aggregator(is_terminal: bool) -> anyhow::Result<()> {
+    let message = "state with --runs-aggregator true or false whether this organization also runs \
+                   an aggregator: as a holder, it could then learn other members' levels";
+    ensure!(!is_terminal, message);
+    eprintln!("warning: {message}; false is assumed");
+    Ok(())
+}
+
 fn publish_revision(
     step: &StepOptions,
     revise: impl FnOnce(&mut Organization) -> Result<(), nilhaven_setup::SetupError>,
@@ -239,4 +253,14 @@ fn publish_revision(
         println!("next: nilhaven manifest draft --update {}", enrolment.name);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_operator_at_a_terminal_must_declare_whether_it_runs_an_aggregator() {
+        let error = super::report_undeclared_aggregator(true).unwrap_err();
+        assert!(error.to_string().contains("--runs-aggregator"));
+        assert!(super::report_undeclared_aggregator(false).is_ok());
+    }
 }
