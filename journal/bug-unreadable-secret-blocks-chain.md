@@ -11,4 +11,5 @@ secret's author reached the recipient.
 **Not built.** Refusing such a version before it is signed needs verifiable encryption, or a receipt from every recipient, which would let one absent
 organization block every change. The former expected-failure test asked for that refusal.
 
-**Tests.** `seeds_that_do_not_decrypt_are_an_error_only_with_a_wrong_key` and `a_member_follows_the_chain_past_secrets_that_do_not_decrypt`.
+**Tests.** `an_aggregator_votes_again_once_seeds_that_do_not_decrypt_are_replaced`,
+`seeds_that_do_not_decrypt_are_an_error_only_with_a_wrong_key` and `a_member_follows_the_chain_past_secrets_that_do_not_decrypt`.

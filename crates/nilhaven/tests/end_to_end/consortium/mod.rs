@@ -10,6 +10,7 @@ mod publishing;
 mod roster;
 mod rotation;
 mod setup;
+mod unreadable_secrets;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
