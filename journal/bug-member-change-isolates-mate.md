@@ -11,7 +11,7 @@ even in an unaltered pair, whose successor changes.
 **Fix.** Gateways switch at once to a version that removes a member, and coordinators propose only complete sums while it spreads. A newcomer that
 has never run takes whole former units out of a sum, as a member that [withholds its approval](bug-withheld-approval-isolates-member.md) does.
 
-**Cost.** In one run, 3 of 321 queries around a removal got provisional refusals. A gateway of 0.4.0 gets them for 3 s. Until a newcomer runs, verdicts can omit
+**Cost.** In four runs, 2 to 10 of about 330 queries around a removal got provisional refusals. A gateway of 0.4.0 gets them for 3 s. Until a newcomer runs, verdicts can omit
 one more unit.
 
 **What no exact sum can hide.** Complete sums over A and over A plus one member differ by that member's level. Refusing such versions would keep a consortium from
