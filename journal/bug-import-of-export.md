@@ -19,3 +19,6 @@ Both rules were too wide, and were [narrowed](bug-import-regressions.md) to the 
 
 **Tests.** `importing_an_export_changes_nothing_and_reproduces_the_reports`,
 `an_exported_report_that_is_invalid_today_passes_only_where_it_is_saved`, `an_id_that_an_earlier_import_trimmed_counts_once`.
+
+**Second pass.** A member that was rebuilt from its export still lacked the reports that only an earlier release accepted. `import --rebuild` now takes them, as `restore`
+does, and a plain import names that option: `a_rebuild_takes_an_exported_report_that_is_invalid_today`.

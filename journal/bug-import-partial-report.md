@@ -10,6 +10,7 @@ An empty `report_id` cell and an unquoted line break did the same.
 **Fix.** The ID of an invalid JSON line is recovered if it is intact. Otherwise the reports before and after the row are rejected too, if it
 may belong to them. Two short CSV rows that may be one row are both rejected.
 
-**Cost.** One empty `report_id` can reject two correct neighbors that have its category and dates.
+**Cost.** One empty `report_id` can reject two correct neighbors that have its category and dates. In a file with 5 or more reports, all of one row,
+neighbors are saved, so a report whose only other row has lost its ID is saved in part there; that row is rejected.
 
 **Tests.** `a_report_beside_a_row_with_an_unreadable_id_is_rejected_whole`, `both_parts_of_a_row_with_an_unquoted_line_break_are_rejected`.

@@ -8,7 +8,7 @@
 
 **Fix.** They are accepted only if the header or all sampled rows have them. In the second case the row must show no sign of a split: a
 space after the delimiter, a backslash before it, or digits after an amount. If every row has one unquoted delimiter without such a sign,
-the file still cannot be told from one with trailing delimiters.
+only [the device's shape](bug-import-misplaced-devices.md) can tell the file from one with trailing delimiters.
 
 The first two signs also reject a row in a file whose rows omit their empty last cells. Under a header with one column, a device with a tab or
 a final semicolon is rejected.

@@ -13,12 +13,18 @@ const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the 
 const MISREAD_CAUSE: &str =
     "report_id: an earlier release saved the row with a misread category or time zone";
 
+const RETRACTED_TWIN_CAUSE: &str = "report_id: a row that lacks only this one's IP address is retracted, and an earlier release may have saved both as that report; if the case still counts, import the row with a report_id";
+
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(
     uploader: &Uploader,
     groups: &[RowGroup],
     conversions: &mut [Result<ParsedReport, Vec<Rejection>>],
 ) -> Result<(), ClientError> {
+    if uploader.is_restore {
+        // A member that is rebuilt from its export gets back whatever it had saved.
+        (conversions.iter_mut().flatten()).for_each(|parsed| parsed.cause_if_new = None);
+    }
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
             || !parsed.misread_report_ids.is_empty()
@@ -57,14 +63,26 @@ async fn reconcile_report(
             }
         }
         if let Some(former_id) = parsed.former_report_id.take() {
-            subtract_former_report(uploader, report, former_id).await?;
+            // Another row explains the former ID, so this one is a report of its own.
+            let is_new = parsed.is_former_id_shared
+                && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
+            if !is_new {
+                subtract_former_report(uploader, report, former_id).await?;
+            } else if read_identifiers(uploader, &former_id).await? == Saved::Retraction {
+                return Ok(Some(RETRACTED_TWIN_CAUSE.to_owned()));
+            }
         }
         if let Some(trimmed_id) = get_trimmed_id(report) {
             adopt_trimmed_id(uploader, report, trimmed_id.to_owned()).await?;
         }
         let is_invalid = parsed.cause_if_new.is_some()
             && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
-        Ok::<_, ClientError>(parsed.cause_if_new.take().filter(|_| is_invalid))
+        let cause = parsed.cause_if_new.take().filter(|_| is_invalid);
+        Ok::<_, ClientError>(
+            cause.map(|cause| {
+                format!("{cause}; to keep this exported report as it is, pass --rebuild")
+            }),
+        )
     };
     match lookup.await {
         Ok(cause) => Ok(cause),

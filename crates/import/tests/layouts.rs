@@ -404,47 +404,58 @@ fn a_row_that_was_misread_has_the_id_of_its_content_and_lists_its_former_id() {
     }
 }
 
-/// Asserts that the import refuses `content`, or reads no identifier whose value is `misread`.
-#[track_caller]
-fn assert_not_misread(content: &str, misread: &str) {
-    let Ok(reader) = open_reader(content, create_options(&[])) else {
-        return;
-    };
-    for parsed in reader.flatten().flatten() {
-        let mut values = parsed.report.identifiers.iter().map(|item| item.value());
-        assert!(
-            values.all(|value| value != misread),
-            "{misread} is saved as an identifier"
-        );
+#[test]
+fn a_second_header_without_a_known_name_is_not_a_report() {
+    for content in [
+        "device,analyst\nd-1,ann\nanalyst1,handset\nbo7,d-2\n",
+        "device,case\n352099001761481,C-1\nCase Ref,HandsetID\nC-2,356938035643809\n",
+    ] {
+        assert_refusal(content, &[], "line 3 is a header with other columns");
+    }
+    let renamed = "device,analyst\nd-1,ann\nhandset,owner\nd-2,bo\n";
+    assert_lines(renamed, &["d-1", "d-2"], &[3], &[]);
+    for (rows, values) in [
+        ("k3x9q2mv,ann\nqwhzplmt,bo\n", ["k3x9q2mv", "qwhzplmt"]),
+        ("dev1,ann\nkiosk,bo\n", ["dev1", "kiosk"]),
+        ("d-1,ann\n\"kiosk\",bo\n", ["d-1", "kiosk"]),
+        ("d-1,C-1\nR58M123ABCD,C-2\n", ["d-1", "R58M123ABCD"]),
+    ] {
+        assert_lines(&format!("device,analyst\n{rows}"), &values, &[], &[]);
     }
 }
 
 #[test]
-#[should_panic(expected = "is saved as an identifier")]
-fn known_issue_a_second_header_without_a_known_name_is_read_as_a_report() {
-    assert_not_misread(
-        "device,analyst\nd-1,ann\nanalyst1,handset\nbo7,d-2\n",
-        "bo7",
-    );
+fn a_name_with_an_unquoted_delimiter_is_not_a_device() {
+    let header = "analyst,device,note\n";
+    for (rows, values, rejected_lines) in [
+        ("Lind,Bo7,d-1\nBerg,Al,d-2\n", &[][..], &[2, 3][..]),
+        ("ann,d-1,seen\nlind,bo,d-2\ncy,d-3\n", &["d-1", "d-3"], &[3]),
+        ("Lind,\"Bo7\",d-1\nBerg,dev2,C-2\n", &["Bo7", "dev2"], &[]),
+    ] {
+        assert_lines(&format!("{header}{rows}"), values, rejected_lines, &[]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "is saved as an identifier")]
-fn known_issue_an_unquoted_delimiter_in_every_row_shifts_the_columns() {
-    assert_not_misread("analyst,device,note\nLind,Bo7,d-1\nBerg,Al7,d-2\n", "Bo7");
+fn an_index_column_before_a_space_stops_the_import() {
+    for content in [
+        "device\n0 d-1\n1 d-2\n",
+        "   device\n7    d-1\n12   d-2\n40   d-3\n",
+        "phone\n1 2025550107\n2 2025550108\n3 2025550109\n",
+    ] {
+        assert_refusal(content, &[], "starts with a row number");
+    }
+    assert_lines("device\n\"0 d-1\"\n", &["0 d-1"], &[], &[]);
+    let imeis = "device\n35 209900 176148 1\n44 209900 176148 0\n86 209900 176148 0\n";
+    assert!(open_reader(imeis, create_options(&[])).is_ok());
 }
 
 #[test]
-#[should_panic(expected = "is saved as an identifier")]
-fn known_issue_an_index_column_before_a_space_joins_the_identifier() {
-    assert_not_misread("device\n0 d-1\n1 d-2\n", "1 d-2");
-}
-
-#[test]
-#[should_panic(expected = "is saved as an identifier")]
-fn known_issue_the_rest_of_an_unquoted_line_break_is_read_as_a_report() {
+fn the_rest_of_an_unquoted_line_break_is_not_a_report() {
     let content = "report_id,device,note\n1,d-1,called\ntwice,unanswered\n2,d-2,x\n3,d-3\n4,d-4\n";
-    assert_not_misread(content, "unanswered");
+    assert_lines(content, &["d-1", "d-2", "d-3", "d-4"], &[3], &[]);
+    let content = "report_id,device,note,expires_at\na,d-1,see ticket\n#17,2030-06-01\nb,d-2,,\n";
+    assert_lines(content, &["d-2"], &[2, 3], &[]);
 }
 
 #[test]
@@ -557,24 +568,97 @@ fn misplaced_text_is_not_read_as_a_device() {
     }
 }
 
-/// Asserts that the import reads a report from `content`.
-#[track_caller]
-fn assert_imported(content: &str) {
-    let reader = open_reader(content, create_options(&[]));
+#[test]
+fn a_number_in_a_title_is_not_a_device_unless_the_rows_have_such_ids() {
+    for title in ["H,20240201", "Batch,42", "Run,20240201103000"] {
+        let content = format!("{title}\nreport_id,device\n1,d-1\n");
+        assert_lines(&content, &["d-1"], &[], &[1]);
+    }
+    for content in [
+        "a,4711\nreport_id,device\nb,4712\n",
+        "a,352099001761481\nreport_id,device\nb,d-1\n",
+    ] {
+        assert_refusal(content, &[], "line 1 looks like a report");
+    }
+}
+
+#[test]
+fn a_trailing_delimiter_after_two_integers_needs_a_sign_that_the_amount_is_whole() {
+    for (name, rows, values, rejected_lines) in [
+        (
+            "score",
+            "d-1,EUR,1250,87,\nd-2,EUR,10,12,\n",
+            &["d-1", "d-2"][..],
+            &[][..],
+        ),
+        (
+            "notes",
+            "d-1,EUR,1250,87,\nd-2,EUR,10.50,12,\n",
+            &["d-1", "d-2"],
+            &[],
+        ),
+        ("notes", "d-1,EUR,1250,87,\nd-2,EUR,10,12,\n", &[], &[2, 3]),
+        ("score", "d-1,EUR,1,250,\nd-2,EUR,10,120,\n", &[], &[2, 3]),
+    ] {
+        let content = format!("device,currency,amount,{name}\n{rows}");
+        assert_lines(&content, values, rejected_lines, &[]);
+    }
+}
+
+#[test]
+fn a_label_ignores_the_separator_before_its_number() {
+    let options = ReadOptions {
+        category_labels: vec!["card_fraud=Tier 1".parse().unwrap()],
+        ..create_options(&[])
+    };
+    let content = "device,category\nd-1,Tier-1\nd-2,tier - 1\nd-3,TIER_1\nd-4,Tier -1\n";
+    let reader = open_reader(content, options).unwrap();
+    let results = reader.map(|result| result.unwrap().is_ok());
+    assert_eq!(Vec::from_iter(results), [true, true, true, false]);
+}
+
+#[test]
+fn a_mapped_json_key_may_be_in_no_row_unless_another_key_resembles_it() {
+    let content = r#"{"device":"d-1","mobile":"+442079460123","email":"a@example.com"}"#;
+    let reader = open_reader(content, create_options(&["expires_at=Expiry"])).unwrap();
     assert!(
-        reader.is_ok_and(|reader| reader.flatten().any(|row| row.is_ok())),
-        "a valid row is not imported"
+        reader
+            .column_summary()
+            .unwrap()
+            .ends_with(r#""Expiry" in no row"#)
     );
+    assert_refusal(content, &["phone=mobil"], r#"the key "mobile""#);
+    assert_refusal(content, &["email=contact"], r#"the key "email""#);
+    assert!(open_reader(content, create_options(&["phone=mobil", "ignore=mobile"])).is_ok());
 }
 
 #[test]
-#[should_panic(expected = "a valid row is not imported")]
-fn known_issue_a_title_with_a_number_above_the_device_column_stops_the_import() {
-    assert_imported("H,20240201\nreport_id,device\n1,d-1\n");
+fn a_report_beside_a_damaged_row_of_another_report_is_imported() {
+    let header = "device,category,notes,report_id\n";
+    let rows = "d-1,other,,a\nd-2,card_fraud,x,y,,b\nd-3,other,,c\n";
+    assert_lines(&format!("{header}{rows}"), &["d-1", "d-3"], &[3], &[]);
+    let rows = String::from_iter((1..=5).map(|index| format!("d-{index},other,,c{index}\n")));
+    let values = ["d-1", "d-2", "d-3", "d-4", "d-5"];
+    for damaged in ["d-6,other,,\n", "d-6,oth"] {
+        assert_lines(&format!("{header}{rows}{damaged}"), &values, &[7], &[]);
+    }
+    let shifted = format!("{header}{rows}d-6,other,x,y,c5\n");
+    assert_lines(&shifted, &values[..4], &[6, 7], &[]);
+    let lines = r#"{"report_id":"a","device":"d-1","category":"other"}
+{"category":"card_fraud","device":"d-2","report_"#;
+    assert_lines(lines, &["d-1"], &[2], &[]);
 }
 
 #[test]
-#[should_panic(expected = "a valid row is not imported")]
-fn known_issue_a_trailing_delimiter_after_two_integers_rejects_every_row() {
-    assert_imported("device,currency,amount,score\nd-1,EUR,1250,87,\nd-2,EUR,10,12,\n");
+fn rows_that_differ_only_in_an_alias_have_one_derived_id() {
+    let list_ids = |rows: &str| {
+        let reader = open_reader(format!("email,device\n{rows}"), create_options(&[])).unwrap();
+        Vec::from_iter(reader.map(|result| result.unwrap().unwrap().report.report_id))
+    };
+    let alias_id = &*list_ids("payee@ya.ru,\n")[0];
+    let ids = list_ids("payee@yandex.ru,\npayee@ya.ru,\npayee@yandex.com,\nother@ya.ru,\n");
+    assert_eq!(ids[..3], [alias_id; 3]);
+    assert_ne!(ids[3], alias_id);
+    let ids = list_ids(",00008030-001A2B3C4D5E802E\n,00008030001a2b3c4d5e802e\n");
+    assert_eq!(ids[0], ids[1]);
 }

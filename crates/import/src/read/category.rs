@@ -67,18 +67,25 @@ pub(super) fn find_similar_label(text: &str, labels: &[CategoryLabel]) -> Option
     entry.map(|entry| entry.category)
 }
 
-/// Removes letter case and what separates words. `1.1`, `A+` and `<5k` keep their punctuation.
+/// Removes letter case and what separates words. `1.1`, `A+`, `<5k` and `level -1` keep their punctuation.
 fn fold_label(label: &str) -> String {
-    let characters = label.chars().filter(|&c| !c.is_whitespace() && c != '_');
-    let characters: Vec<char> = characters.flat_map(char::to_lowercase).collect();
-    let is_letter = |index: usize| characters.get(index).is_some_and(|c| c.is_alphabetic());
+    let characters: Vec<char> = label.chars().flat_map(char::to_lowercase).collect();
+    let is_blank = |c: char| c.is_whitespace() || c == '_';
     let is_separator = |index: usize| {
+        let (before, after) = (&characters[..index], &characters[index + 1..]);
+        let previous = before.iter().rfind(|&&c| !is_blank(c));
+        let next = after.iter().find(|&&c| !is_blank(c));
+        let is_sign = before.last().is_some_and(|&c| is_blank(c))
+            && after.first().is_some_and(|c| c.is_numeric());
         "-./'".contains(characters[index])
-            && is_letter(index.wrapping_sub(1))
-            && is_letter(index + 1)
+            && !is_sign
+            && previous.zip(next).is_some_and(|(previous, next)| {
+                previous.is_alphabetic() && next.is_alphanumeric()
+                    || previous.is_numeric() && next.is_alphabetic()
+            })
     };
     (0..characters.len())
-        .filter(|&index| !is_separator(index))
+        .filter(|&index| !is_blank(characters[index]) && !is_separator(index))
         .map(|index| characters[index])
         .collect()
 }

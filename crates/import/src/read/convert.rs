@@ -188,6 +188,7 @@ impl RowValues {
             report,
             dropped_cells,
             former_report_id,
+            is_former_id_shared: false,
             misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
@@ -276,6 +277,7 @@ impl RowGroup {
             report: mut merged,
             mut dropped_cells,
             former_report_id,
+            is_former_id_shared,
             misread_report_ids,
             mut cause_if_new,
         } = parts.next().expect("a group has at least one row");
@@ -315,16 +317,21 @@ impl RowGroup {
             }
             return Err(rejections);
         }
-        Ok(ParsedReport {
+        let mut parsed = ParsedReport {
             report: ValidReport {
                 identifiers,
                 ..merged
             },
             dropped_cells,
             former_report_id,
+            is_former_id_shared,
             misread_report_ids,
             cause_if_new,
-        })
+        };
+        if !self.rows[0].values.has_report_id_column {
+            self.derived_ids.adjust_report(&mut parsed);
+        }
+        Ok(parsed)
     }
 
     pub(crate) fn reject_rows(&self, cause: &str) -> Vec<Rejection> {
@@ -357,7 +364,10 @@ fn check_report_id(cell: &Cell) -> Result<&str, String> {
 /// Hashes the canonical content, so that every spelling of a row gets the same ID in every file.
 /// The input is pinned by a test: changing it would count imported reports twice.
 /// For that reason `identifiers` have the forms of normalization version 1.
-fn derive_report_id(report: &ValidReport, mut identifiers: Vec<NormalizedIdentifier>) -> String {
+pub(super) fn derive_report_id(
+    report: &ValidReport,
+    mut identifiers: Vec<NormalizedIdentifier>,
+) -> String {
     identifiers.sort_unstable();
     identifiers.dedup();
     let mut hasher = blake3::Hasher::new_derive_key("nilhaven import report ID v1");

@@ -1,6 +1,7 @@
 //! Finds the header and the delimiter of a CSV file, and recognizes later headers.
 
 use std::{
+    cell::LazyCell,
     cmp::Reverse,
     sync::{Arc, LazyLock},
 };
@@ -28,6 +29,11 @@ pub(super) const JSON_COLUMN: &str = "row";
 static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?i-u)^((column|col|field)[ _]?\d{1,2}|[a-z_ ]*(sha[_-]?\d{1,3}|md5)[a-z_ ]*)$";
     Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A count, a batch number, or a date with or without a time: not a device, unless the rows have such IDs.
+static TITLE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^([0-9]{1,10}|20[0-9]{6}[T_]?[0-9]{4}([0-9]{2})?)$").expect("the pattern is valid")
 });
 
 #[derive(Clone)]
@@ -165,6 +171,24 @@ impl Header {
                 && record.list_filled_cells().count() >= layout.header.len()
                 && !record.starts_with_label()
         };
+        let is_number =
+            |record: &Record, index: usize| TITLE_NUMBER.is_match(record.get_text(index));
+        let has_numeric_devices = LazyCell::new(|| {
+            (RecordReader::new(prefix, self.delimiter).into_records())
+                .filter(|record| record.line > self.record.line)
+                .any(|record| {
+                    (layout.device_columns.iter()).any(|&index| is_number(&record, index))
+                })
+        });
+        let has_report_without_numbers = |record: &Record| {
+            let mut record = record.clone();
+            for &index in &layout.device_columns {
+                if is_number(&record, index) && !*has_numeric_devices {
+                    record.cells[index].clear();
+                }
+            }
+            layout.has_report(&record)
+        };
         let is_report = |record: &Record| {
             let values = layout.map_cells(record, |_| true);
             let is_category_valid = (values.get_value(Field::Category))
@@ -178,7 +202,7 @@ impl Header {
                 (Some(true), _) | (_, Some(true)) => layout.has_report(record),
                 (Some(false), Some(false)) => false,
                 _ if has_category_or_date && record.line < blank_line => false,
-                _ => layout.has_report(record),
+                _ => has_report_without_numbers(record),
             }
         };
         (RecordReader::new(prefix, self.delimiter).into_records())

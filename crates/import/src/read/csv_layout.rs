@@ -7,8 +7,9 @@ use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, is_missing_value
 use regex::Regex;
 
 use super::{
-    DateOrder, Field, FieldFilter, ReadOptions, columns::resolve_column, convert::RowValues,
-    csv_header::Header, csv_records::Record, identifiers::RowIdentifiers, parse_timestamp,
+    DateOrder, DecimalSeparator, Field, FieldFilter, ReadOptions, columns::resolve_column,
+    convert::RowValues, csv_header::Header, csv_records::Record, csv_shapes::FirstDeviceRow,
+    identifiers::RowIdentifiers, parse_timestamp,
 };
 use crate::export::CSV_HEADER;
 
@@ -36,6 +37,12 @@ static GROUPED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^[^0-9.]*[0-9]{1,3},[0-9]{3}(\.[0-9]+)?$").expect("the pattern is valid")
 });
 
+/// The names of columns that hold a small integer.
+static NUMERIC_COLUMN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?i-u)(^|[ _-])(score|count|number|rank|rating|risk|level|priority|severity|age|days|quantity|qty)$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 /// Why the cells of a record cannot be trusted to be what their columns say.
 pub(super) enum Defect {
     /// The record may be a comment or a total.
@@ -60,7 +67,10 @@ pub(super) struct CsvLayout {
     /// Whether every row starts like `#1001`, so that the marker is part of the data.
     has_marked_ids: bool,
     /// The indexes of the columns that accept nearly any text as an identifier.
-    device_columns: Vec<usize>,
+    pub device_columns: Vec<usize>,
+    pub first_device_row: Option<FirstDeviceRow>,
+    /// Whether a row shows that the delimiter at the end of the rows does not come from their amounts.
+    has_whole_amount: bool,
     /// Whether the header is the one that `export` writes.
     is_export: bool,
 }
@@ -106,6 +116,8 @@ impl CsvLayout {
             row_cell_count: 0,
             omits_empty_cells: false,
             has_marked_ids: false,
+            first_device_row: None,
+            has_whole_amount: false,
             device_columns: (0..fields.len()).filter(is_device_column).collect(),
             is_export: record.cells == CSV_HEADER && record.quoted_indexes.is_empty(),
             header,
@@ -114,8 +126,9 @@ impl CsvLayout {
         }
     }
 
-    /// Finds what all rows of `samples`, the first ones below the header, have in common.
-    pub fn infer_conventions(&mut self, samples: &[Record]) {
+    /// Finds what all rows of `samples`, the first ones below the header, have in common. Fails if
+    /// that shows the header not to fit them.
+    pub fn infer_conventions(&mut self, samples: &[Record]) -> Result<(), String> {
         let column_count = self.header.len();
         let rows: Vec<_> = (samples.iter())
             .filter(|record| record.cells.len() >= column_count.min(2))
@@ -148,6 +161,14 @@ impl CsvLayout {
             let cell_counts = full_rows.iter().map(|row| row.cells.len());
             self.row_cell_count = cell_counts.min().unwrap_or(0);
         }
+        self.has_whole_amount = (full_rows.iter()).any(|row| {
+            row.cells.len() == self.row_cell_count
+                && (self.find_amount_pair(row)).is_some_and(|(index, pair)| {
+                    pair[0].contains(char::is_numeric) && !self.is_split_amount(index, pair)
+                })
+        });
+        self.first_device_row = self.find_first_device_row(&rows);
+        self.check_no_index_column(&rows)
     }
 
     /// Returns whether `export` wrote `record`. A spreadsheet would have removed the quotes.
@@ -216,7 +237,10 @@ impl CsvLayout {
         if self.has_only_closing_text(record) && self.count_merged_rows(record) == 0 {
             return Some(Defect::Words("the row has only words in its device column, and may be a footer; delete it, or fill in another cell, such as a report_id, if it is data".to_owned()));
         }
-        self.find_damage(record).map(Defect::Damage)
+        let damage = self.find_damage(record).map(Defect::Damage);
+        damage.or_else(|| {
+            self.has_only_words(record).then(|| Defect::Words("the row has only words, and may be a header or the rest of a cell with a line break; quote its device if it is data".to_owned()))
+        })
     }
 
     fn find_damage(&self, record: &Record) -> Option<String> {
@@ -229,6 +253,18 @@ impl CsvLayout {
         };
         if self.has_surplus_cells(record) {
             return describe_count("check for an unquoted delimiter");
+        }
+        if cells.len() > self.header_cell_count
+            && !self.has_whole_amount
+            && (self.find_amount_pair(record))
+                .is_some_and(|(index, pair)| self.is_split_amount(index, pair))
+        {
+            return describe_count(
+                "its amount may have an unquoted comma; if it has none, end the header with a delimiter too",
+            );
+        }
+        if self.has_moved_device(record) || self.has_split_name(record) {
+            return Some("the row has an ID in an ignored column, and other text as its device; check for an unquoted delimiter and a second header, or quote the device if it is right".to_owned());
         }
         if self.has_misplaced_cell(record) {
             return Some(
@@ -264,20 +300,34 @@ impl CsvLayout {
     /// An unquoted delimiter moves an empty last cell past the header, so a blank cell can be surplus too.
     fn has_surplus_cells(&self, record: &Record) -> bool {
         let cells = &record.cells;
-        let is_split = |(pair, field): (&[String], &Option<Field>)| {
-            self.is_split_text(pair)
-                || matches!(field, Some(Field::Amount | Field::AmountMinor))
-                    && self.delimiter == b','
-                    // `1.250` may continue with `,50`, but `1250.50` is complete.
-                    && (pair[0].trim().rsplit_once('.')).is_none_or(|(_, digits)| digits.len() > 2)
-                    && pair[1].split('.').next().is_some_and(|digits| {
-                        (1..=3).contains(&digits.len()) && digits.parse::<u16>().is_ok()
-                    })
-        };
         (cells.iter().skip(self.header.len())).any(|cell| !cell.trim().is_empty())
             || cells.len() > self.header_cell_count
                 && (cells.len() > self.row_cell_count
-                    || cells.windows(2).zip(&self.fields).any(is_split))
+                    || (cells.windows(2).take(self.fields.len()))
+                        .any(|pair| self.is_split_text(pair)))
+    }
+
+    /// Returns the index of the amount's column, and the cells of `record` in it and in the next one.
+    fn find_amount_pair<'a>(&self, record: &'a Record) -> Option<(usize, &'a [String])> {
+        let is_amount =
+            |field: &Option<Field>| matches!(field, Some(Field::Amount | Field::AmountMinor));
+        let index = self.fields.iter().position(is_amount)?;
+        Some((index, record.cells.get(index..=index + 1)?))
+    }
+
+    /// Returns whether the amount in column `index` may be both cells of `pair`.
+    fn is_split_amount(&self, index: usize, pair: &[String]) -> bool {
+        // A number is then expected in the next column, and is no decimal fraction.
+        let expects_number = self.options.decimal_separator == Some(DecimalSeparator::Point)
+            || (self.header.get(index + 1))
+                .is_some_and(|name| NUMERIC_COLUMN.is_match(name.trim()));
+        self.delimiter == b','
+            // `1.250` may continue with `,50`, but `1250.50` is complete.
+            && (pair[0].trim().rsplit_once('.')).is_none_or(|(_, digits)| digits.len() > 2)
+            && pair[1].split('.').next().is_some_and(|digits| {
+                (1..=3).contains(&digits.len()) && digits.parse::<u16>().is_ok()
+            })
+            && (!expects_number || pair[0].contains('.') || GROUPED_AMOUNT.is_match(&self.join_cells(pair)))
     }
 
     /// Returns whether the two cells of `pair` look like `Lind, Bo` or `Lind\,Bo`.

@@ -26,6 +26,11 @@ impl Record {
         self.quoted_indexes.binary_search(&index).is_ok()
     }
 
+    /// Returns the cell at `index` without padding, or an empty text if the record is shorter.
+    pub fn get_text(&self, index: usize) -> &str {
+        self.cells.get(index).map_or("", |cell| cell.trim())
+    }
+
     /// Returns the cells that are not blank, with their indexes.
     pub fn list_filled_cells(&self) -> impl Iterator<Item = (usize, &String)> {
         (self.cells.iter().enumerate()).filter(|(_, cell)| !cell.trim().is_empty())

@@ -35,10 +35,12 @@ pub(super) struct CsvRows {
     is_needed: FieldFilter,
     survey: SharedSurvey,
     next_record: Option<DataRecord>,
+    /// The line of the previous record, if that may be a header without a known name.
+    possible_header_line: Option<u64>,
 }
 
 impl CsvRows {
-    /// `prefix` is a copy of the first bytes of `input`. Columns whose field is not `is_needed` are ignored.
+    /// `prefix` is a copy of the first bytes of `input`. Columns whose field is not `is_needed` may be ignored.
     pub fn open(
         prefix: &[u8],
         input: TextInput,
@@ -58,13 +60,19 @@ impl CsvRows {
             }
         }
         let mut layout = CsvLayout::new(&header, options.clone());
-        layout.infer_conventions(&samples);
+        let conventions = layout.infer_conventions(&samples);
         if !has_json_rows {
             let fields: Vec<Field> = layout.fields.iter().flatten().copied().collect();
             (check_line_endings(&header.record, &samples))
                 .and_then(|()| check_header(&layout.header, &fields, options))
+                .and(conventions)
                 .map_err(|cause| ImportError::InvalidHeader { line, cause })?;
         }
+        // A derived ID depends on every field.
+        let is_needed = match layout.fields.contains(&Some(Field::ReportId)) {
+            true => is_needed,
+            false => |_: &Field| true,
+        };
         Ok(Self {
             records: RecordReader::new(input, header.delimiter),
             layout,
@@ -74,6 +82,7 @@ impl CsvRows {
             is_needed,
             survey,
             next_record: None,
+            possible_header_line: None,
         })
     }
 
@@ -105,6 +114,7 @@ impl CsvRows {
                     self.survey.lock().add_skipped_line(record.line);
                     continue;
                 }
+                self.check_unnamed_header(&record)?;
                 defect = self.layout.find_defect(&record);
             }
             return Ok(Some(DataRecord {
@@ -133,6 +143,20 @@ impl CsvRows {
             });
         }
         Ok(is_header)
+    }
+
+    /// Fails if the previous record has only words, and `record` has its device in another column.
+    fn check_unnamed_header(&mut self, record: &Record) -> Result<(), ImportError> {
+        if let Some(second_line) = self.possible_header_line.take()
+            && self.layout.has_moved_device(record)
+        {
+            return Err(ImportError::HeadersDiffer {
+                first_line: self.header_line.max(1),
+                second_line,
+            });
+        }
+        self.possible_header_line = self.layout.has_only_words(record).then_some(record.line);
+        Ok(())
     }
 
     fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
@@ -192,7 +216,9 @@ fn mark_line_break(layout: &CsvLayout, first: &mut DataRecord, second: &mut Data
     let joined_count = first_count + second.record.cells.len() - 1;
     let column_count = layout.header.len();
     let is_comment = |data: &DataRecord| matches!(data.defect, Some(Defect::Annotation(_)));
-    if joined_count > column_count || is_comment(first) || is_comment(second) {
+    // The rest of a cell can start like a comment, but a comment rarely has just the missing cells.
+    let is_exact_rest = joined_count == column_count && second.record.cells.len() > 1;
+    if joined_count > column_count || is_comment(first) || is_comment(second) && !is_exact_rest {
         return;
     }
     let lacks_field = layout.fields[first_count - 1..].iter().any(Option::is_some);

@@ -133,7 +133,7 @@ fn is_exported_line(text: &str) -> bool {
         .is_ok_and(|report| serde_json::to_string(&report).is_ok_and(|line| line == text))
 }
 
-/// Keeps the line's `report_id` if it is intact, so that the rest of its report is rejected too.
+/// Keeps the intact fields that show the line's report, so that the rest of it is rejected too.
 fn describe_invalid_line(text: &str, options: &ReadOptions) -> RowValues {
     // The parser's own message can quote an identifier.
     let defect = Some(match serde_json::from_str::<IgnoredAny>(text) {
@@ -148,13 +148,15 @@ fn describe_invalid_line(text: &str, options: &ReadOptions) -> RowValues {
         is_damaged: text.contains(['{', '}', '"']),
         ..RowValues::default()
     };
-    let mut report_ids = (ENTRY.captures_iter(text))
-        .filter(|entry| resolve_column(&entry[1], &options.columns) == Some(Field::ReportId));
-    if let (Some(entry), None) = (report_ids.next(), report_ids.next())
-        && let Ok(value) = serde_json::from_str(&entry[2])
-    {
-        // After an error the row has no ID, as if none had been found.
-        let _ = insert_value(&mut values, Field::ReportId, value);
+    for field in [Field::ReportId, Field::Category, Field::ConfirmedAt] {
+        let mut entries = (ENTRY.captures_iter(text))
+            .filter(|entry| resolve_column(&entry[1], &options.columns) == Some(field));
+        if let (Some(entry), None) = (entries.next(), entries.next())
+            && let Ok(value) = serde_json::from_str(&entry[2])
+        {
+            // After an error the row lacks the field, as if it had not been found.
+            let _ = insert_value(&mut values, field, value);
+        }
     }
     values
 }

@@ -8,7 +8,9 @@ mod csv_header;
 mod csv_layout;
 mod csv_records;
 mod csv_rows;
+mod csv_shapes;
 mod date;
+mod derived_ids;
 mod identifiers;
 mod json_rows;
 mod neighbors;
@@ -40,8 +42,8 @@ pub use self::{
     survey::SkippedRows,
 };
 use self::{
-    convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, json_rows::JsonRows,
-    split_reports::SplitReports, survey::SharedSurvey,
+    convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, derived_ids::DerivedIds,
+    json_rows::JsonRows, neighbors::ReportSizes, split_reports::SplitReports, survey::SharedSurvey,
 };
 use crate::{ImportError, backup::is_backup_header, rejections::REJECTION_COLUMNS};
 
@@ -72,6 +74,7 @@ pub(crate) struct RowGroup {
     is_split: bool,
     /// Whether an adjacent row with an unreadable `report_id` may be part of the report.
     may_lack_row: bool,
+    derived_ids: Arc<DerivedIds>,
 }
 
 /// A valid report, and what [`ReadOptions::skip_invalid`] left out of it.
@@ -82,6 +85,8 @@ pub struct ParsedReport {
     pub dropped_cells: Vec<DroppedCell>,
     /// The derived ID under which release 0.3.0 saved the row with `skip_invalid`, if it differs.
     pub former_report_id: Option<String>,
+    /// Whether `former_report_id` is also the ID of another row of the file.
+    pub(crate) is_former_id_shared: bool,
     /// The derived IDs that releases up to 0.4.0 gave the row, if they misread its category or a time.
     pub misread_report_ids: Vec<String>,
     /// Why the report is rejected unless the member already has its ID.
@@ -119,6 +124,8 @@ pub struct ReportReader {
     /// Whether the input is a file of rejected rows, in which unrelated rows are adjacent.
     has_rejections: bool,
     split_reports: SplitReports,
+    report_sizes: ReportSizes,
+    derived_ids: Arc<DerivedIds>,
     survey: SharedSurvey,
     skipped_rows: SkippedRows,
 }
@@ -126,7 +133,7 @@ pub struct ReportReader {
 impl ReportReader {
     /// Opens `path` and, for CSV, finds and checks the header. A regular file is read in full, to
     /// find other headers, ignored keys and reports whose rows are not adjacent: once, or twice if
-    /// an ID recurs.
+    /// an ID recurs or a row without one has a Java-form address.
     pub fn open(path: &Path, options: ReadOptions) -> Result<Self, ImportError> {
         let open_reader = |is_needed| Self::open_rows(path, options.clone(), is_needed);
         let mut reader = open_reader(|_| true)?;
@@ -136,8 +143,19 @@ impl ReportReader {
         }
         let id_reader = open_reader(|field| *field == Field::ReportId)?;
         let survey = id_reader.survey.clone();
-        reader.split_reports =
-            SplitReports::find(id_reader, || open_reader(|_| true), metadata.len())?;
+        let mut derived_ids = DerivedIds::default();
+        let inspect_group = |group: &RowGroup| {
+            reader.report_sizes.add_group(group);
+            derived_ids.add_group(group, &options);
+        };
+        reader.split_reports = SplitReports::find(
+            id_reader,
+            || open_reader(|_| true),
+            metadata.len(),
+            inspect_group,
+        )?;
+        derived_ids.find_shared_ids(|| open_reader(|_| true))?;
+        reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
         reader.skipped_rows = survey.skipped.clone();
         if let Some(keys) = survey.describe_keys(&options.columns) {
@@ -211,6 +229,8 @@ impl ReportReader {
             may_continue_group: false,
             has_rejections,
             split_reports: SplitReports::default(),
+            report_sizes: ReportSizes::default(),
+            derived_ids: Arc::default(),
             survey,
             skipped_rows: SkippedRows::default(),
         })
@@ -235,6 +255,7 @@ impl ReportReader {
             is_oversized: self.continues_oversized_group,
             is_split: false,
             may_lack_row: std::mem::take(&mut self.may_continue_group),
+            derived_ids: self.derived_ids.clone(),
         };
         group.is_split = self.split_reports.contains(&group);
         self.continues_oversized_group = false;
@@ -256,8 +277,8 @@ impl ReportReader {
         if let (Some(last), Some(Ok(next))) = (group.rows.last(), self.rows.peek())
             && !self.has_rejections
         {
-            group.may_lack_row |= next.may_belong_to(last);
-            self.may_continue_group = last.may_belong_to(next);
+            group.may_lack_row |= next.may_belong_to(last, &self.report_sizes);
+            self.may_continue_group = last.may_belong_to(next, &self.report_sizes);
         }
         Ok(Some(group))
     }

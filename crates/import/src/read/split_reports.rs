@@ -23,17 +23,19 @@ pub(super) struct SplitReports(HashSet<[u8; 8]>);
 
 impl SplitReports {
     /// Reads all of `id_reader`, which has the report IDs of a file of `input_bytes`. Reads the other
-    /// fields from `open_reader` only if an ID recurs.
+    /// fields from `open_reader` only if an ID recurs. `inspect_group` gets each group of `id_reader`.
     pub fn find(
         id_reader: ReportReader,
         open_reader: impl FnOnce() -> Result<ReportReader, ImportError>,
         input_bytes: u64,
+        inspect_group: impl FnMut(&RowGroup),
     ) -> Result<Self, ImportError> {
-        let recurring = Self::find_conflicts(id_reader, input_bytes, |group| group.rows[0].line)?;
+        let get_line = |group: &RowGroup| group.rows[0].line;
+        let recurring = Self::find_conflicts(id_reader, input_bytes, get_line, inspect_group)?;
         if recurring.0.is_empty() {
             return Ok(recurring);
         }
-        Self::find_conflicts(open_reader()?, input_bytes, hash_content)
+        Self::find_conflicts(open_reader()?, input_bytes, hash_content, |_| {})
     }
 
     /// Finds the report IDs whose groups differ in `get_key`.
@@ -41,11 +43,13 @@ impl SplitReports {
         mut reader: ReportReader,
         input_bytes: u64,
         get_key: fn(&RowGroup) -> u64,
+        mut inspect_group: impl FnMut(&RowGroup),
     ) -> Result<Self, ImportError> {
         let mut partitions: Vec<_> = (0..=input_bytes / PARTITION_INPUT_BYTES)
             .map(|_| BufWriter::new(SpooledTempFile::new(SPOOL_BYTES)))
             .collect();
         while let Some(group) = reader.read_group()? {
+            inspect_group(&group);
             let Some(id_hash) = hash_report_id(&group) else {
                 continue;
             };
@@ -88,6 +92,6 @@ fn hash_report_id(group: &RowGroup) -> Option<u64> {
     group.rows[0].get_report_id().map(compute_hash)
 }
 
-fn compute_hash(value: impl Hash) -> u64 {
+pub(super) fn compute_hash(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }

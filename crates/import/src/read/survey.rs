@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use strsim::normalized_damerau_levenshtein;
 
 use super::{
-    ColumnMapping,
+    ColumnMapping, Field,
     columns::{check_mappings, describe_column, is_same_name, resolve_column},
     json_rows::IDENTIFIERS_KEY,
 };
@@ -14,6 +15,8 @@ use super::{
 const MAX_LISTED_LINES: usize = 100;
 /// Bounds the memory for a file whose keys are data. Keys with a field are always kept.
 const MAX_IGNORED_KEYS: usize = 200;
+/// The fraction of its characters that a mistyped key has right.
+const MIN_TYPO_SIMILARITY: f64 = 0.7;
 
 pub(super) type SharedSurvey = Arc<Mutex<Survey>>;
 
@@ -53,12 +56,40 @@ impl Survey {
         }
     }
 
-    /// Rejects a mapping to a field that matches none of the JSON keys, or is ambiguous.
+    /// Returns the mappings to a field that match none of the JSON keys.
+    fn list_absent_mappings<'a>(&self, mappings: &'a [ColumnMapping]) -> Vec<&'a ColumnMapping> {
+        let is_absent = |mapping: &&ColumnMapping| {
+            mapping.field.is_some()
+                && !self
+                    .keys
+                    .iter()
+                    .any(|key| is_same_name(key, &mapping.column))
+        };
+        mappings.iter().filter(is_absent).collect()
+    }
+
+    /// Rejects an ambiguous mapping. JSON omits empty values, so one that matches no key is rejected
+    /// only if it is of `report_id`, or if an ignored key may have been meant.
     pub fn check_keys(&self, mappings: &[ColumnMapping]) -> Result<(), String> {
         let keys = Vec::from_iter(self.keys.iter().cloned());
-        for ColumnMapping { field, column } in mappings {
-            if field.is_some() && !keys.iter().any(|key| is_same_name(key, column)) {
-                return Err(format!("--column names {column:?}, which no row has"));
+        for ColumnMapping { field, column } in self.list_absent_mappings(mappings) {
+            let cause = format!("--column names {column:?}, which no row has");
+            if *field == Some(Field::ReportId) {
+                return Err(cause);
+            }
+            let may_be_meant = |key: &&String| {
+                resolve_column(key, mappings).is_none()
+                    && !mappings
+                        .iter()
+                        .any(|other| is_same_name(&other.column, key))
+                    && (Field::from_name(key) == *field
+                        || normalized_damerau_levenshtein(
+                            &key.to_lowercase(),
+                            &column.to_lowercase(),
+                        ) >= MIN_TYPO_SIMILARITY)
+            };
+            if let Some(key) = keys.iter().find(may_be_meant) {
+                return Err(format!("{cause}; map or ignore the key {key:?}"));
             }
         }
         check_mappings(&keys, mappings)
@@ -72,7 +103,9 @@ impl Survey {
         };
         let nested = (self.nested_keys.iter())
             .map(|key| describe_column(&format!("{IDENTIFIERS_KEY}[].{key}"), None));
-        let parts = Vec::from_iter(self.keys.iter().map(describe_key).chain(nested));
-        (!parts.is_empty()).then(|| parts.join(", "))
+        let absent = (self.list_absent_mappings(mappings).into_iter())
+            .map(|mapping| format!("{:?} in no row", mapping.column));
+        let parts = self.keys.iter().map(describe_key).chain(nested);
+        (!self.keys.is_empty()).then(|| Vec::from_iter(parts.chain(absent)).join(", "))
     }
 }

@@ -133,6 +133,49 @@ async fn an_exported_report_that_is_invalid_today_passes_only_where_it_is_saved(
 }
 
 #[tokio::test]
+async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
+    let (client, member) = start_member().await;
+    let report = create_report("a", IdentifierType::Device, "352,099,001,761,481");
+    member.lock().reports.insert("a".to_owned(), Some(report));
+    for format in [Format::Csv, Format::JsonLines] {
+        let directory = TempDir::new().unwrap();
+        let job = ImportJob {
+            is_rebuild: true,
+            ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
+        };
+        fs::write(&job.input_path, export_bytes(&client, format).await).unwrap();
+        let (other_client, other_member) = start_member().await;
+        run_job(&other_client, &job).await.unwrap();
+        assert_eq!(other_member.lock().reports, member.lock().reports);
+    }
+}
+
+#[tokio::test]
+async fn a_row_with_a_java_address_loses_no_identifier_to_another_row_of_its_file() {
+    let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
+    let both = format!("{plain}d-1,/198.51.100.1,other,2024-01-05\n");
+    let (client, member) = start_member().await;
+    import_text(&client, plain).await;
+    for expected in [1, 0] {
+        let (summary, rejected) = import_text(&client, &both).await;
+        assert_eq!((summary.reports.created, &*rejected), (expected, ""));
+    }
+    let reports = member.lock().reports.clone();
+    let counts = reports
+        .values()
+        .flatten()
+        .map(|report| report.identifiers.len());
+    assert_eq!(counts.sum::<usize>(), 3);
+
+    let (client, member) = start_member().await;
+    import_text(&client, plain).await;
+    let plain_id = member.lock().reports.keys().next().unwrap().clone();
+    client.retract_report(&plain_id).await.unwrap();
+    let (summary, _) = import_text(&client, &both).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (0, 1));
+}
+
+#[tokio::test]
 async fn an_id_that_an_earlier_import_trimmed_counts_once() {
     let (client, member) = start_member().await;
     let format_rows = |ids: &[&str]| {

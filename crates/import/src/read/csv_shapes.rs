@@ -1,0 +1,171 @@
+//! Finds misplaced text in device columns, which accept nearly anything, by comparing rows.
+
+use std::sync::LazyLock;
+
+use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
+use regex::Regex;
+
+use super::{csv_layout::CsvLayout, csv_records::Record};
+
+/// Words, such as a person's or a column's name. The last one may have a digit: `analyst1`.
+static WORDS: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:\p{Lu}?\p{Ll}+[ _]?)+(?:ID)?[0-9]?$").expect("the pattern is valid")
+});
+
+/// A number, a space and a value, as in a printed data frame.
+static INDEXED_VALUE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^(0|[1-9][0-9]{0,8})[.):]? +\S").expect("the pattern is valid"));
+
+/// Shorter numbers and codes have equal lengths by chance.
+const MIN_PLAIN_ID_BYTES: usize = 8;
+
+/// What the IDs of one format have in common.
+#[derive(PartialEq)]
+enum IdShape {
+    /// The punctuation of an ID with letters and digits.
+    Separators(String),
+    /// The length of an ID without punctuation.
+    Length(usize),
+}
+
+impl IdShape {
+    fn from_text(text: &str) -> Option<Self> {
+        if !text.contains(char::is_numeric) || text.contains([' ', '@']) || WORDS.is_match(text) {
+            return None;
+        }
+        match text.replace(char::is_alphanumeric, "") {
+            separators if separators.is_empty() => {
+                (text.len() >= MIN_PLAIN_ID_BYTES).then_some(Self::Length(text.len()))
+            }
+            separators => {
+                (text.contains(char::is_alphabetic)).then_some(Self::Separators(separators))
+            }
+        }
+    }
+}
+
+/// The layout of the first row that has a device.
+pub(super) struct FirstDeviceRow {
+    index: usize,
+    device_length: usize,
+    shape: IdShape,
+    /// The ignored columns in which that row has text of another shape.
+    text_columns: Vec<usize>,
+}
+
+impl CsvLayout {
+    /// Returns `None` if the first device among `rows` does not look like an ID.
+    pub(super) fn find_first_device_row(&self, rows: &[&Record]) -> Option<FirstDeviceRow> {
+        let &index = self.device_columns.first()?;
+        let row = (rows.iter()).find(|row| !is_missing_value(row.get_text(index)))?;
+        let shape = IdShape::from_text(row.get_text(index))?;
+        let has_other_text = |&column: &usize| {
+            let text = row.get_text(column);
+            !is_missing_value(text) && IdShape::from_text(text).as_ref() != Some(&shape)
+        };
+        Some(FirstDeviceRow {
+            index,
+            device_length: row.get_text(index).len(),
+            text_columns: self.list_ignored_columns().filter(has_other_text).collect(),
+            shape,
+        })
+    }
+
+    fn list_ignored_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.fields.len()).filter(|&index| self.fields[index].is_none())
+    }
+
+    /// Returns the first row with a device, and the unquoted device of `record` if it has another shape.
+    fn find_unusual_device<'a>(&self, record: &'a Record) -> Option<(&FirstDeviceRow, &'a str)> {
+        let first = self.first_device_row.as_ref()?;
+        let device = record.get_text(first.index);
+        let is_usual = record.is_quoted(first.index)
+            || is_missing_value(device)
+            // Some random IDs have no digit.
+            || device.len() == first.device_length && device.len() >= MIN_PLAIN_ID_BYTES
+            || IdShape::from_text(device).as_ref() == Some(&first.shape);
+        (!is_usual).then_some((first, device))
+    }
+
+    /// Returns whether `record` has only words, unlike the first row. It may be a header without a
+    /// known name, or the rest of a cell with a line break.
+    pub(super) fn has_only_words(&self, record: &Record) -> bool {
+        record.list_filled_cells().nth(1).is_some()
+            && (record.list_filled_cells()).all(|(_, cell)| WORDS.is_match(cell.trim()))
+            && self.find_unusual_device(record).is_some()
+    }
+
+    /// Returns whether an ignored column of `record` has what the first row has as its device,
+    /// and the device column has something else.
+    pub(super) fn has_moved_device(&self, record: &Record) -> bool {
+        self.find_unusual_device(record).is_some_and(|(first, _)| {
+            (first.text_columns.iter()).any(|&index| {
+                IdShape::from_text(record.get_text(index)).as_ref() == Some(&first.shape)
+            })
+        })
+    }
+
+    /// Returns whether `record` has cells like `Lind,Bo,d-1`, where `Bo` is in a device column and
+    /// the others are ignored.
+    pub(super) fn has_split_name(&self, record: &Record) -> bool {
+        let is_name = |index: usize| {
+            let text = record.get_text(index);
+            !record.is_quoted(index) && text.starts_with(char::is_uppercase) && WORDS.is_match(text)
+        };
+        let is_ignored = |index: usize| self.fields.get(index) == Some(&None);
+        (self.device_columns.iter()).any(|&index| {
+            index > 0
+                && is_ignored(index - 1)
+                && is_ignored(index + 1)
+                && is_name(index - 1)
+                && is_name(index)
+                && IdShape::from_text(record.get_text(index + 1)).is_some()
+        })
+    }
+
+    /// Rejects a file whose first column has identifiers, but starts with a row number in all `rows`.
+    pub(super) fn check_no_index_column(&self, rows: &[&Record]) -> Result<(), String> {
+        /// A trunk prefix or a calling code is a number before a space, too.
+        const MIN_OTHER_ROWS: usize = 3;
+        if !self
+            .fields
+            .first()
+            .copied()
+            .flatten()
+            .is_some_and(|field| field.has_identifier())
+        {
+            return Ok(());
+        }
+        let parse_index = |row: &&Record| {
+            let captures = INDEXED_VALUE
+                .captures(row.get_text(0))
+                .filter(|_| !row.is_quoted(0))?;
+            captures[1].parse::<u64>().ok()
+        };
+        let Some(indexes) = rows.iter().map(parse_index).collect::<Option<Vec<_>>>() else {
+            return Ok(());
+        };
+        let starts_at_beginning = indexes.first().is_some_and(|&first| first <= 1);
+        let is_index = match self.device_columns.contains(&0) {
+            true => {
+                // An IMEI or a MAC address loses its spaces.
+                let is_standard_id = |row: &&Record| {
+                    normalize(IdentifierType::Device, row.get_text(0), None)
+                        .is_ok_and(|device| !device.value().contains(' '))
+                };
+                (starts_at_beginning || indexes.len() >= MIN_OTHER_ROWS)
+                    && indexes.is_sorted_by(|left, right| left < right)
+                    && !rows.iter().any(is_standard_id)
+            }
+            false => {
+                starts_at_beginning
+                    && indexes.len() >= MIN_OTHER_ROWS
+                    && indexes.is_sorted_by(|left, right| left + 1 == *right)
+            }
+        };
+        match is_index {
+            true => Err("each row starts with a row number and a space; remove the numbers, or quote the cells if they are data".to_owned()),
+            false => Ok(()),
+        }
+    }
+}
