@@ -14,3 +14,7 @@ may belong to them. Two short CSV rows that may be one row are both rejected.
 neighbors are saved, so a report whose only other row has lost its ID is saved in part there; that row is rejected.
 
 **Tests.** `a_report_beside_a_row_with_an_unreadable_id_is_rejected_whole`, `both_parts_of_a_row_with_an_unquoted_line_break_are_rejected`.
+
+**Second pass.** An independent tester of the clients, a model, found that a stray quote before a cell of two lines leaves a second damaged row between the
+swallowed row and the rest of its report. A report is now rejected if its ID is in a damaged row up to 8 rows away, and a short row with an unpaired quote counts as damaged:
+`a_report_whose_id_is_in_a_nearby_damaged_row_is_rejected`.

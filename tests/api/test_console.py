@@ -1,13 +1,21 @@
 """Drives the web console in headless Chromium."""
 
+import csv
+import json
+import os
+import random
 import re
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 
 import pytest
 from cluster import pause_nodes, wait_until
 from playwright.sync_api import expect, sync_playwright
+
+from nilhaven import Client, Identifier, Report, RetryPolicy
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -559,3 +567,80 @@ def test_missing_replica_and_omitted_cohort_mates_are_named(cluster, page):
     expect(page.locator("#readiness")).to_have_text("degraded")
     expect(page.locator("#coverage")).to_contain_text("its cohort mates")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def generate_report(generator, index):
+    """Returns a report with only the fields that the console has, and its loss in major units."""
+    number = generator.randrange(1000, 10_000)
+    identifier_type, value = generator.choice(
+        [
+            ("email", f"Zoë.O'Neil{number}+tag@Bücher.example"),
+            ("phone", f"+44 (0)20 7946 {number}"),
+            ("uk_account", f"12-34-56 00{number}"),
+            ("device", f"00008030-001a2b3c4d5e{number}"),
+            ("device", f"tenant:7/kiosk-{number}"),
+            ("ip", f"[2001:DB8:{number}::1]:443"),
+        ]
+    )
+    currency, exponent = generator.choice([("GBP", 2), ("JPY", 0), ("KWD", 3)])
+    amount_minor = generator.randrange(10 ** generator.randint(1, 14))
+    # No time zone changes its offset in these days, so the console's local time is unambiguous.
+    confirmed_at = datetime(2024, 1, 16, tzinfo=UTC) + timedelta(minutes=generator.randrange(9000))
+    report = Report(
+        report_id=f"same-{index}-{''.join(generator.choices('aZ9é/?#%+,; ', k=4))}x",
+        identifiers=[Identifier(identifier_type, value)],
+        category=generator.choice(["mule_account", "card_fraud", "first_party", "other"]),
+        confirmed_at=confirmed_at,
+        amount_minor=amount_minor,
+        currency=currency,
+    )
+    return report, f"{Decimal(amount_minor).scaleb(-exponent):f}"
+
+
+def test_every_entry_point_gives_a_report_the_same_content(cluster, page, tmp_path):
+    """Only equal content is a `duplicate`. The command line uses the Rust client."""
+    node, generator = cluster.members[4][0], random.Random(1)
+    client = Client([node.url], node.token, report_policy=RetryPolicy(60, 10))
+
+    def run_command(*arguments):
+        command = [os.environ["NILHAVEN_BINARY"], *arguments, "--json"]
+        command += [f"--url={node.url}", f"--token={node.token}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def check_report(report, amount):
+        (identifier,) = report.identifiers
+        fields = {
+            "report_id": report.report_id,
+            "category": report.category,
+            "confirmed_at": report.confirmed_at.isoformat(),
+            "amount_minor": report.amount_minor,
+            "currency": report.currency,
+        }
+        typed_value = {"type": identifier.type, "value": identifier.value}
+        body = fields | {"identifiers": [typed_value]}
+        wait_until(lambda: node.send_request("POST", "/v1/reports", body).ok)
+        assert client.save_report(report) == "duplicate"
+
+        options = [f"--{name.replace('_', '-')}={value}" for name, value in fields.items()]
+        arguments = ["report", *options, f"{identifier.type}:{identifier.value}"]
+        wait_until(lambda: (run_command(*arguments) or {}).get("outcome") == "duplicate")
+
+        form = page.locator("#report-form")
+        fill_identifier(form, identifier.type, identifier.value)
+        form.get_by_label("Report ID").fill(report.report_id)
+        form.get_by_label("Category").select_option(report.category)
+        form.get_by_label("Loss").fill(amount)
+        form.get_by_label("Currency").fill(report.currency)
+        form.get_by_label("Confirmed at").fill(f"{report.confirmed_at.astimezone():%Y-%m-%dT%H:%M}")
+        submit_until(form, f"Already saved.*{re.escape(report.report_id.split()[0])}")
+        return fields | typed_value
+
+    sign_in(page, node)
+    with client:
+        rows = [check_report(*generate_report(generator, index)) for index in range(8)]
+    with open(tmp_path / "reports.csv", "w", encoding="utf-8", newline="") as file:
+        writer = csv.DictWriter(file, rows[0].keys())
+        writer.writeheader()
+        writer.writerows(rows)
+    assert run_command("import", tmp_path / "reports.csv")["duplicates"] == len(rows)

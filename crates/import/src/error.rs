@@ -82,6 +82,10 @@ pub enum ImportError {
     DamagedBackup { line: u64, cause: String },
     #[error("the node is not a member node with an import quota (import_per_s in the manifest)")]
     NoImportQuota,
+    #[error(
+        "{0}; unless another import is running, the import budget is used up, which restores and reruns spend too: declare a higher volume with `nilhaven org declare --import-identifiers N`, have the next manifest version published, and run the command again"
+    )]
+    ImportBudgetExhausted(ClientError),
     #[error("the node returned {actual} results for {expected} reports")]
     ResultCountMismatch { expected: usize, actual: usize },
     #[error(transparent)]

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use nilhaven_api::{NormalizedIdentifier, ProblemCode, Rules, ValidReport};
 use nilhaven_client::ClientError;
 
-use crate::{ParsedReport, Rejection, read::RowGroup, upload::Uploader};
+use crate::{ParsedReport, ReadOptions, Rejection, read::RowGroup, upload::Uploader};
 
 /// Lookups in flight per batch. The API has no batch route for them.
 const LOOKUP_CONCURRENCY: usize = 8;
@@ -13,11 +13,12 @@ const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the 
 const MISREAD_CAUSE: &str =
     "report_id: an earlier release saved the row with a misread category or time zone";
 
-const RETRACTED_TWIN_CAUSE: &str = "report_id: a row that lacks only this one's IP address is retracted, and an earlier release may have saved both as that report; if the case still counts, import the row with a report_id";
+const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, pass --skip-invalid as then, and otherwise remove the address's text up to the slash";
 
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(
     uploader: &Uploader,
+    options: &ReadOptions,
     groups: &[RowGroup],
     conversions: &mut [Result<ParsedReport, Vec<Rejection>>],
 ) -> Result<(), ClientError> {
@@ -35,7 +36,7 @@ pub(crate) async fn reconcile_reports(
         .filter(|(_, conversion)| conversion.as_ref().is_ok_and(needs_lookup))
         .map(|(group, conversion)| async move {
             if let Ok(parsed) = conversion
-                && let Some(cause) = reconcile_report(uploader, parsed).await?
+                && let Some(cause) = reconcile_report(uploader, options, parsed).await?
             {
                 *conversion = Err(group.reject_rows(&cause));
             }
@@ -48,6 +49,7 @@ pub(crate) async fn reconcile_reports(
 /// Returns the cause if the report is rejected.
 async fn reconcile_report(
     uploader: &Uploader,
+    options: &ReadOptions,
     parsed: &mut ParsedReport,
 ) -> Result<Option<String>, ClientError> {
     let report = &mut parsed.report;
@@ -63,13 +65,13 @@ async fn reconcile_report(
             }
         }
         if let Some(former_id) = parsed.former_report_id.take() {
-            // Another row explains the former ID, so this one is a report of its own.
-            let is_new = parsed.is_former_id_shared
-                && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
-            if !is_new {
-                subtract_former_report(uploader, report, former_id).await?;
-            } else if read_identifiers(uploader, &former_id).await? == Saved::Retraction {
-                return Ok(Some(RETRACTED_TWIN_CAUSE.to_owned()));
+            let former = FormerReport {
+                report_id: former_id,
+                is_other_row: parsed.is_former_id_shared,
+                is_expected: options.skip_invalid,
+            };
+            if let Some(cause) = subtract_former_report(uploader, report, former).await? {
+                return Ok(Some(cause.to_owned()));
             }
         }
         if let Some(trimmed_id) = get_trimmed_id(report) {
@@ -117,29 +119,41 @@ async fn adopt_trimmed_id(
     Ok(())
 }
 
-/// Removes the identifiers that release 0.3.0 saved under `former_id`, without a cell that was invalid then.
+/// The report that release 0.3.0 would have saved for a row, without a cell that was invalid then.
+struct FormerReport {
+    report_id: String,
+    /// Whether another row of the file has just that content.
+    is_other_row: bool,
+    /// Whether that release would have saved it under the options of this import.
+    is_expected: bool,
+}
+
+/// Removes the identifiers that `candidate` has saved. Returns the cause if `report` is rejected,
+/// because the member's reports do not show whether that was this row.
 async fn subtract_former_report(
     uploader: &Uploader,
     report: &mut ValidReport,
-    former_id: String,
-) -> Result<(), ClientError> {
-    let former = read_identifiers(uploader, &former_id).await?;
+    candidate: FormerReport,
+) -> Result<Option<&'static str>, ClientError> {
+    let former = read_identifiers(uploader, &candidate.report_id).await?;
     if former == Saved::Nothing {
-        return Ok(());
+        return Ok(None);
     }
-    // If the row is saved whole, another row has created the former ID since.
-    let current = read_identifiers(uploader, &report.report_id).await?;
-    if matches!(current, Saved::Identifiers(saved) if saved == report.identifiers) {
-        return Ok(());
+    match read_identifiers(uploader, &report.report_id).await? {
+        // If the row is saved whole, another row has created the former ID since.
+        Saved::Identifiers(saved) if saved == report.identifiers => return Ok(None),
+        Saved::Nothing if candidate.is_other_row && former != Saved::Retraction => return Ok(None),
+        Saved::Nothing if !candidate.is_expected => return Ok(Some(SIMILAR_REPORT_CAUSE)),
+        _ => {}
     }
     match former {
         Saved::Identifiers(saved) if report.identifiers.iter().any(|own| !saved.contains(own)) => {
             report.identifiers.retain(|own| !saved.contains(own));
         }
         // Under that ID, the row is a duplicate or stays retracted.
-        _ => report.report_id = former_id,
+        _ => report.report_id = candidate.report_id,
     }
-    Ok(())
+    Ok(None)
 }
 
 #[derive(PartialEq)]

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::Stream;
 use nilhaven_api::{
-    Allowance, ReportBatchRequest, ReportOutcome, Status, ValidReport, limits::MAX_BATCH_REPORTS,
+    Allowance, ProblemCode, ReportBatchRequest, ReportOutcome, Status, ValidReport,
+    limits::MAX_BATCH_REPORTS,
 };
 use nilhaven_client::{Client, ClientError, RetryPolicy};
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,14 @@ fn locate_refusal(error: &ClientError) -> Option<(usize, String)> {
         index.parse().ok()?,
         format!("refused by the node: {detail}"),
     ))
+}
+
+/// Batches are paced to the quota, so a 429 that outlasts their retries comes from the budget.
+fn convert_batch_error(error: ClientError) -> ImportError {
+    match error.get_problem_code() {
+        Some(ProblemCode::QuotaExceeded) => ImportError::ImportBudgetExhausted(error),
+        _ => error.into(),
+    }
 }
 
 /// Saves reports at no more than the member's import quota.
@@ -168,7 +177,7 @@ impl Uploader {
             let Some((index, cause)) =
                 locate_refusal(&error).filter(|(index, _)| *index < batch.reports.len())
             else {
-                return Err(error.into());
+                return Err(convert_batch_error(error));
             };
             batch.reports.remove(index);
             refusals.push((index, Refusal { cause, error }));
@@ -204,4 +213,24 @@ pub(crate) fn stream_batches<T: Send + 'static>(
         }
         item.into()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_api::Problem;
+
+    use super::*;
+
+    #[test]
+    fn an_exhausted_import_budget_names_its_remedy() {
+        let names_remedy = |code| {
+            let error = ClientError::Problem {
+                problem: Box::new(Problem::new(code, "")),
+                retry_after: None,
+            };
+            (convert_batch_error(error).to_string()).contains("org declare --import-identifiers")
+        };
+        assert!(names_remedy(ProblemCode::QuotaExceeded));
+        assert!(!names_remedy(ProblemCode::NotSaved));
+    }
 }

@@ -662,3 +662,24 @@ fn rows_that_differ_only_in_an_alias_have_one_derived_id() {
     let ids = list_ids(",00008030-001A2B3C4D5E802E\n,00008030001a2b3c4d5e802e\n");
     assert_eq!(ids[0], ids[1]);
 }
+
+#[test]
+fn a_report_whose_id_is_in_a_nearby_damaged_row_is_rejected() {
+    let rows = "a,d-1,\"big Al,x\nb,d-2,\"called\nno answer\",x\nb,d-3,,x\nc,d-4,,x\n";
+    let content = format!("report_id,device,notes,owner\n{rows}");
+    assert_lines(&content, &["d-4"], &[2, 4, 5], &[]);
+    let rows = "1,d-1,\n2,d-2,\n3,d-3,x,1\n4,d-4,\n";
+    let content = format!("report_id,device,notes\n{rows}");
+    assert_lines(&content, &["d-1", "d-2", "d-4"], &[4], &[]);
+}
+
+#[test]
+fn an_id_that_keeps_its_quotes_is_rejected() {
+    let rows = "\"d-1\", \"a\"\nd-2,'b'\nd-3,\"c\"\nd-4,d'\n";
+    assert_lines(
+        &format!("device,report_id\n{rows}"),
+        &["d-3", "d-4"],
+        &[2, 3],
+        &[],
+    );
+}

@@ -355,6 +355,12 @@ fn check_report_id(cell: &Cell) -> Result<&str, String> {
         "the value is not valid in the file's encoding; pass --encoding"
     } else if text.starts_with("=\"") || text.strip_prefix('\'').is_some_and(is_number) {
         "the value starts with a spreadsheet's text marker; remove the marker"
+    } else if text.len() > 1
+        && ['"', '\'']
+            .into_iter()
+            .any(|c| text.starts_with(c) && text.ends_with(c))
+    {
+        "the value is enclosed in quotes that are part of it, as after a space; remove them, and retract a report that an earlier import saved with them"
     } else {
         return cell.check_not_rounded().map(|()| &*cell.text);
     };

@@ -284,7 +284,9 @@ impl CsvLayout {
             None
         } else if record.is_unterminated {
             describe_count("the file may be truncated")
-        } else if self.count_cells(&self.join_cells(cells)) >= column_count {
+        } else if record.has_odd_quote_count
+            || self.count_cells(&self.join_cells(cells)) >= column_count
+        {
             describe_count("check for a stray quote")
         } else if cells.len() == 1 && self.device_columns.contains(&0) {
             describe_count("it may be a footer")

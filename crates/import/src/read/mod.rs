@@ -43,7 +43,8 @@ pub use self::{
 };
 use self::{
     convert::RowValues, csv_header::JSON_COLUMN, csv_rows::CsvRows, derived_ids::DerivedIds,
-    json_rows::JsonRows, neighbors::ReportSizes, split_reports::SplitReports, survey::SharedSurvey,
+    json_rows::JsonRows, neighbors::NeighborSurvey, split_reports::SplitReports,
+    survey::SharedSurvey,
 };
 use crate::{ImportError, backup::is_backup_header, rejections::REJECTION_COLUMNS};
 
@@ -124,7 +125,7 @@ pub struct ReportReader {
     /// Whether the input is a file of rejected rows, in which unrelated rows are adjacent.
     has_rejections: bool,
     split_reports: SplitReports,
-    report_sizes: ReportSizes,
+    neighbors: NeighborSurvey,
     derived_ids: Arc<DerivedIds>,
     survey: SharedSurvey,
     skipped_rows: SkippedRows,
@@ -145,7 +146,7 @@ impl ReportReader {
         let survey = id_reader.survey.clone();
         let mut derived_ids = DerivedIds::default();
         let inspect_group = |group: &RowGroup| {
-            reader.report_sizes.add_group(group);
+            reader.neighbors.add_group(group);
             derived_ids.add_group(group, &options);
         };
         reader.split_reports = SplitReports::find(
@@ -229,7 +230,7 @@ impl ReportReader {
             may_continue_group: false,
             has_rejections,
             split_reports: SplitReports::default(),
-            report_sizes: ReportSizes::default(),
+            neighbors: NeighborSurvey::default(),
             derived_ids: Arc::default(),
             survey,
             skipped_rows: SkippedRows::default(),
@@ -277,9 +278,10 @@ impl ReportReader {
         if let (Some(last), Some(Ok(next))) = (group.rows.last(), self.rows.peek())
             && !self.has_rejections
         {
-            group.may_lack_row |= next.may_belong_to(last, &self.report_sizes);
-            self.may_continue_group = last.may_belong_to(next, &self.report_sizes);
+            group.may_lack_row |= next.may_belong_to(last, &self.neighbors);
+            self.may_continue_group = last.may_belong_to(next, &self.neighbors);
         }
+        group.may_lack_row |= !self.has_rejections && self.neighbors.is_mentioned(&group);
         Ok(Some(group))
     }
 }

@@ -424,7 +424,13 @@ async fn a_row_that_was_saved_without_its_java_address_counts_once() {
         let rows: String = rows.iter().map(format_row).collect();
         let text = format!("device,ip,category,confirmed_at\n{rows}");
         fs::write(&job.input_path, text).unwrap();
-        run_job(&client, &job).await.unwrap().reports
+        let options = ReadOptions {
+            skip_invalid: true,
+            ..ReadOptions::default()
+        };
+        let reader = ReportReader::open(&job.input_path, options).unwrap();
+        let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
+        summary.unwrap().reports
     };
     // With `--skip-invalid`, release 0.3.0 saved the first two rows below as if they had no address.
     import_rows(&[("d-1", "")]).await;

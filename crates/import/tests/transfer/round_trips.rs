@@ -151,7 +151,7 @@ async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
 }
 
 #[tokio::test]
-async fn a_row_with_a_java_address_loses_no_identifier_to_another_row_of_its_file() {
+async fn a_row_with_a_java_address_loses_no_identifier_to_another_row() {
     let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
     let both = format!("{plain}d-1,/198.51.100.1,other,2024-01-05\n");
     let (client, member) = start_member().await;
@@ -169,6 +169,9 @@ async fn a_row_with_a_java_address_loses_no_identifier_to_another_row_of_its_fil
 
     let (client, member) = start_member().await;
     import_text(&client, plain).await;
+    let (summary, rejected) = import_text(&client, plain.replace(",,", ",/198.51.100.1,")).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (0, 1));
+    assert!(rejected.contains("--skip-invalid"), "{rejected}");
     let plain_id = member.lock().reports.keys().next().unwrap().clone();
     client.retract_report(&plain_id).await.unwrap();
     let (summary, _) = import_text(&client, &both).await;

@@ -287,7 +287,13 @@ fn member_rebuilt_from_files_counts_only_once_it_accepts_the_loss() {
     for ip in ["", "/81.2.69.140"] {
         let text = format!("device,ip,category,confirmed_at\nthird,{ip},other,2024-01-05\n");
         fs::write(&path, text).unwrap();
-        let output = run_command(&cluster, &["import", "--rebuild", path.to_str().unwrap()]);
+        let arguments = [
+            "import",
+            "--rebuild",
+            "--skip-invalid",
+            path.to_str().unwrap(),
+        ];
+        let output = run_command(&cluster, &arguments);
         assert!(
             output.as_ref().unwrap().contains("1 identifiers"),
             "{output:?}"
