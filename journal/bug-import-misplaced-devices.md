@@ -7,14 +7,16 @@ data frame, and `unanswered` from a note with an unquoted line break. A row whos
 
 **Cause.** A device column accepts nearly any text, and each of these rows has a plausible number of cells.
 
-**Fix.** Rows are compared with the first one that has a device, by the punctuation or the length of that ID.
+**Fix.** Rows are compared with the first one that has a device, by the prefix, or the punctuation and length, of that ID.
 
 | Sign | Result |
 |---|---|
-| The device has another shape, and an ignored column that had text has the device's shape | rejected; the import stops if the row follows one of words, which is then a header |
-| The row has only words | rejected |
+| An ignored column that had other text has the first device's shape, and the device has not | rejected if the device is no ID at all; the import stops if the row follows one of words, which is then a header |
+| The row has only words, and no valid category | rejected |
 | Two capitalized names, of which the second is the device, and then an ID in an ignored column | rejected |
 | Every first cell starts with a rising number and a space | the import stops |
+
+A first version compared only punctuation, and rejected a row in 19 of 500 generated valid files that mix formats of IDs.
 
 Quoting the device overrides each rule. A row that starts like a comment continues the one before it if it has exactly the missing cells.
 

@@ -412,12 +412,20 @@ fn a_second_header_without_a_known_name_is_not_a_report() {
     ] {
         assert_refusal(content, &[], "line 3 is a header with other columns");
     }
+    assert_lines(
+        "device,category\nd-1,other\nkiosk,other\n",
+        &["d-1", "kiosk"],
+        &[],
+        &[],
+    );
     let renamed = "device,analyst\nd-1,ann\nhandset,owner\nd-2,bo\n";
     assert_lines(renamed, &["d-1", "d-2"], &[3], &[]);
     for (rows, values) in [
         ("k3x9q2mv,ann\nqwhzplmt,bo\n", ["k3x9q2mv", "qwhzplmt"]),
         ("dev1,ann\nkiosk,bo\n", ["dev1", "kiosk"]),
         ("d-1,ann\n\"kiosk\",bo\n", ["d-1", "kiosk"]),
+        ("d-1,pending\nR58M123ABCD,d-2\n", ["d-1", "R58M123ABCD"]),
+        ("d-1,pending\ndev2,C-17\n", ["d-1", "dev2"]),
         ("d-1,C-1\nR58M123ABCD,C-2\n", ["d-1", "R58M123ABCD"]),
     ] {
         assert_lines(&format!("device,analyst\n{rows}"), &values, &[], &[]);

@@ -263,7 +263,7 @@ impl CsvLayout {
                 "its amount may have an unquoted comma; if it has none, end the header with a delimiter too",
             );
         }
-        if self.has_moved_device(record) || self.has_split_name(record) {
+        if self.has_text_as_device(record) || self.has_split_name(record) {
             return Some("the row has an ID in an ignored column, and other text as its device; check for an unquoted delimiter and a second header, or quote the device if it is right".to_owned());
         }
         if self.has_misplaced_cell(record) {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
 use regex::Regex;
 
-use super::{csv_layout::CsvLayout, csv_records::Record};
+use super::{Field, category::resolve_category, csv_layout::CsvLayout, csv_records::Record};
 
 /// Words, such as a person's or a column's name. The last one may have a digit: `analyst1`.
 static WORDS: LazyLock<Regex> = LazyLock::new(|| {
@@ -22,10 +22,10 @@ const MIN_PLAIN_ID_BYTES: usize = 8;
 /// What the IDs of one format have in common.
 #[derive(PartialEq)]
 enum IdShape {
-    /// The punctuation of an ID with letters and digits.
-    Separators(String),
-    /// The length of an ID without punctuation.
-    Length(usize),
+    /// The letters and the punctuation before a number or a code, such as `dev-`.
+    Prefix(String),
+    /// The punctuation and the length of any other ID.
+    Layout(String, usize),
 }
 
 impl IdShape {
@@ -33,14 +33,15 @@ impl IdShape {
         if !text.contains(char::is_numeric) || text.contains([' ', '@']) || WORDS.is_match(text) {
             return None;
         }
-        match text.replace(char::is_alphanumeric, "") {
-            separators if separators.is_empty() => {
-                (text.len() >= MIN_PLAIN_ID_BYTES).then_some(Self::Length(text.len()))
-            }
-            separators => {
-                (text.contains(char::is_alphabetic)).then_some(Self::Separators(separators))
-            }
+        let first_part = text.split_inclusive(['-', '_']).next()?;
+        if first_part.len() > 1 && !first_part.contains(char::is_numeric) {
+            return Some(Self::Prefix(first_part.to_owned()));
         }
+        let separators = text.replace(char::is_alphanumeric, "");
+        // Dates and amounts have punctuation, but no letters.
+        let is_id = text.len() >= MIN_PLAIN_ID_BYTES
+            && (separators.is_empty() || text.contains(char::is_alphabetic));
+        is_id.then_some(Self::Layout(separators, text.len()))
     }
 }
 
@@ -90,9 +91,14 @@ impl CsvLayout {
     /// Returns whether `record` has only words, unlike the first row. It may be a header without a
     /// known name, or the rest of a cell with a line break.
     pub(super) fn has_only_words(&self, record: &Record) -> bool {
+        let is_category = |(index, cell): (usize, &String)| {
+            self.fields.get(index) == Some(&Some(Field::Category))
+                && resolve_category(cell.trim(), &self.options.category_labels).is_ok()
+        };
         record.list_filled_cells().nth(1).is_some()
             && (record.list_filled_cells()).all(|(_, cell)| WORDS.is_match(cell.trim()))
             && self.find_unusual_device(record).is_some()
+            && !record.list_filled_cells().any(is_category)
     }
 
     /// Returns whether an ignored column of `record` has what the first row has as its device,
@@ -103,6 +109,13 @@ impl CsvLayout {
                 IdShape::from_text(record.get_text(index)).as_ref() == Some(&first.shape)
             })
         })
+    }
+
+    /// Like [`Self::has_moved_device`], if the device column has no ID. A file may mix several formats.
+    pub(super) fn has_text_as_device(&self, record: &Record) -> bool {
+        (self.find_unusual_device(record))
+            .is_some_and(|(_, text)| IdShape::from_text(text).is_none())
+            && self.has_moved_device(record)
     }
 
     /// Returns whether `record` has cells like `Lind,Bo,d-1`, where `Bo` is in a device column and
