@@ -329,3 +329,39 @@ async fn a_row_that_the_node_refuses_does_not_stop_the_import() {
     assert_eq!(Vec::from_iter(lines), [2, 1502, 1504, 2402]);
     assert_eq!(member.lock().reports.len(), 2496);
 }
+
+#[tokio::test]
+#[should_panic(expected = "one case counts twice")]
+async fn known_issue_aliases_in_two_files_without_ids_count_separately() {
+    let (client, member) = start_member().await;
+    for email in ["payee@ya.ru", "payee@yandex.ru"] {
+        let content = format!("email,category,confirmed_at\n{email},other,2024-01-05\n");
+        import_text(&client, content).await;
+    }
+    assert_eq!(member.lock().reports.len(), 1, "one case counts twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the row is neither saved nor rejected")]
+async fn known_issue_skip_invalid_takes_a_row_with_a_java_address_for_a_similar_one() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
+    import_text(&client, plain).await;
+    let plain_id = member.lock().reports.keys().next().unwrap().clone();
+    client.retract_report(&plain_id).await.unwrap();
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    fs::write(&job.input_path, plain.replace(",,", ",/198.51.100.1,")).unwrap();
+    let options = ReadOptions {
+        skip_invalid: true,
+        ..ReadOptions::default()
+    };
+    let reader = ReportReader::open(&job.input_path, options).unwrap();
+    let summary = import_file(&client, reader, &job, |_, _, _| {})
+        .await
+        .unwrap();
+    assert_eq!(
+        summary.reports.created + summary.rejected_rows,
+        1,
+        "the row is neither saved nor rejected"
+    );
+}
