@@ -1,0 +1,14 @@
+# A store that fails while it starts a generation needs every node (open)
+
+**Found by** the store's model, when [attestation](attestation.md) was designed.
+
+**Symptom.** The nodes fail after they have prepared a generation, and before its founder has admitted them. An attested majority then waits for the missing node.
+
+**Cause.** That node may be the founder and only voter, and so a quorum by itself.
+
+**Attempt.** In the model, an attested majority always recovered, and a lease needed the confirmation of a majority of the whole group instead. Within a second, both modes of the model found
+a schedule in which an intact disk diverged. The schedule was not traced, but a lone founder can still commit entries. Preventing that probably needs a generation that starts with all of its voters, which is another protocol than that of release 0.4.0.
+
+The wait ends when the missing node returns, or when an empty node starts with its number.
+
+**Test.** `attested_majority_recovers_after_a_generation_was_only_prepared`, which is expected to fail.
