@@ -11,7 +11,6 @@
 | Applying all expiry at shared instants, such as each hour, hides the member. | Only partly. It removes the coincidence with the return, but every report of every member would count for up to an hour after `expires_at`. That trades a leak for wrong answers. |
 | Delaying live answers to the published version hides writes. | Only partly. A coordinator chooses among several allowed versions, so batches would also need a common time, and an owner that withdraws its cover still tells its holders that it has just written. |
 
-**The fix that remains** is to let reports expire while their member is covered, which would also end the wrong answer of the known issue
-`expired_report_of_covered_member`. Tables would have to hold future levels, without showing holders when any of them changes.
+Letting reports [expire during a cover](bug-expiry-during-cover.md) would only move the change: holders would see it coincide with another table of that owner.
 
 **Test.** The known issue `return_exposes_expired_levels`.
