@@ -1,17 +1,22 @@
 //! Checks a request's bearer token against what its route requires.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use nilhaven_api::ProblemCode::{NotReady, NotSaved};
 use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
 use subtle::ConstantTimeEq;
+use tokio::time::timeout_at;
 
 use super::Request;
 use crate::body::RequestBody;
 use crate::response::Rejection;
 use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
+
+/// How much of a query's 200 ms its token checks may take.
+const QUERY_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// What a route requires of a token.
 #[derive(Clone, Copy)]
@@ -161,13 +166,17 @@ impl<B: NodeBackend> Authorizer<B> {
 }
 
 impl<B: MemberBackend> Authorizer<B> {
-    /// Returns `None` if a query may run, or a provisional refusal if the node cannot yet check
-    /// its token. The connection then stays unauthenticated.
+    /// Returns `None` if a query may run, or a provisional refusal if the node cannot check its
+    /// token in time. The connection then stays unauthenticated.
     pub(super) async fn authorize_query(
         &self,
         token: &[u8],
+        received_at: Instant,
     ) -> Result<Option<QueryOutcome>, Rejection> {
-        match (self.check_access(token, Access::WithoutStore(Scope::Query))).await {
+        let check = self.check_access(token, Access::WithoutStore(Scope::Query));
+        let result = timeout_at((received_at + QUERY_CHECK_TIMEOUT).into(), check).await;
+        let detail = "the store's leader has not confirmed the API token in time";
+        match result.unwrap_or_else(|_| Err(Rejection::new(NotReady, detail))) {
             Ok(_) => Ok(None),
             Err(rejection) if rejection.get_code() == NotReady => {
                 let refusal = self.backend.refuse_unconfirmed_query();

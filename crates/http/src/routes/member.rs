@@ -182,14 +182,14 @@ impl<B: MemberBackend> Router for MemberRouter<B> {
     async fn route_request(&self, request: Request) -> Result<Response, Rejection> {
         if request.method() == Method::POST && request.uri().path() == "/v1/verdicts" {
             let authorizer = &self.node.authorizer;
+            let received_at = Instant::now();
             let (token, body) = split_request(request)?;
-            if authorizer.authorize_query(&token).await?.is_none() {
+            if (authorizer.authorize_query(&token, received_at).await?).is_none() {
                 body.connection.mark_authenticated();
             }
-            let received_at = Instant::now();
             let body = body.read_all(MAX_BODY_BYTES).await?;
             // The token may have been revoked while the body arrived.
-            let refusal = authorizer.authorize_query(&token).await?;
+            let refusal = authorizer.authorize_query(&token, received_at).await?;
             match refusal {
                 Some(refusal) => self.verdicts.refuse_query(&body, refusal, received_at),
                 None => self.verdicts.answer_query(&body, received_at).await,

@@ -79,6 +79,17 @@ async fn send_queries_beside_batch(batch_token: &str) {
 }
 
 #[tokio::test]
+async fn query_is_refused_while_its_token_check_waits() {
+    let node = TestNode::start_member().await;
+    let _pending_confirmation = node.backend.confirmation_lock.write().await;
+    let query = json!({"identifiers": [{"type": "email", "value": "a@example.com"}]});
+    let response = timeout(TEST_TIMEOUT, node.send_request("POST /v1/verdicts", query)).await;
+    let response = response.expect("the query waits for the token check");
+    assert_eq!(response.status, 200);
+    assert_eq!(response.parse_json()["final"], false);
+}
+
+#[tokio::test]
 async fn token_change_that_gets_503_has_an_audit_line() {
     let log = tempfile::NamedTempFile::new().unwrap();
     // Handlers run on the server's background threads, so the subscriber must be global.

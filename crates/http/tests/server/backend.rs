@@ -28,6 +28,8 @@ pub struct MockBackend {
     pub token_check_count: AtomicUsize,
     /// Token checks that need the store do not complete while a test holds the write lock.
     pub lease_lock: RwLock<()>,
+    /// The same for the token checks of queries.
+    pub confirmation_lock: RwLock<()>,
     pub queries: Mutex<Vec<ValidQuery>>,
     /// Replaces the default answer, which is `clear` for every identifier.
     pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
@@ -64,6 +66,9 @@ impl NodeBackend for MockBackend {
         credential: Credential<'_>,
         freshness: TokenFreshness,
     ) -> Result<Option<Caller>, Unavailable> {
+        if freshness == TokenFreshness::Confirmed {
+            drop(self.confirmation_lock.read().await);
+        }
         if freshness == TokenFreshness::Current {
             drop(self.lease_lock.read().await);
         }
@@ -103,6 +108,14 @@ impl MemberBackend for MockBackend {
 
     fn has_committee_time(&self) -> bool {
         !(self.lacks_committee_time).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    fn refuse_unconfirmed_query(&self) -> Option<QueryOutcome> {
+        Some(QueryOutcome::Refusal {
+            cause: nilhaven_api::RefusalCause::QuorumUnreachable,
+            is_final: false,
+            min_responders: 2,
+        })
     }
 
     fn has_used_normalization_version_1(&self) -> bool {
