@@ -83,4 +83,4 @@ def create_client(monkeypatch, nodes, **options):
     transport = SimulatedTransport(dict(zip(urls, nodes, strict=True)))
     monkeypatch.setattr("nilhaven._async_client.Transport", lambda *_: transport)
     monkeypatch.setattr("nilhaven._failover.random.randrange", lambda _: 0)
-    return AsyncClient(urls, "token", provisional_refusal_retries=0, **options), transport
+    return AsyncClient(urls, "token", **{"provisional_refusal_retries": 0, **options}), transport

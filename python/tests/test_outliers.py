@@ -24,15 +24,15 @@ def run_queries(monkeypatch):
         assert isinstance(response, Refusal)
         return not response.final or loop.time() - start > DEADLINE_S
 
-    async def run(nodes, interval_s, query_count):
-        client, transport = create_client(monkeypatch, nodes)
+    async def run(nodes, interval_s, query_count, **options):
+        client, transport = create_client(monkeypatch, nodes, **options)
         async with client:
             queries = [is_query_lost(client, index * interval_s) for index in range(query_count)]
             lost_count = sum(await asyncio.gather(*queries))
         counts = Counter(url for url, time in transport.first_attempts.values() if time >= 2)
         return lost_count / query_count, [counts[url] for url in transport.nodes]
 
-    yield lambda *arguments: loop.run_until_complete(run(*arguments))
+    yield lambda *arguments, **options: loop.run_until_complete(run(*arguments, **options))
     loop.close()
 
 
@@ -57,6 +57,13 @@ def test_misses_move_a_nodes_queries_evenly_to_the_others(run_queries, behavior,
         [SimulatedNode(**behavior), SimulatedNode(), SimulatedNode()], 0.01, 500
     )
     assert counts == expected
+
+
+def test_a_retried_overload_refusal_leaves_its_node_in_the_rotation(run_queries):
+    # Faster than the silence limit, so that no probe ends a suspicion.
+    nodes = [SimulatedNode(0.001, provisional_cause=cause) for cause in ("overloaded", None, None)]
+    _, counts = run_queries(nodes, 0.01, 500, provisional_refusal_retries=1)
+    assert counts == [100, 100, 100]
 
 
 @pytest.mark.parametrize("interval_s", [0.02, 1, 10])

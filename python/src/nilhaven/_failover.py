@@ -142,11 +142,12 @@ class NodePool:
                         last_error = outcome
                     schedule.retry_node(node, 0)
                     continue
+                is_overloaded = False
                 try:
                     result = outcome.decode_body(request.decode)
                     refusal_cause = get_provisional_cause(result)
+                    is_overloaded = refusal_cause == "overloaded"
                     if refusal_cause and not is_late:
-                        is_overloaded = refusal_cause == "overloaded"
                         score = node.overload_score if is_overloaded else node.miss_score
                         score.record_event(now)
                     if refusal_cause is None:
@@ -159,7 +160,8 @@ class NodePool:
                     if not outcome.is_transient_failure():
                         raise
                     last_error = error
-                schedule.retry_node(node, outcome.retry_after_s)
+                # Avoiding an overloaded node would overload the others.
+                schedule.retry_node(node, outcome.retry_after_s, is_suspected=not is_overloaded)
             if len(provisional) <= provisional_retries:
                 for node in schedule.list_awaited_nodes():
                     self._transport.reset_connections(node.url)
@@ -296,10 +298,11 @@ class AttemptSchedule:
         """Start no other attempt, and wait for those in flight until `find_end_time()`."""
         self._find_end_time = find_end_time
 
-    def retry_node(self, node: Node, retry_after_s: float) -> None:
+    def retry_node(self, node: Node, retry_after_s: float, is_suspected: bool = True) -> None:
         """Record a failed attempt at `node`, and allow another after a backoff."""
         now, backoff_s = time.monotonic(), self._backoff_s[node]
-        node.suspected_until = now + SUSPICION_PERIOD_S
+        if is_suspected:
+            node.suspected_until = now + SUSPICION_PERIOD_S
         self._latest_attempt = None
         self._not_before[node] = now + retry_after_s + backoff_s * random.uniform(0.5, 1.0)
         self._backoff_s[node] = min(2 * backoff_s, MAX_BACKOFF_S)
