@@ -147,18 +147,19 @@ fn create_pool(manifest: &Manifest) -> Arc<BlindPool> {
     Arc::new(BlindPool::new(Client::new(&manifest.oprf.public_keys)))
 }
 
+/// Returns the cache capacity of each [`Purpose`].
+fn get_cache_capacities(tuning: &Tuning) -> [usize; 3] {
+    let capacity = tuning.token_cache_capacity as usize;
+    [capacity, capacity.min(REPORT_CACHE_CAPACITY), 0]
+}
+
 impl Tokenizer {
     pub fn new(manifest: &Manifest, tuning: &Tuning) -> Self {
-        let capacities = [
-            tuning.token_cache_capacity as usize,
-            REPORT_CACHE_CAPACITY,
-            0,
-        ];
         Self {
             roster: manifest.roster,
             pool: create_pool(manifest),
             key_checks: KeyChecks::default(),
-            sources: capacities.map(|capacity| TokenSource {
+            sources: get_cache_capacities(tuning).map(|capacity| TokenSource {
                 cache: Cache::new(capacity),
                 pending: HashMap::default(),
                 open_request: None,

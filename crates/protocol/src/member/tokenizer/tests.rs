@@ -218,6 +218,15 @@ fn a_request_has_one_check_element_and_its_tokens_are_cached() {
 }
 
 #[test]
+fn token_cache_capacity_of_zero_disables_every_cache() {
+    let tuning = Tuning {
+        token_cache_capacity: 0,
+        ..Tuning::default()
+    };
+    assert_eq!(super::get_cache_capacities(&tuning), [0; 3]);
+}
+
+#[test]
 fn no_caller_ever_gets_a_wrong_token() {
     for purpose in [Purpose::Query, Purpose::Report, Purpose::Import] {
         let mut fixture = Fixture::new(5);
