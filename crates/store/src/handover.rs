@@ -163,7 +163,7 @@ mod harness;
 
 #[cfg(test)]
 mod tests {
-    use super::harness::{Group, create_reports, save_with_retries};
+    use super::harness::{Group, create_reports, save_with_retries, wait_until};
 
     #[tokio::test]
     async fn leader_with_a_stalled_disk_hands_over() {
@@ -184,5 +184,28 @@ mod tests {
         let status = follower.get_status();
         assert_ne!(status.leader, Some(leader as u8));
         assert_eq!(status.generation, generation);
+    }
+
+    #[tokio::test]
+    async fn restarted_node_rejoins_while_a_follower_has_a_stalled_disk() {
+        let mut group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        let (restarted_node, stalled_node) = ((leader + 1) % 3, (leader + 2) % 3);
+        save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+        let replica = group.get_store(stalled_node).inner.node.get_replica();
+        let stall_lock = replica.unwrap().storage.disk.log_stall_lock.clone();
+        let stall_guard = stall_lock.lock().await;
+
+        group.kill_node(restarted_node);
+        group.start_node(restarted_node);
+        wait_until("both nodes with working disks are ready", || {
+            group.get_store(leader).is_ready() && group.get_store(restarted_node).is_ready()
+        })
+        .await;
+
+        drop(stall_guard);
+        save_with_retries(group.get_store(leader), create_reports(1..2)).await;
+        group.wait_for_report_count(0, 1).await;
+        group.wait_for_report_count(1, 1).await;
     }
 }

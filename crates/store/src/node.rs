@@ -44,7 +44,7 @@ pub(crate) struct Node {
     pub lease: Lease,
     pub history: History,
     pub api_tokens: TokenCache,
-    /// Notified when the lease could not be renewed.
+    /// Notified when the lease could not be renewed, or a request for admission failed.
     pub renewal_failures: Notify,
     /// The scorer in this node's configuration, which may differ from the replicated one.
     pub scorer: ScorerSettings,

@@ -52,7 +52,11 @@ pub(crate) async fn join_group(node: &Node, replica: &Replica) {
                 LEADERLESS_RETRY_INTERVAL
             }
             Ok(JoinOutcome::CatchingUp | JoinOutcome::Voter) => RETRY_INTERVAL,
-            Err(_) => LEADERLESS_RETRY_INTERVAL,
+            Err(_) => {
+                // A leader that cannot commit may still renew this node's lease.
+                node.renewal_failures.notify_one();
+                LEADERLESS_RETRY_INTERVAL
+            }
         };
         tokio::time::sleep(delay).await;
     }

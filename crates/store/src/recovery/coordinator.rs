@@ -1,7 +1,6 @@
 //! Starts a new generation when the group has lost its quorum of running voters.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -57,10 +56,14 @@ pub(crate) fn create_log_report(
     }
 }
 
+/// Fails with `StorageFailure` while the disk is stalled, because the node can then commit nothing.
 pub(crate) async fn create_node_report(
     node: &Node,
     replica: &Replica,
 ) -> Result<NodeReport, Unavailability> {
+    if replica.storage.disk.writes.is_stalled() {
+        return Err(Unavailability::StorageFailure);
+    }
     let membership = replica.read_latest_membership().await?;
     let member_nodes = membership.nodes().map(|(raft_id, _)| raft_id.get_node());
     let leaderless_ms = replica.get_leaderless_ms();
@@ -96,13 +99,17 @@ pub(crate) async fn run_coordinator(node: &Node) {
 
 /// Returns the reports of the nodes that reply.
 pub(crate) async fn probe_nodes(node: &Node) -> Vec<NodeReport> {
+    send_probes(node).await.into_iter().flatten().collect()
+}
+
+async fn send_probes(node: &Node) -> Vec<Result<NodeReport, Unavailability>> {
     let peers = node
         .links
         .list_connected_peers()
         .into_iter()
         .chain([node.number]);
     let probes = peers.map(|peer| node.links.call(peer, Request::Probe, PROBE_TIMEOUT));
-    join_all(probes).await.into_iter().flatten().collect()
+    join_all(probes).await
 }
 
 /// Replaces the local run by a new one, which asks for admission.
@@ -147,7 +154,14 @@ async fn recover_group(
     takeover: &mut Option<Takeover>,
 ) -> Result<Duration, Unavailability> {
     let previous_takeover = takeover.take();
-    let reports = probe_nodes(node).await;
+    // Read before the probes, so that no report predates the admission.
+    let admitted_id = (node.get_replica().ok())
+        .filter(|replica| replica.is_voter() || replica.is_admitted.load(Ordering::Relaxed))
+        .map(|replica| replica.raft_id);
+    let replies = send_probes(node).await;
+    let has_stalled_node =
+        (replies.iter()).any(|reply| matches!(reply, Err(Unavailability::StorageFailure)));
+    let reports = Vec::from_iter(replies.into_iter().flatten());
     let local = reports
         .iter()
         .find(|report| report.log.node == node.number)
@@ -177,16 +191,16 @@ async fn recover_group(
                 .any(|voters| voters.contains(&local.raft_id))
     };
     // Any other run still asks for admission.
-    let was_voter =
-        |replica: Arc<Replica>| replica.is_voter() || replica.is_admitted.load(Ordering::Relaxed);
-    if reports.iter().any(leads_without_local_run) && was_voter(node.get_replica()?) {
+    if reports.iter().any(leads_without_local_run) && admitted_id == Some(local.raft_id) {
         tracing::info!(
             "the store group has a leader that does not count this run as a voter; joining it again"
         );
         restart_run(node).await?;
         return Ok(RETRY_INTERVAL);
     }
-    let awaits_missing_nodes = reports.len() < node.group.len()
+    // A stalled node answers heartbeats, and so can keep a leader that cannot commit.
+    let awaits_missing_nodes = !has_stalled_node
+        && reports.len() < node.group.len()
         && reports
             .iter()
             .any(|report| report.leaderless_ms < MISSING_NODE_TIMEOUT_MS);

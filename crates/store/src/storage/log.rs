@@ -184,6 +184,8 @@ async fn run_group_commit(
         let (groups, completions): (Vec<_>, Vec<_>) = queued.drain(..).unzip();
         let database = database.clone();
         let _timer = disk.writes.start_write();
+        #[cfg(test)]
+        drop(disk.log_stall_lock.lock().await);
         let result = disk
             .run(move || database.write_and_sync(groups))
             .await

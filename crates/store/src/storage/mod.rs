@@ -75,6 +75,9 @@ impl Failure {
 pub(crate) struct DiskExecutor {
     failure: watch::Sender<Option<Failure>>,
     pub writes: WriteMonitor,
+    /// Log writes wait while a test holds this lock.
+    #[cfg(test)]
+    pub log_stall_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl DiskExecutor {
