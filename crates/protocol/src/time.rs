@@ -36,12 +36,33 @@ pub(crate) fn select_smallest(values: impl Iterator<Item = u64>, rank: usize) ->
     values.get(rank.checked_sub(1)?).copied()
 }
 
-/// Returns the median of wall clock readings, if there are at least `minimum_count`. Of two middle
-/// readings it returns the earlier, since a slow clock expires no query ID too soon.
+/// The two middle readings of several wall clocks, which are one reading if the count is odd. The true
+/// time is between them if half of the clocks are right. Only `earliest_ms` may expire a value.
+#[derive(Clone, Copy, Debug)]
+pub struct MedianClocks {
+    /// The lower median.
+    pub earliest_ms: u64,
+    /// The upper median.
+    pub latest_ms: u64,
+}
+
+impl From<u64> for MedianClocks {
+    fn from(unix_ms: u64) -> Self {
+        Self {
+            earliest_ms: unix_ms,
+            latest_ms: unix_ms,
+        }
+    }
+}
+
+/// Returns the medians of wall clock `readings`, if there are at least `minimum_count`.
 pub(crate) fn select_median_clock(
     readings: impl Iterator<Item = u64> + Clone,
     minimum_count: usize,
-) -> Option<u64> {
+) -> Option<MedianClocks> {
     let count = readings.clone().count();
-    select_smallest(readings, count.div_ceil(2)).filter(|_| count >= minimum_count)
+    (count >= minimum_count).then_some(MedianClocks {
+        earliest_ms: select_smallest(readings.clone(), count.div_ceil(2))?,
+        latest_ms: select_smallest(readings, count / 2 + 1)?,
+    })
 }

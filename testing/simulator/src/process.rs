@@ -148,6 +148,6 @@ impl RegisterProcess {
         }
         // The node's own clock, with no median, is the worst case for safety.
         self.acceptor
-            .handle_tick(now.monotonic, Some(now.unix_ms), outbox)
+            .handle_tick(now.monotonic, Some(now.unix_ms.into()), outbox)
     }
 }

@@ -15,7 +15,7 @@ use crate::decision_store::{DecisionStore, Sequence};
 use crate::member::AggregatorAddress;
 use crate::message::{AcceptorMessage, Outbox, Witness};
 use crate::node::{DroppedWork, Job, JobKind};
-use crate::time::Micros;
+use crate::time::{MedianClocks, Micros};
 use crate::timing::{MAX_SLACK, QUERY_LIFETIME, REFRESH_INTERVAL};
 
 /// Several seconds of messages at peak. Further ones are dropped, like frames on a full link.
@@ -239,7 +239,7 @@ impl<S: DecisionStore + Send + 'static> AcceptorQueue<S> {
     /// Returns a job for the queued messages and the acceptor's timers, if one is due.
     pub fn start_job(
         &mut self,
-        committee_unix_ms: Option<u64>,
+        committee_unix_ms: Option<MedianClocks>,
         events: &mut VecDeque<AggregatorEvent>,
         now: Micros,
     ) -> Option<Job<AggregatorJobOutput<S>>> {

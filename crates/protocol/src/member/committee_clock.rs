@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::links::{Link, Links, list_organization_maxima};
-use crate::time::{MILLISECOND, Micros, Now, select_median_clock};
+use crate::time::{MILLISECOND, MedianClocks, Micros, Now, select_median_clock};
 
 /// Clocks that differ by at most this much agree. It is below the store's tolerance of 60 s, so a
 /// choice among agreeing clocks revives no report.
@@ -14,16 +14,16 @@ pub const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 pub(super) struct CommitteeClock {
     /// The last median, and the local time of its computation. It outlasts the links, so that a wrong local
     /// wall clock does not take its place.
-    reading: Option<(u64, Micros)>,
+    reading: Option<(MedianClocks, Micros)>,
     is_known: bool,
 }
 
 impl CommitteeClock {
     pub fn update_reading(&mut self, links: &[Link], threshold: usize, now: Micros) {
         let readings = list_clock_readings(links.iter(), now);
-        let median_ms = select_median_clock(readings.into_iter(), threshold);
-        self.is_known = median_ms.is_some();
-        self.reading = median_ms.map(|unix_ms| (unix_ms, now)).or(self.reading);
+        let medians = select_median_clock(readings.into_iter(), threshold);
+        self.is_known = medians.is_some();
+        self.reading = medians.map(|medians| (medians, now)).or(self.reading);
     }
 
     /// Returns whether a majority is heard.
@@ -36,12 +36,27 @@ impl CommitteeClock {
         self.reading.is_some()
     }
 
-    /// Returns the committee's time, or the local clock's until a majority has been heard. Only
-    /// availability may depend on it.
+    /// Returns the time that coordinators put in batches, or the local clock's until a majority has been
+    /// heard. Only availability may depend on it.
     pub fn get_unix_ms(&self, now: Now) -> u64 {
-        self.reading.map_or(now.unix_ms, |(unix_ms, computed_at)| {
-            unix_ms.saturating_add(now.monotonic.saturating_sub(computed_at) / MILLISECOND)
-        })
+        self.get_medians(now).earliest_ms
+    }
+
+    /// Returns the time for clients' timestamps. The local clock decides between two medians.
+    pub fn get_client_unix_ms(&self, now: Now) -> u64 {
+        let medians = self.get_medians(now);
+        now.unix_ms.clamp(medians.earliest_ms, medians.latest_ms)
+    }
+
+    fn get_medians(&self, now: Now) -> MedianClocks {
+        self.reading
+            .map_or(now.unix_ms.into(), |(medians, computed_at)| {
+                let age_ms = now.monotonic.saturating_sub(computed_at) / MILLISECOND;
+                MedianClocks {
+                    earliest_ms: medians.earliest_ms.saturating_add(age_ms),
+                    latest_ms: medians.latest_ms.saturating_add(age_ms),
+                }
+            })
     }
 }
 
@@ -82,7 +97,7 @@ impl Links {
 /// median, several clocks are wrong, and the result is `None`.
 fn select_agreed_time(local_ms: u64, sorted_readings: &[u64], minimum_count: usize) -> Option<u64> {
     let clocks = sorted_readings.iter().copied().chain([local_ms]);
-    let median_ms = select_median_clock(clocks, minimum_count + 1)?;
+    let median_ms = select_median_clock(clocks, minimum_count + 1)?.earliest_ms;
     let bounded_ms = local_ms.clamp(*sorted_readings.first()?, *sorted_readings.last()?);
     (median_ms.abs_diff(bounded_ms) <= MAX_CLOCK_DIFFERENCE_MS).then(|| median_ms.min(bounded_ms))
 }

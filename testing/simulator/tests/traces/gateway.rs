@@ -376,3 +376,35 @@ fn an_oprf_server_that_passes_its_canaries_and_then_cheats_hides_no_flag() {
         assert_eq!(get_sums(run_query(&mut cluster, 3)).1, expected);
     }
 }
+
+#[test]
+fn one_wrong_clock_of_two_running_aggregators_changes_no_outcome() {
+    for offset_ms in [172_800_000, -45_000, -300_000, -172_800_000] {
+        let scenario = Scenario {
+            mode: Mode::System,
+            aggregator_count: 3,
+            committee_count: 1,
+            retention_s: 10,
+        };
+        let mut cluster = Cluster::new(scenario, 1);
+        let run_query = |cluster: &mut Cluster, lead_ms: u64| {
+            let request = Request::new(0, cluster.get_unix_ms() + lead_ms, 0);
+            run_request(cluster, request)
+        };
+        cluster.run_for(5 * SECOND);
+        run_query(&mut cluster, 0);
+        cluster.run_for(20 * SECOND);
+        // Each clock that is behind is also behind the watermark.
+        assert!(cluster.get_marks(A[0]).unwrap().watermark_ms + 30_000 > cluster.get_unix_ms());
+        cluster.kill_node(A[2]);
+        cluster.set_clock_offset(A[1], offset_ms);
+        cluster.run_for(3 * SECOND);
+        let outcome = run_query(&mut cluster, 0);
+        assert!(
+            matches!(outcome, Outcome::Verdict { counts, .. } if counts.live == 7),
+            "{offset_ms} ms: {outcome:?}"
+        );
+        assert_eq!(run_query(&mut cluster, 3_600_000), Outcome::FutureId);
+        assert_eq!(cluster.check_history(), Ok(()));
+    }
+}

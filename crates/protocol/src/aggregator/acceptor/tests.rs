@@ -137,7 +137,7 @@ impl Committee {
     }
 
     fn run_step(&mut self, sender: usize) {
-        let unix_ms = Some(self.get_unix_ms());
+        let unix_ms = Some(self.get_unix_ms().into());
         let (acceptor, outbox) = (&mut self.acceptors[sender], &mut self.outboxes[sender]);
         acceptor.handle_tick(self.now, unix_ms, outbox).unwrap();
         if !self.stalled.contains(&sender) {
