@@ -408,3 +408,28 @@ fn one_wrong_clock_of_two_running_aggregators_changes_no_outcome() {
         assert_eq!(cluster.check_history(), Ok(()));
     }
 }
+
+/// The querier is the only other table holder that replies, and has no vote in its own query.
+#[test]
+fn a_sibling_replaces_a_holder_node_whose_reply_is_late() {
+    use crate::covering::{OWNER, get_holders, get_sums, is_node_of, kill_member};
+    for position in 0..2 {
+        let mut cluster = start_system(1);
+        let holders = get_holders(&cluster).table;
+        let request_member = holders[position] as u16;
+        kill_member(&mut cluster, OWNER);
+        let unreachable = holders[2..].to_vec();
+        cluster.hold_packets(move |sender, _| is_node_of(sender, &unreachable));
+        cluster.run_for(4 * SECOND);
+        cluster.hold_frames(move |frame| {
+            matches!(
+                frame.message,
+                Message::Member(MemberMessage::BatchReply { .. })
+            ) && matches!(frame.sender, NodeId::Member { node: 0, .. })
+                && is_node_of(frame.sender, &holders)
+        });
+        let request = Request::new(request_member, cluster.get_unix_ms(), 0);
+        assert_eq!(get_sums(run_request(&mut cluster, request)).0.counted, 7);
+        assert_eq!(cluster.check_history(), Ok(()));
+    }
+}

@@ -6,6 +6,7 @@
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::MemberId;
 use nilhaven_standby::{HolderKind, OwnerCover, VersionId, decode_words};
+use smallvec::SmallVec;
 
 use super::requests::Requests;
 use crate::aggregator::responders::{Responders, Timeliness};
@@ -24,8 +25,8 @@ struct Holder {
     nodes: NodeBits,
     /// The most that the holder has been asked for.
     asked: Option<Part>,
-    /// The node and sending time of that request, until it is answered.
-    pending: Option<(u8, Micros)>,
+    /// The node and sending time of each copy of that request, until one is answered.
+    pending: SmallVec<[(u8, Micros); 2]>,
     /// The holder's vote.
     hash: Option<[u8; 32]>,
     words: Option<Words>,
@@ -129,7 +130,7 @@ impl CoverProgress {
                 member_index,
                 nodes,
                 asked: None,
-                pending: None,
+                pending: SmallVec::new(),
                 hash: None,
                 words: None,
             })
@@ -170,9 +171,10 @@ impl CoverProgress {
         now: Micros,
     ) -> bool {
         let get_timeliness = |holder: &Holder| {
-            let judge =
-                |(node, sent_at)| responders.get_timeliness(holder.member, node, sent_at, now);
-            holder.pending.map_or(Timeliness::Stalled, judge)
+            let judge = |&(node, sent_at): &(u8, Micros)| {
+                responders.get_timeliness(holder.member, node, sent_at, now)
+            };
+            (holder.pending.iter().map(judge).min()).unwrap_or(Timeliness::Stalled)
         };
         let may_answer = |holder: &Holder| get_timeliness(holder) != Timeliness::Stalled;
         let mut is_waiting = false;
@@ -190,20 +192,36 @@ impl CoverProgress {
                 let candidates = group
                     .holders
                     .iter_mut()
-                    .filter(|holder| holder.asked < Some(part))
+                    .filter(|holder| {
+                        holder.asked < Some(part)
+                            || (!holder.pending.is_empty()
+                                && get_timeliness(holder) != Timeliness::OnTime)
+                    })
                     .filter_map(|holder| {
+                        // A late request is repeated at the holder's other nodes, after other holders.
+                        let is_repeat = holder.asked >= Some(part);
+                        let asked_nodes = holder.pending.iter().filter(|_| is_repeat);
                         let (timeliness, node) = responders.select_node(
                             holder.member,
-                            holder.nodes,
+                            asked_nodes.fold(holder.nodes, |nodes, (node, _)| nodes & !(1 << node)),
                             manifest_version,
                             now,
                         )?;
-                        let rank = (timeliness, responders.get_round_trip(holder.member, now));
-                        (timeliness != Timeliness::Stalled).then_some((rank, node, holder))
+                        let rank = (
+                            is_repeat,
+                            timeliness,
+                            responders.get_round_trip(holder.member, now),
+                        );
+                        (timeliness == Timeliness::OnTime
+                            || (timeliness == Timeliness::Late && !is_repeat))
+                            .then_some((rank, node, holder))
                     });
-                let Some((_, node, holder)) = candidates.min_by_key(|candidate| candidate.0) else {
+                let Some(((is_repeat, ..), node, holder)) =
+                    candidates.min_by_key(|candidate| candidate.0)
+                else {
                     break;
                 };
+                let part = holder.asked.map_or(part, |asked| asked.max(part));
                 let request = StandbyRequest {
                     owner: self.owner,
                     version_id: self.version_id,
@@ -212,12 +230,16 @@ impl CoverProgress {
                 is_denied = !requests.add_request(
                     (holder.member, node),
                     Some((request, kind)),
-                    is_speculative || is_replacement,
+                    is_speculative || is_replacement || is_repeat,
                 );
                 if is_denied {
                     break;
                 }
-                (holder.asked, holder.pending) = (Some(part), Some((node, now)));
+                if !is_repeat {
+                    holder.pending.clear();
+                }
+                holder.asked = Some(part);
+                holder.pending.push((node, now));
             }
             if !is_denied
                 && !group
@@ -249,7 +271,7 @@ impl CoverProgress {
         let mut holders = groups
             .flat_map(|(group, kind)| group.holders.iter_mut().map(move |holder| (holder, kind)));
         let Some((holder, kind)) =
-            holders.find(|(holder, _)| holder.member == member && holder.pending.is_some())
+            holders.find(|(holder, _)| holder.member == member && !holder.pending.is_empty())
         else {
             return;
         };
@@ -275,7 +297,7 @@ impl CoverProgress {
             }
             StandbyReply::Words(_) | StandbyReply::UnknownVersion => holder.nodes = 0,
         }
-        holder.pending = None;
+        holder.pending.clear();
     }
 
     /// Returns whether the member `member_index` has voted, so that its own queries may differ.
