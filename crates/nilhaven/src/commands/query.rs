@@ -18,21 +18,26 @@ use crate::output::print_result;
 pub struct IdentifierArgs {
     /// Identifiers, such as iban:GB82WEST12345698765432. The types are iban, uk_account,
     /// us_account, card, phone, email, device and ip.
-    #[arg(required = true, value_name = "TYPE:VALUE", value_parser = parse_identifier)]
-    identifiers: Vec<Identifier>,
+    #[arg(required = true, value_name = "TYPE:VALUE")]
+    identifiers: Vec<String>,
     /// Country of phone numbers in national format, such as GB.
     #[arg(long, value_name = "CODE")]
     country: Option<String>,
 }
 
 impl IdentifierArgs {
-    pub fn into_identifiers(mut self) -> Vec<Identifier> {
-        for identifier in &mut self.identifiers {
+    /// Parses the arguments. As a `value_parser`, this would repeat an identifier in its error.
+    pub fn into_identifiers(self) -> anyhow::Result<Vec<Identifier>> {
+        let mut identifiers = Vec::new();
+        for (index, text) in self.identifiers.iter().enumerate() {
+            let mut identifier =
+                parse_identifier(text).with_context(|| format!("identifier {}", index + 1))?;
             if identifier.identifier_type == IdentifierType::Phone {
                 identifier.country.clone_from(&self.country);
             }
+            identifiers.push(identifier);
         }
-        self.identifiers
+        Ok(identifiers)
     }
 }
 
@@ -75,7 +80,7 @@ pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {
         query_id: args.query_id,
         payment_id: args.payment_id,
         created_at: args.created_at,
-        identifiers: args.identifiers.into_identifiers(),
+        identifiers: args.identifiers.into_identifiers()?,
         deadline_ms: args.deadline_ms,
         skip_invalid: args.skip_invalid.then_some(true),
     };

@@ -89,7 +89,7 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
                 return print_result(is_json, &record, &serde_json::to_string_pretty(&record)?);
             }
             Some(Action::Search(identifiers)) => {
-                return search_reports(&client, identifiers.into_identifiers(), is_json).await;
+                return search_reports(&client, identifiers.into_identifiers()?, is_json).await;
             }
             Some(Action::Purge { expired_before }) => {
                 return purge_reports(&client, expired_before, is_json).await;
@@ -182,7 +182,7 @@ async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<Report
             .report_id
             .clone()
             .unwrap_or_else(|| Uuid::now_v7().to_string()),
-        identifiers: args.identifiers.into_identifiers(),
+        identifiers: args.identifiers.into_identifiers()?,
         category: args.category.context("--category is required")?,
         confirmed_at: args.confirmed_at.unwrap_or_else(Timestamp::now),
         amount_minor: args.amount_minor,

@@ -74,6 +74,26 @@ fn create_clis<'a>(cluster: &'a TestCluster, directory: &'a TestDirectory) -> [M
 }
 
 #[test]
+fn a_malformed_identifier_argument_exits_with_1_and_is_not_repeated() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    for command in ["query", "report --category other", "report search"] {
+        for argument in ["mail:payee@example.com", "payee@example.com", "payee:1"] {
+            let output = build_command(&Vec::from_iter(command.split(' ')))
+                .args(["device:d-1", argument])
+                .env("NILHAVEN_URL", &url)
+                .env("NILHAVEN_TOKEN", "unused")
+                .output()
+                .unwrap();
+            let stderr = String::from_utf8(output.stderr).unwrap();
+            assert_eq!(output.status.code(), Some(1), "{stderr}");
+            assert!(stderr.contains("identifier 2: "), "{stderr}");
+            assert!(!stderr.contains("payee"), "{stderr}");
+        }
+    }
+}
+
+#[test]
 fn a_report_is_saved_queried_and_retracted() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
     let [reporter, querier, _] = create_clis(&cluster, &directory);
