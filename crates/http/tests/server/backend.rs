@@ -33,6 +33,8 @@ pub struct MockBackend {
     pub queries: Mutex<Vec<ValidQuery>>,
     /// Replaces the default answer, which is `clear` for every identifier.
     pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
+    /// If set, a query with another number of identifiers conflicts.
+    pub decided_identifier_count: Mutex<Option<usize>>,
     /// Queries do not complete while a test holds the write lock.
     pub query_lock: RwLock<()>,
     pub admission_refusal: Mutex<Option<QueryOutcome>>,
@@ -131,6 +133,11 @@ impl MemberBackend for MockBackend {
     }
 
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
+        if (self.decided_identifier_count.lock())
+            .is_some_and(|count| count != query.identifiers.len())
+        {
+            return Err(QueryError::Conflict);
+        }
         let clear = IdentifierResult {
             verdict: Verdict::Clear,
             score_sum: 0,

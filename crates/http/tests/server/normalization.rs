@@ -92,3 +92,23 @@ async fn the_newest_possible_id_gets_its_earlier_answer_long_after_the_start() {
     assert_eq!(node.send_request(ROUTE, &query).await.status, 200);
     assert_eq!(take_queries(&node), [("<NA>".into(), true)]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a changed query gets the first query's verdict")]
+async fn known_issue_a_corrected_java_address_is_skipped_under_a_used_query_id() {
+    let node = TestNode::start_member().await;
+    let mut statuses = Vec::new();
+    *node.backend.decided_identifier_count.lock() = Some(1);
+    for address in ["/10.0.0.1", "192.0.2.1", "/192.0.2.1"] {
+        let mut query = create_device_query("d-17", COMMITTEE_UNIX_MS);
+        query["skip_invalid"] = true.into();
+        let identifiers = query["identifiers"].as_array_mut().unwrap();
+        identifiers.push(json!({"type": "ip", "value": address}));
+        statuses.push(node.send_request(ROUTE, &query).await.status);
+    }
+    assert_eq!(statuses[..2], [200, 409]);
+    assert_eq!(
+        statuses[2], 409,
+        "a changed query gets the first query's verdict"
+    );
+}

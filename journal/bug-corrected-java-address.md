@@ -1,0 +1,20 @@
+# A corrected Java-form address under a used query ID gets the first verdict
+
+**Found by** an independent tester, a model. It is open.
+
+**How it shows.** A query with `skip_invalid` has a device and `/10.0.0.1`, which is skipped. The same ID with `/192.0.2.1` gets the first verdict instead of 409.
+The address is listed as invalid, and has no verdict of its own.
+
+**Cause.** Release 0.3.0 skipped every Java-form address, so a conflict is checked against that release's reading of the request. Only the queried identifiers reach the committee.
+
+**Rejected designs.** None was built.
+
+| Design | Why |
+|---|---|
+| Answer 409 | a true retry of a query that 0.3.0 answered has the same request and the same decision, and would lose its final verdict |
+| Include skipped values in the fingerprint | a retry at a sibling of 0.4.0 would conflict |
+| Try the earlier reading only for IDs from before the node's start | a sibling may have [run 0.3.0 since](bug-retry-during-rolling-upgrade.md) |
+
+The bug ends when retries of 0.3.0's queries are no longer supported.
+
+**Test.** `known_issue_a_corrected_java_address_is_skipped_under_a_used_query_id`.
