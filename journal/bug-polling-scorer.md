@@ -14,3 +14,5 @@ A replicated schedule needs a new log operation, which release 0.4.0 cannot deco
 **Cost and limit.** The service gets each changed identifier up to ten more times. A restart of all nodes loses the schedule, and a service that polls less often than every 8 minutes still needs a sweep.
 
 **Tests.** `new_report_is_scored_again_without_a_sweep_also_by_the_next_leader`, and the unit tests of `rechecks.rs`.
+
+**Attempt to show the limit.** With one node and one report, a restart between the first call and the poll still gave the right level within 20 s, in 5 of 5 runs.

@@ -11,4 +11,4 @@ a schedule in which an intact disk diverged. The schedule was not traced, but a 
 
 The wait ends when the missing node returns, or when an empty node starts with its number.
 
-**Test.** `attested_majority_recovers_after_a_generation_was_only_prepared`, which is expected to fail.
+**Test.** `known_issue_attested_majority_recovers_after_a_generation_was_only_prepared`, which is expected to fail.

@@ -284,7 +284,7 @@ mod tests {
     /// A known limit. The logs do not show whether the missing node founded that generation, and leads it alone.
     #[test]
     #[should_panic(expected = "every node is needed")]
-    fn attested_majority_recovers_after_a_generation_was_only_prepared() {
+    fn known_issue_attested_majority_recovers_after_a_generation_was_only_prepared() {
         let mut reports = create_reports("gg", 3);
         for report in &mut reports {
             (report.log.generation, report.log.attestation) = (256, Some(Attestation::Operator));

@@ -807,3 +807,28 @@ async fn restored_reports_are_readable_for_the_service_and_each_restore_needs_a_
     store.restore_reports(create_reports(2..3)).await.unwrap();
     assert!(store.accept_loss(None).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "one failing identifier blocks the restore")]
+async fn known_issue_a_service_that_always_fails_on_one_identifier_blocks_a_restore() {
+    let service = TestService::start(|request| {
+        let is_scored = (request.items.iter()).all(|item| item.report_ids != ["report-0"]);
+        let levels = is_scored.then(|| vec![4; request.items.len()]);
+        std::future::ready(levels.ok_or_else(|| Status::internal("")))
+    });
+    let member = start_member_with_lost_disk(&service).await;
+    let store = member.group.get_store(0);
+    store.restore_reports(create_reports(0..4)).await.unwrap();
+    // The first call requests the sweep.
+    let _ = store.accept_loss(None).await;
+    wait_until("the status names the report", || {
+        (store.get_status().scoring_error).is_some_and(|error| error.contains("report-0"))
+    })
+    .await;
+    let result = store.accept_loss(None).await;
+    assert!(
+        !matches!(result, Err(StoreError::UnscoredRestore)),
+        "one failing identifier blocks the restore"
+    );
+    result.unwrap();
+}
