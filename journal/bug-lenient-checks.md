@@ -35,4 +35,6 @@ An independent tester, a model, found no check weaker than before, but several t
 These are open:
 
 - `rolling_upgrade_omits_members` is not strict, and ignores refusals. The control of the power loss test shows that lost reports are detected, but not lost votes.
-- The store model's witness mode lets an intact disk be quarantined whenever the leader has every acknowledged entry, not only after a return to earlier machines.
+- `export_pages_through_imports_and_retractions` has a request timeout of 30 s instead of 3 s, and no recorded reason.
+- In the end-to-end test of the scoring service, a recheck can deliver the new level even if `rescore` does nothing.
+- The simulator's costs of token verification come from the fastest AVX-512 samples, and were chosen after eight tests had failed.

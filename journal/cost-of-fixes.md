@@ -23,3 +23,17 @@ The peak holds, with about 2% more CPU.
 | complete verdicts | not printed, 0.9608, 0.9542 | 0.9235, 0.9541, 0.9592 |
 
 The fixes had no violation. They had more late answers in both quiet pairs and more refusals in one, so a regression under faults is not ruled out.
+
+It ran again with the seeds 71 to 73, against the commit "Keep an overloaded node in the Python client's rotation". Other tenants took CPU time during the first run of 0.4.0.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| violations | 3, 0, 0 | 0, 0, 0 |
+| verdicts in time | 0.99310, 0.99945, 0.99888 | 0.99765, 0.99821, 0.99831 |
+| provisional refusals | 10,494, 806, 1,703 | 3,563, 2,724, 2,447 |
+| late at a running node | 510, 17, 29 | 47, 42, 178 |
+| complete verdicts | 0.9254, 0.9658, 0.9649 | 0.9397, 0.9599, 0.9531 |
+| CPU per query, µs | 1,152, 1,103, 1,132 | 1,196, 1,188, 1,190 |
+
+In both quiet pairs, the fixes take 5 to 8% more CPU, and have more refusals and late answers. All of their late answers fall in the seconds 39, 40, 104 and 105,
+in which ten member nodes start at once. The tool counts a node as running from its spawn. Whether those answers were late at the starting nodes or at others is not known.
