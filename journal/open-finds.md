@@ -28,3 +28,18 @@ Independent testers, all models, showed these on processes, each with a passing 
 
 [This patch](patches/authenticated-sums.patch) makes a gateway refuse a token, sum or share that an aggregator altered, and limits a member's pings. It needs manifest format 3,
 which 0.4.0 cannot read. Its own tests pass. It is not applied, because the full test suite, the peak benchmark and an independent tester have not run on it.
+
+## Approval across versions
+
+[This patch](patches/approval-across-versions.patch) addresses both privacy finds, and the lead on a repeated lowering, which unit tests confirm. It is not applied, because only some suites have run on it.
+A withholder is still exposed if its next mate has no reports, and the advice to add members beside a removal is still wrong.
+
+## Slow store nodes
+
+The independent tester of the store, a model, found two outages. With 250 ms of one-way delay between a leader and its siblings, 34 of 35 saves got 503; `Fitness` ignores those links.
+With syncs of 2.3 s on two of three nodes, no node was ready after an attempt to hand over.
+
+## A reverted fix
+
+"Reject imported totals by shape, and ambiguous Java-form rows" made `import --rebuild --skip-invalid` reject a row that 0.3.0 had saved without its address, which
+`member_rebuilt_from_files_counts_only_once_it_accepts_the_loss` showed. Its rule for totals was not the cause.
