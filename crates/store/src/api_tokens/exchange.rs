@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
 use nilhaven_api::{TokenFreshness, TokenName};
 use tokio::time::{Instant, sleep};
 
@@ -45,7 +45,7 @@ async fn fetch_peer_tables(node: &Node) -> Vec<KnownTokens> {
                 .call::<KnownTokens>(peer, Request::ApiTokens, EXCHANGE_TIMEOUT)
         })
         .collect::<FuturesUnordered<_>>()
-        .filter_map(async |response| response.ok())
+        .filter_map(|response| future::ready(response.ok()))
         .inspect(|known| node.api_tokens.merge_table(&known.table, None))
         .collect()
         .await
