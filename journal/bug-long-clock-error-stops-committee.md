@@ -12,6 +12,6 @@ require refusing them. Only a record of each deleted ID separates them from new 
 | expire intervals instead of everything below a watermark | A running node deletes such IDs only after the error has lasted for its own size plus the retention period. The corrected time is then inside the deleted interval. It would help only a committee that starts without values, and needs new disk and wire formats |
 | delete nothing beyond the time that the monotonic clock has verified | after the correction of clocks that were behind, values outlive the retention period by that error, without bound |
 
-An operator who knows which history is true can empty the decision logs (`NilhavenWatermarkAhead` in `docs/operations.md`).
+An operator who knows which history is true can empty the decision logs and the members' saved openings (`NilhavenWatermarkAhead` in `docs/operations.md`).
 
 **Test.** `known_issue_clocks_that_were_ahead_for_long_stop_the_committee`, which is expected to fail.

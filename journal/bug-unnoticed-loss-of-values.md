@@ -11,8 +11,8 @@
 **Witnesses.** A recovery finds every value that was chosen before it. A member node that names such a value, which the store lacks, therefore proves a loss,
 whatever its cause. Its age is measured on monotonic clocks. The acceptor then expires every ID that can precede its recovery. See "Aggregator recovery" in `docs/protocol.md`.
 
-The first version kept openings only in memory, so a restart of the whole network lost them. A saved opening can be dated only by a wall clock. It therefore counts only against
-a recovery without a voting or attested quorum, so that a clock error expires nothing in an ordinary restart.
+The first version kept openings only in memory, so a restart of the whole network lost them. The second dated a saved opening by the wall clock, which
+[failed under clock errors](bug-loss-dated-by-wall-clock.md).
 
 A deferred epoch needs no new argument: that store is a bad disk until it has recovered, and a bad disk may lose any write.
 
@@ -29,7 +29,7 @@ A member node with queries syncs one small file every 10 s.
 ## What stays open
 
 - **No witness connects.** If every member node that had an answer is down or has lost its file, empty disks pass for a first start. No fix exists: every running node then has
-  the state of a real first start, in which it must answer. A witness also misses a loss that spares its last value, and a restarted one misses earlier machines with intact markers.
+  the state of a real first start, in which it must answer. A witness also misses a loss that spares its last value.
 - **A replaced majority still runs.** Its processes never recover, and form a quorum for a gateway that reaches only them. They have seen nothing but a partition from the minority, in which they must answer.
   Only stopping the replaced machines prevents it.
 

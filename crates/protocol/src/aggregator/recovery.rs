@@ -104,6 +104,8 @@ pub(super) struct Recovery {
     is_announcement_due: bool,
     /// The highest watermark of any source. It is written last, and at least 1, to mark a recovered store.
     watermark_ms: u64,
+    /// Whether [`Self::may_have_lost_values`] has held in any attempt.
+    has_loss: bool,
     is_in_handover: bool,
     /// The committees below this number have handed over their moved values in this run.
     handed_over_count: u8,
@@ -133,6 +135,7 @@ impl Recovery {
             usable_epoch: 0,
             is_announcement_due: false,
             watermark_ms: 0,
+            has_loss: false,
             is_in_handover: false,
             handed_over_count: 0,
             final_sequence: None,
@@ -154,7 +157,7 @@ impl Recovery {
         Some(Merge {
             started_at: self.confirmed_at,
             started_at_ms: self.final_sequence.and(self.confirmed_unix_ms)?,
-            has_intact_quorum: self.is_quorum(self.find_intact_sources()),
+            loss_watermark_ms: self.has_loss.then_some(self.watermark_ms),
         })
     }
 
@@ -488,6 +491,7 @@ impl Recovery {
             };
             // Every ID that may have been decided expires, so that none opens again.
             self.watermark_ms = self.watermark_ms.max(unix_ms.saturating_add(MAX_FUTURE_MS));
+            self.has_loss = true;
         }
         self.wait = None;
         self.was_disk_attested = Some(self.find_intact_sources() & (1 << local) != 0);

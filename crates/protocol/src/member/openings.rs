@@ -1,4 +1,4 @@
-//! The last value that a member node has opened in each committee. See [`Witness`].
+//! The openings by which a member node shows that a committee has lost values. See [`Witness`].
 
 use std::collections::BTreeMap;
 
@@ -20,9 +20,13 @@ pub struct SavedOpening {
     pub opened_at_ms: u64,
 }
 
-/// For each committee, a witness and the time at which its age was 0.
+/// For each committee, witnesses with the times at which their ages were 0.
 #[derive(Default)]
-pub(super) struct Openings(BTreeMap<u8, (Witness, Micros)>);
+pub(super) struct Openings {
+    last: BTreeMap<u8, (Witness, Micros)>,
+    /// Those with the highest [`Witness::get_id_limit_ms`]. The last opening may be the retry of an old ID.
+    highest: BTreeMap<u8, (Witness, Micros)>,
+}
 
 impl Openings {
     /// Records that `shares` have completed a quorum of `committee`.
@@ -33,7 +37,7 @@ impl Openings {
             age: 0,
             opened_at_ms: None,
         };
-        self.0.insert(committee, (witness, now));
+        self.insert_witness(committee, witness, now);
     }
 
     pub fn restore(&mut self, committee: u8, opening: SavedOpening, now: Micros) {
@@ -43,13 +47,24 @@ impl Openings {
             age: 0,
             opened_at_ms: Some(opening.opened_at_ms),
         };
-        self.0.insert(committee, (witness, now));
+        self.insert_witness(committee, witness, now);
     }
 
-    pub fn get_witness(&self, committee: u8, now: Micros) -> Option<Witness> {
-        let &(witness, recorded_at) = self.0.get(&committee)?;
-        let age = now.saturating_sub(recorded_at);
-        Some(Witness { age, ..witness })
+    fn insert_witness(&mut self, committee: u8, witness: Witness, now: Micros) {
+        self.last.insert(committee, (witness, now));
+        let highest = self.highest.entry(committee).or_insert((witness, now));
+        if witness.get_id_limit_ms() >= highest.0.get_id_limit_ms() {
+            *highest = (witness, now);
+        }
+    }
+
+    pub fn list_witnesses(&self, committee: u8, now: Micros) -> impl Iterator<Item = Witness> {
+        let last = self.last.get(&committee);
+        let highest = (self.highest.get(&committee)).filter(|&highest| Some(highest) != last);
+        (highest.into_iter().chain(last)).map(move |&(witness, recorded_at)| Witness {
+            age: now.saturating_sub(recorded_at),
+            ..witness
+        })
     }
 
     /// `unix_ms` is the committee's clock at `now`.
@@ -63,6 +78,6 @@ impl Openings {
             };
             (committee, opening)
         };
-        self.0.iter().map(convert).collect()
+        self.last.iter().map(convert).collect()
     }
 }

@@ -7,7 +7,7 @@ use nilhaven_crypto::sharing::FieldElement;
 use serde::{Deserialize, Serialize};
 
 use super::{BatchReply, BatchRequest, MessageError, packed, require};
-use crate::query::{Fingerprint, MAX_IDENTIFIERS, PerIdentifier, QueryId};
+use crate::query::{Fingerprint, MAX_FUTURE_MS, MAX_IDENTIFIERS, PerIdentifier, QueryId};
 use crate::time::{Micros, Now};
 use crate::value::{Ballot, MemberCounts};
 
@@ -53,7 +53,8 @@ pub enum MemberMessage {
     Witness(Witness),
 }
 
-/// The last value that a member node has opened in the receiver's committee.
+/// A value that a member node has opened in the receiver's committee. The node names the one with the
+/// highest [`Self::get_id_limit_ms`], and then its last one if that is another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     /// The query ID, scoped to the sender's member.
@@ -64,6 +65,17 @@ pub struct Witness {
     pub age: Micros,
     /// The committee's clock at the opening, if that preceded the sender's process.
     pub opened_at_ms: Option<u64>,
+}
+
+impl Witness {
+    /// Returns a timestamp above that of `query_id`, and of the IDs that were admitted until `opened_at_ms`.
+    pub fn get_id_limit_ms(&self) -> u64 {
+        let admission_limit_ms =
+            (self.opened_at_ms).map_or(0, |unix_ms| unix_ms.saturating_add(MAX_FUTURE_MS));
+        admission_limit_ms
+            .max(self.query_id.get_timestamp_ms())
+            .saturating_add(1)
+    }
 }
 
 /// From an aggregator node to a member node.

@@ -59,6 +59,23 @@ fn earlier_ids_expire_after_all_disks_are_emptied() {
 }
 
 #[test]
+fn earlier_ids_expire_after_disks_are_emptied_while_the_clocks_are_behind() {
+    for emptied_count in [2, 3] {
+        let mut cluster = start_system(1);
+        let request = decide_request(&mut cluster, QUERIER);
+        // The last opening has an ID that the wrong clocks admit too.
+        let old_request = Request::new(QUERIER.0, cluster.get_unix_ms() - 600_000, 0);
+        get_sums(run_request(&mut cluster, old_request));
+        (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, -300_000));
+        restart_together(&mut cluster, &A[..emptied_count], Replaced);
+        cluster.run_for(5 * SECOND);
+        (A[..3].iter()).for_each(|&node| cluster.set_clock_offset(node, 0));
+        cluster.run_for(2 * SECOND);
+        assert_request_expires(&mut cluster, request);
+    }
+}
+
+#[test]
 fn another_member_is_a_witness_for_a_querier_that_has_restarted() {
     let mut cluster = start_system(1);
     let request = decide_request(&mut cluster, QUERIER);

@@ -6,11 +6,12 @@ use nilhaven_manifest::testing::generate_consortium;
 use super::*;
 use crate::consortium::{Consortium, Version};
 use crate::decision_store::MemoryStore;
-use crate::message::{Message, Prepare, PrepareKind, PromiseException};
+use crate::message::{Message, Prepare, PrepareKind, PromiseException, Witness};
 use crate::query::{Fingerprint, MAX_FUTURE_MS, QueryKey};
 use crate::value::{Ballot, Basis, Entry, Proposal};
 
 const START_MS: u64 = 1_800_000_000_000;
+const DAY_MS: i64 = 86_400_000;
 
 fn create_key(unix_ms: u64) -> QueryKey {
     QueryKey {
@@ -51,6 +52,8 @@ struct Committee {
     acceptors: Vec<Acceptor<MemoryStore>>,
     outboxes: Vec<Outbox>,
     now: Micros,
+    /// The error of the committee's clock, or `None` while that clock is unknown.
+    clock_error_ms: Option<i64>,
     /// The nodes that neither send nor receive.
     partitioned: Vec<usize>,
     /// The nodes whose writes are not synced.
@@ -67,6 +70,7 @@ impl Committee {
             acceptors: Vec::new(),
             outboxes: Vec::from_iter((0..aggregator_count).map(|_| Outbox::default())),
             now: 0,
+            clock_error_ms: Some(0),
             partitioned: Vec::new(),
             stalled: Vec::new(),
             largest_frame_bytes: 0,
@@ -137,7 +141,8 @@ impl Committee {
     }
 
     fn run_step(&mut self, sender: usize) {
-        let unix_ms = Some(self.get_unix_ms().into());
+        let unix_ms = (self.clock_error_ms)
+            .map(|error_ms| self.get_unix_ms().saturating_add_signed(error_ms).into());
         let (acceptor, outbox) = (&mut self.acceptors[sender], &mut self.outboxes[sender]);
         acceptor.handle_tick(self.now, unix_ms, outbox).unwrap();
         if !self.stalled.contains(&sender) {
@@ -207,6 +212,43 @@ impl Committee {
             proposed_at_ms: 0,
         };
         (self.collect_votes(nodes, AcceptorMessage::Accept(accept.into()))).len()
+    }
+
+    /// Has `nodes` choose a value, and returns the witness of a member node that has restarted since.
+    fn create_saved_witness(&mut self, nodes: &[usize]) -> Witness {
+        let unix_ms = (self.get_unix_ms()).saturating_add_signed(self.clock_error_ms.unwrap_or(0));
+        let (key, ballot) = (create_key(unix_ms), self.create_ballot());
+        assert_eq!(self.accept_value(nodes, key, ballot), nodes.len());
+        Witness {
+            query_id: key.query_id,
+            ballot,
+            age: 0,
+            opened_at_ms: Some(unix_ms),
+        }
+    }
+
+    fn deliver_witness(&mut self, index: usize, witness: Witness) {
+        (self.acceptors[index].witnesses).insert(MemberId(0), 0, witness, self.now);
+        self.run_for(SECOND);
+    }
+
+    /// Has every node recover on an empty store while the clock has `clock_error_ms`.
+    fn replace_all_nodes(&mut self, clock_error_ms: i64) {
+        self.clock_error_ms = Some(clock_error_ms);
+        (0..self.acceptors.len()).for_each(|index| drop(self.replace_node(index, 0)));
+        self.run_for(2 * SECOND);
+    }
+
+    fn get_watermark_ms(&self, index: usize) -> u64 {
+        self.acceptors[index].get_store().get_marks().watermark_ms
+    }
+
+    /// Returns whether node `index` promises the key of `witness` as one without a value.
+    fn is_key_unused(&mut self, index: usize, witness: Witness) -> bool {
+        let key = create_key(witness.query_id.get_timestamp_ms());
+        self.prepare_key(&[index], key, 0, self.create_ballot())
+            .get(&index)
+            == Some(&None)
     }
 
     /// Prepares `key` at `nodes`, and returns the exception in each promise.
@@ -393,6 +435,138 @@ fn earlier_ids_expire_after_a_majority_has_been_replaced() {
         let promises = committee.prepare_key(&[0, 1], new_key, roster, committee.create_ballot());
         assert_eq!(promises, [(0, None), (1, None)].into());
     }
+}
+
+#[test]
+fn missed_value_is_no_loss_after_a_step_of_the_clock() {
+    // At the recovery, at the opening, and at the arrival of the witness.
+    for errors_ms in [
+        (DAY_MS, Some(0), Some(0)),
+        (DAY_MS, None, None),
+        (DAY_MS, Some(DAY_MS), Some(0)),
+        (0, Some(0), Some(DAY_MS)),
+        (0, Some(DAY_MS), Some(DAY_MS)),
+        (-DAY_MS, Some(-DAY_MS), Some(0)),
+    ] {
+        let mut committee = Committee::start(3);
+        committee.replace_all_nodes(errors_ms.0);
+        committee.clock_error_ms = errors_ms.1;
+        let witness = committee.create_saved_witness(&[1, 2]);
+        committee.clock_error_ms = errors_ms.2;
+        committee.deliver_witness(0, witness);
+        committee.clock_error_ms = Some(0);
+        committee.run_for(SECOND);
+        assert_eq!(committee.acceptors[0].loss_witness, None, "{errors_ms:?}");
+        assert!(committee.is_key_unused(0, witness), "{errors_ms:?}");
+    }
+}
+
+#[test]
+fn loss_expires_only_earlier_ids_after_a_step_of_the_clock() {
+    // At the recovery, and at the arrival of the witness.
+    for errors_ms in [
+        (0, 0),
+        (DAY_MS, 0),
+        (0, DAY_MS),
+        (-DAY_MS, 0),
+        (0, -DAY_MS),
+        (-DAY_MS, -DAY_MS),
+        (-10_000, -10_000),
+        (-1_000, -1_000),
+    ] {
+        let mut committee = Committee::start(3);
+        let witness = committee.create_saved_witness(&[0, 1, 2]);
+        let last_id_ms = witness.opened_at_ms.unwrap() + MAX_FUTURE_MS;
+        committee.replace_all_nodes(errors_ms.0);
+        committee.clock_error_ms = Some(errors_ms.1);
+        for index in 0..3 {
+            committee.deliver_witness(index, witness);
+            assert!(!committee.is_key_unused(index, witness), "{errors_ms:?}");
+        }
+        committee.clock_error_ms = Some(0);
+        committee.run_for(MAX_FUTURE_MS * MILLISECOND);
+        for index in 0..3 {
+            assert!(
+                committee.get_watermark_ms(index) > last_id_ms,
+                "{errors_ms:?}"
+            );
+            assert!(committee.is_voting(index), "{errors_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn saved_witness_shows_a_loss_that_precedes_a_rolling_restart() {
+    let mut committee = Committee::start(5);
+    let witness = committee.create_saved_witness(&[0, 1, 2]);
+    committee.replace_all_nodes(0);
+    for index in 0..5 {
+        committee.restart_node(index);
+        committee.run_for(SECOND);
+    }
+    committee.deliver_witness(0, witness);
+    assert!(committee.get_watermark_ms(0) > witness.query_id.get_timestamp_ms());
+}
+
+#[test]
+fn missed_value_blocks_its_member_but_is_no_loss_while_a_peer_recovers_it() {
+    let mut committee = Committee::start(3);
+    let witness = committee.create_saved_witness(&[1, 2]);
+    committee.replace_node(1, 0);
+    committee.partitioned = vec![2];
+    committee.deliver_witness(0, witness);
+    assert!(committee.is_voting(0) && !committee.is_key_unused(0, witness));
+    committee.partitioned.clear();
+    committee.run_for(SECOND);
+    assert!(committee.is_key_unused(0, witness));
+    assert_eq!(committee.acceptors[0].loss_witness, None);
+}
+
+#[test]
+fn missed_value_that_the_peers_have_expired_is_no_loss() {
+    let mut committee = Committee::start(3);
+    let witness = committee.create_saved_witness(&[1, 2]);
+    let watermark_ms = witness.query_id.get_timestamp_ms() + 1000;
+    for acceptor in &mut committee.acceptors[1..] {
+        acceptor.registers.raise_watermark(watermark_ms).unwrap();
+    }
+    committee.deliver_witness(0, witness);
+    assert_eq!(committee.get_watermark_ms(0), watermark_ms);
+    committee.create_saved_witness(&[0, 1, 2]);
+}
+
+#[test]
+fn false_witness_stores_no_watermark_and_ends_with_the_removal_of_its_member() {
+    let mut committee = Committee::start(3);
+    let witness = Witness {
+        query_id: create_key(2 * START_MS).query_id,
+        ballot: committee.create_ballot(),
+        age: 0,
+        opened_at_ms: Some(u64::MAX),
+    };
+    committee.deliver_witness(0, witness);
+    assert_eq!(committee.acceptors[0].loss_witness, Some(MemberId(0)));
+    let mut manifest = committee.acceptors[0]
+        .versions
+        .get_newest()
+        .manifest
+        .clone();
+    let secrets = generate_consortium(2, 3, 2, 2, &mut StdRng::seed_from_u64(1)).aggregator_secrets
+        [0]
+    .clone();
+    manifest.members.remove(0);
+    manifest
+        .cohorts
+        .iter_mut()
+        .for_each(|cohort| cohort.retain(|&member| member != MemberId(0)));
+    committee.acceptors[0].set_versions(Versions::new(Version {
+        consortium: Consortium::new(manifest),
+        secrets,
+        installed_at: None,
+    }));
+    committee.run_for(SECOND);
+    assert!(committee.is_voting(0));
+    assert_eq!(committee.get_watermark_ms(0), 1);
 }
 
 #[test]

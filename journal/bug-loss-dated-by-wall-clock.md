@@ -1,0 +1,30 @@
+# Wrong clocks hid a loss of values, or feigned one
+
+**Found by** the independent tester of the core (the false loss), and by its fixer, by reading (the second answer). Both are models.
+
+| steps, on processes | symptom |
+|---|---|
+| All aggregator disks are emptied, and the nodes start with clocks that are 10 s to a day behind. | A retry got the sum 1, where the first answer had 0. |
+| All aggregators reboot a day ahead, and are corrected. One misses an accept, and the querying node restarts. | It expired all IDs until the next day. |
+
+**Cause.** [Witnesses](bug-unnoticed-loss-of-values.md) were judged by the committee's clock at the recovery. An acceptor ignored one whose ID was over 60 s later,
+dated a saved one by that reading, and took the watermark from it.
+
+**Fix.** See "Aggregator recovery" in `docs/protocol.md`.
+
+- An acceptor that lacks a saved opening's value asks its peers, with the requests of a recovery. This also finds a loss that precedes a rolling restart.
+- After any loss, the watermark exceeds the witnesses' IDs. A node also names its opening with the latest ID, because its last one may be a retry.
+- A watermark over 60 s ahead stays in memory, so a false witness stores nothing that outlasts its member.
+
+| other attempt | result |
+|---|---|
+| date the recovery by the current clock and the monotonic time since | failed its own test with clocks behind, and needs a correction that may never come |
+| keep the history of the clock's steps | rejected on paper: a clock that is behind reaches the opening's time by itself |
+| recover again for each missing value | rejected on paper: with a node down, that may need an attestation |
+
+**Cost.** After a loss with clocks behind, the committee refuses queries until they are corrected or catch up. An acceptor that has missed a restarted node's last value
+blocks that member's registers for three round trips. A member that cheats can now feign a loss at any time, and stop an acceptor until it is removed; the log names it.
+Emptying the decision logs after a [long clock error](bug-long-clock-error-stops-committee.md) also needs the members' saved openings deleted.
+
+**Tests.** `earlier_ids_expire_after_disks_are_emptied_while_the_clocks_are_behind` in the simulator. In the acceptor's tests, `missed_value_is_no_loss_after_a_step_of_the_clock`
+and the five that follow it.
