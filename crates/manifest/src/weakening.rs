@@ -45,7 +45,7 @@ impl Manifest {
 
     /// Returns the index of the version whose cohorts this one continues. That is the last one,
     /// unless this version reverts a lower `cohort_size`: it then restores the former cohorts.
-    fn find_cohort_source(&self, earlier: &[&Manifest]) -> usize {
+    pub(crate) fn find_cohort_source(&self, earlier: &[&Manifest]) -> usize {
         (earlier.iter())
             .rposition(|version| version.cohort_size >= self.cohort_size)
             .filter(|&index| earlier[index].cohort_size == self.cohort_size)

@@ -29,8 +29,14 @@ fn list_isolated(
     let mut view = QuerierView::new(id_count, querier.0.into());
     add_sums(&mut view, versions[0], querier, &[]);
     add_sums(&mut view, versions[1], querier, absent);
-    let isolated = view.list_isolated().into_iter();
-    isolated.map(|id| MemberId(id as u16)).collect()
+    let mut isolated = BTreeSet::from_iter(view.list_isolated());
+    // Every querier knows that a newcomer starts with level 0.
+    let first_newcomer = usize::from(versions[0].manifest.next_member_id);
+    for newcomer in first_newcomer..id_count {
+        view.add_sum(&[newcomer]);
+    }
+    isolated.extend((view.list_isolated().into_iter()).filter(|&id| id < first_newcomer));
+    isolated.into_iter().map(|id| MemberId(id as u16)).collect()
 }
 
 fn derive_successor(previous: &Consortium, edit: impl FnOnce(&mut Manifest)) -> Consortium {
@@ -65,7 +71,7 @@ fn the_review_of_a_change_names_exactly_the_members_that_it_exposes() {
                 .collect();
             let exposure = new.manifest.find_exposure(&old.manifest);
             let case = format!("{:?} to {:?}", old.manifest.cohorts, new.manifest.cohorts);
-            let is_lone_change = removed.count_ones() + u32::from(added_count) == 1;
+            let is_lone_change = matches!((removed.count_ones(), added_count), (1, _) | (0, 1));
             assert_eq!(
                 exposure.by_complete_verdicts.is_some(),
                 is_lone_change,
@@ -138,4 +144,58 @@ fn newcomers_that_have_not_started_isolate_nobody() {
         assert!(is_any_isolated([&old, &new], newcomers, founders, false));
         assert!(!is_any_isolated([&old, &new], newcomers, founders, true));
     }
+}
+
+#[test]
+fn a_revert_does_not_isolate_a_withholding_member_whose_mates_have_left() {
+    for (member_count, cohort_size) in [(8, 2), (9, 2), (9, 3)] {
+        let old = create_consortium(member_count, cohort_size, 1);
+        for removed in (0..1_u32 << member_count).filter(|bits| bits.count_ones() <= 2) {
+            let lowered = derive_successor(&old, |manifest| {
+                (manifest.members).retain(|entry| removed >> entry.id.0 & 1 == 0);
+                manifest.cohort_size = 1;
+            });
+            let ids = Vec::from_iter(lowered.manifest.members.iter().map(|entry| entry.id));
+            for &querier in &ids {
+                for &absent in ids.iter().filter(|&&id| id != querier) {
+                    // A complete sum after the revert exceeds the last one before it by these members.
+                    let omitted =
+                        (lowered.manifest).list_former_dependents(&old.manifest, querier, absent);
+                    assert!(
+                        omitted.iter().any(|id| *id != absent && ids.contains(id)),
+                        "{querier:?} isolates {absent:?} among {ids:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_review_of_a_revert_names_the_mate_of_a_member_that_has_left_alone() {
+    let old = create_consortium(8, 2, 1);
+    let lowered = derive_successor(&old, |manifest| {
+        manifest.members.remove(4);
+        manifest.cohort_size = 1;
+    });
+    let earlier: [&Manifest; 2] = [&old.manifest, &lowered.manifest];
+    let mut reverted = lowered.manifest.draft_successor();
+    reverted.cohort_size = 2;
+    reverted.cohorts = reverted.derive_cohorts(&earlier);
+    let mut named = (reverted.list_compared_versions(&earlier).into_iter())
+        .flat_map(|compared| reverted.find_exposure(compared).by_incomplete_verdicts);
+    assert!(named.any(|member| member == MemberId(5)));
+}
+
+#[test]
+#[should_panic(expected = "sums of two versions isolate members that stay")]
+fn known_issue_incomplete_sums_of_two_versions_isolate_a_member_that_stays() {
+    let old = create_consortium(6, 2, 3);
+    let new = derive_successor(&old, |manifest| add_members(manifest, 2));
+    let mut isolated = list_isolated([&old, &new], MemberId(4), &[]);
+    isolated.retain(|&member| old.manifest.get_member(member).is_some());
+    assert!(
+        isolated.is_empty(),
+        "sums of two versions isolate members that stay: {isolated:?}"
+    );
 }

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use nilhaven_manifest::{AggregatorSecrets, MemberId, Weakening, list_unapproved_versions};
+use nilhaven_manifest::{
+    AggregatorSecrets, Manifest, MemberId, Weakening, list_unapproved_versions, list_weakenings,
+};
 use nilhaven_standby::CoverPlan;
 
 use super::responders::Responders;
@@ -15,13 +17,13 @@ use crate::member_set::MemberSet;
 use crate::message::{NodeBits, Ping};
 use crate::time::Micros;
 
-/// The cohorts that still apply around a member that has not approved, or not started under, later ones.
-#[derive(Clone, Copy)]
-struct FormerCohorts {
-    /// The manifest version that has them.
-    version: u32,
-    /// Whether the later cohorts are a regrouping, which the member's minimum does not rule out.
-    is_regrouped: bool,
+/// What applies to a member under a version that it has not approved, or not started under.
+#[derive(Clone, Copy, Default)]
+struct Restrictions {
+    /// The manifest version whose cohorts still apply around the member.
+    former_version: Option<u32>,
+    /// Whether the member must not be covered, even if its minimum allows the version's settings.
+    is_cover_suspended: bool,
 }
 
 /// What a coordinator knows of one member's approvals.
@@ -31,43 +33,63 @@ struct MemberRecord {
     ready_versions: BTreeSet<u32>,
     /// See [`CoverPlan::cohort_sizes`].
     cohort_size: Option<u16>,
-    /// The results of [`Self::derive_former_cohorts`], by manifest version.
-    cache: BTreeMap<u32, Option<FormerCohorts>>,
+    /// The k in the member's minimum, while it has a cover.
+    min_responders: Option<u16>,
+    /// The results of [`Self::derive_restrictions`], by manifest version.
+    cache: BTreeMap<u32, Restrictions>,
 }
 
 impl MemberRecord {
-    fn derive_former_cohorts(
-        &self,
-        member: MemberId,
-        version: u32,
-        versions: &Versions<AggregatorSecrets>,
-    ) -> Option<FormerCohorts> {
-        let chain = versions.list_manifests(version);
+    /// Returns the restrictions under the last version of `chain`.
+    fn derive_restrictions(&self, member: MemberId, chain: &[&Manifest]) -> Restrictions {
+        let mut restrictions = self
+            .derive_former_cohorts(member, chain)
+            .unwrap_or_default();
+        restrictions.is_cover_suspended |= self.is_lowered_again(member, chain);
+        restrictions
+    }
+
+    /// Returns whether the last version of `chain` lowers a setting without a known approval. A minimum
+    /// proves only the approval of the first version with its settings.
+    fn is_lowered_again(&self, member: MemberId, chain: &[&Manifest]) -> bool {
+        let signed_settings = self.min_responders.zip(self.cohort_size);
+        let Some(signed_index) = chain.iter().position(|manifest| {
+            Some((manifest.min_responders, manifest.cohort_size)) == signed_settings
+                && manifest.get_member(member).is_some()
+        }) else {
+            return false;
+        };
+        let weakenings = list_weakenings(chain, member, |index| {
+            index == signed_index || self.ready_versions.contains(&chain[index].version)
+        });
+        (weakenings.iter()).any(|weakening| matches!(weakening, Weakening::LowerSetting { .. }))
+    }
+
+    fn derive_former_cohorts(&self, member: MemberId, chain: &[&Manifest]) -> Option<Restrictions> {
+        let version = chain.last()?.version;
         let is_listed = |index: &usize| chain[*index].get_member(member).is_some();
         let listed = (0..chain.len()).filter(is_listed);
         let join_index = listed.clone().next()?;
         if self.ready_versions.is_empty() && self.cohort_size.is_none() && join_index > 0 {
-            return Some(FormerCohorts {
-                version: chain[join_index - 1].version,
-                is_regrouped: false,
+            return Some(Restrictions {
+                former_version: Some(chain[join_index - 1].version),
+                is_cover_suspended: false,
             });
         }
         // A minimum names no version, and so proves only the approval of the first one with its size.
         let signed_index =
             (listed.clone()).find(|&index| Some(chain[index].cohort_size) == self.cohort_size);
-        let unapproved = list_unapproved_versions(&chain, member, |index| {
+        let unapproved = list_unapproved_versions(chain, member, |index| {
             Some(index) == signed_index || self.ready_versions.contains(&chain[index].version)
         });
         let (_, weakenings) = unapproved.last().filter(|entry| entry.0 == version)?;
         let approved = (listed.map(|index| chain[index]))
             .rfind(|manifest| unapproved.iter().all(|entry| entry.0 != manifest.version))?;
         let is_regrouped = weakenings.contains(&Weakening::RegroupedCohorts);
-        (is_regrouped || chain.last()?.cohort_size < approved.cohort_size).then_some(
-            FormerCohorts {
-                version: approved.version,
-                is_regrouped,
-            },
-        )
+        (is_regrouped || chain.last()?.cohort_size < approved.cohort_size).then_some(Restrictions {
+            former_version: Some(approved.version),
+            is_cover_suspended: is_regrouped,
+        })
     }
 }
 
@@ -104,28 +126,39 @@ impl Transitions {
         }
     }
 
-    fn find_former_cohorts(
+    fn find_restrictions(
         &mut self,
         member: MemberId,
         version: u32,
         cover_plan: &CoverPlan,
-    ) -> Option<FormerCohorts> {
+    ) -> Restrictions {
         let record = self.members.entry(member).or_default();
-        let cohort_size = cover_plan.cohort_sizes.get(&member).copied();
-        if std::mem::replace(&mut record.cohort_size, cohort_size) != cohort_size {
+        let settings = (
+            (cover_plan.owners.get(&member)).map(|cover| cover.min_responders),
+            cover_plan.cohort_sizes.get(&member).copied(),
+        );
+        if (record.min_responders, record.cohort_size) != settings {
+            (record.min_responders, record.cohort_size) = settings;
             record.cache.clear();
         }
         if !record.cache.contains_key(&version) {
-            let former = record.derive_former_cohorts(member, version, &self.versions);
-            record.cache.insert(version, former);
+            let restrictions =
+                record.derive_restrictions(member, &self.versions.list_manifests(version));
+            record.cache.insert(version, restrictions);
         }
         record.cache[&version]
     }
 
-    /// Returns whether `version` has regrouped cohorts that `member` is not known to have approved.
-    pub fn is_regrouped(&mut self, member: MemberId, version: u32, cover_plan: &CoverPlan) -> bool {
-        (self.find_former_cohorts(member, version, cover_plan))
-            .is_some_and(|former| former.is_regrouped)
+    /// Returns whether `version` regroups cohorts or lowers a setting again, and `member` is not known
+    /// to have approved that.
+    pub fn is_cover_suspended(
+        &mut self,
+        member: MemberId,
+        version: u32,
+        cover_plan: &CoverPlan,
+    ) -> bool {
+        self.find_restrictions(member, version, cover_plan)
+            .is_cover_suspended
     }
 
     /// Lists the members that a query by `querier_index` must omit, so that each of `absent_indices`
@@ -141,8 +174,10 @@ impl Transitions {
         let querier = manifest.members[querier_index].id;
         let mut excluded = MemberSet::default();
         for absent in absent_indices.map(|index| manifest.members[index].id) {
-            let former = self.find_former_cohorts(absent, manifest.version, cover_plan);
-            let Some(former) = former.and_then(|former| self.versions.get(former.version)) else {
+            let restrictions = self.find_restrictions(absent, manifest.version, cover_plan);
+            let Some(former) =
+                (restrictions.former_version).and_then(|version| self.versions.get(version))
+            else {
                 continue;
             };
             (manifest.list_former_dependents(&former.consortium.manifest, querier, absent))

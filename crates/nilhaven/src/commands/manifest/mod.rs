@@ -117,7 +117,10 @@ fn print_review(manifest: &Manifest, earlier: &[SignedManifest]) {
             let absences = count_tolerated_absences(&manifest.cohorts, manifest.min_responders);
             println!("tolerated absences: any {} members", absences.unwrap_or(0));
             print_approvers(manifest, earlier);
-            for warning in review::list_exposure_warnings(manifest, previous) {
+            let chain = Vec::from_iter(earlier.iter().map(SignedManifest::manifest));
+            let warnings = (manifest.list_compared_versions(&chain).into_iter())
+                .flat_map(|compared| review::list_exposure_warnings(manifest, compared));
+            for warning in std::collections::BTreeSet::from_iter(warnings) {
                 println!("warning: {warning}");
             }
         }

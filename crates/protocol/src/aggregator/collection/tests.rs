@@ -36,8 +36,8 @@ fn decode_messages(outbox: Outbox) -> Vec<Message> {
 
 /// A coordinator's state, and a prepared batch with one query by member 1.
 struct Scenario {
-    /// Derives version 2, which is installed at time 0.
-    change: Option<fn(&mut Manifest)>,
+    /// Each derives the next version, which is installed at time 0.
+    changes: Vec<fn(&mut Manifest)>,
     batch_version: u32,
     /// The ready members, each with its newest version.
     linked: Vec<(u16, u32)>,
@@ -55,7 +55,7 @@ impl Scenario {
     fn new(linked: std::ops::Range<u16>, change: Option<fn(&mut Manifest)>) -> Self {
         let version = 1 + u32::from(change.is_some());
         Self {
-            change,
+            changes: Vec::from_iter(change),
             batch_version: version,
             linked: linked.map(|member| (member, version)).collect(),
             has_scores: true,
@@ -74,8 +74,8 @@ impl Scenario {
             installed_at,
         };
         let mut versions = Versions::new(create_version(generated.manifest.clone(), None));
-        if let Some(change) = self.change {
-            let mut successor = generated.manifest.draft_successor();
+        for change in &self.changes {
+            let mut successor = versions.get_newest().manifest.draft_successor();
             change(&mut successor);
             successor.reassign_cohorts();
             versions.insert(create_version(successor, Some(0)));
@@ -239,6 +239,42 @@ fn a_regrouping_suspends_the_cover_of_an_owner_that_has_not_approved_it() {
     };
     assert!(asks_holders(|manifest| manifest.cohort_size = 3));
     assert!(!asks_holders(|manifest| manifest.cohorts.swap(1, 2)));
+}
+
+/// Checks the cover of member 0, whose minimum has the `approved` values that `lower_setting` sets.
+fn assert_repeated_weakening_needs_approval(
+    lower_setting: fn(&mut Manifest),
+    approved: (u16, u16),
+) {
+    let revert_settings: fn(&mut Manifest) = |manifest| {
+        (manifest.min_responders, manifest.cohort_size) = (MIN_RESPONDERS, COHORT_SIZE);
+        manifest.cohorts.clear();
+    };
+    for (batch_version, expected) in [(2, true), (3, true), (4, false)] {
+        let mut scenario = Scenario::new(1..MEMBER_COUNT, None);
+        scenario.changes = vec![lower_setting, revert_settings, lower_setting];
+        scenario.linked.iter_mut().for_each(|link| link.1 = 4);
+        scenario.batch_version = batch_version;
+        scenario.approved = Some(approved);
+        scenario.cohort_sizes = vec![(0, approved.1)];
+        assert_eq!(scenario.asks_holders(), expected, "version {batch_version}");
+    }
+}
+
+#[test]
+fn a_cohort_size_that_is_lowered_again_suspends_the_cover() {
+    assert_repeated_weakening_needs_approval(
+        |manifest| manifest.cohort_size = 1,
+        (MIN_RESPONDERS, 1),
+    );
+}
+
+#[test]
+fn min_responders_that_is_lowered_again_suspends_the_cover() {
+    assert_repeated_weakening_needs_approval(
+        |manifest| manifest.min_responders = 2,
+        (2, COHORT_SIZE),
+    );
 }
 
 #[test]
