@@ -12,7 +12,8 @@ version whose cohorts it restores.
 
 **Cost.** Verdicts omit one more unit in that case.
 
-**What remains.** A mate that leaves alone shows its own level, and an earlier sum of the pair then gives the other. The review of the revert names both.
+**What remains.** The difference is now the sum of a unit. As with any unit, it equals the levels of one member if the others have no reports.
+A mate that leaves alone shows its own level, and an earlier sum of the pair then gives the other. The review of the revert names both.
 That is a case of the [isolation across versions](bug-member-change-isolates-mate.md), which
 `known_issue_incomplete_sums_of_two_versions_isolate_a_member_that_stays` shows.
 
