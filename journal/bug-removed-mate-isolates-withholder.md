@@ -10,9 +10,12 @@ the revert differed by its levels, and no warning named it.
 **Fix.** If a former unit has lost a member, coordinators also omit the unit that a revert would give the absent member. The review also compares a revert with the
 version whose cohorts it restores.
 
-**Cost.** Verdicts omit one more unit in that case.
+**A failed attempt.** That unit alone did not suffice: a revert fills the gap with a newcomer, which is known to have no reports. Coordinators now omit
+units until one has another member of the former version.
 
-**What remains.** The difference is now the sum of a unit. As with any unit, it equals the levels of one member if the others have no reports.
+**Cost.** Verdicts omit one or more further units in that case.
+
+**What remains.** The difference is now the sum of a unit. As with any unit, it equals the levels of one member if the others do not flag the identifier, which a querier cannot tell.
 A mate that leaves alone shows its own level, and an earlier sum of the pair then gives the other. The review of the revert names both.
 That is a case of the [isolation across versions](bug-member-change-isolates-mate.md), which
 `known_issue_incomplete_sums_of_two_versions_isolate_a_member_that_stays` shows.

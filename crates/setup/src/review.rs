@@ -58,9 +58,15 @@ pub fn list_exposure_warnings(manifest: &Manifest, previous: &Manifest) -> Vec<S
     let exposure = manifest.find_exposure(previous);
     let mut warnings = Vec::new();
     if let Some(name) = exposure.by_complete_verdicts.and_then(get_name) {
+        let is_removal = (previous.members.iter()).any(|old| manifest.get_member(old.id).is_none());
+        let advice = if is_removal {
+            "only a second removal in this version avoids that, since newcomers have no reports"
+        } else {
+            "to avoid that, add at least two members, which import at the same time"
+        };
         warnings.push(format!(
             "this version exposes the levels of {name} to every querier: verdicts from before and \
-             after it differ by them; add or remove at least two members in one version to avoid that"
+             after it differ by them; {advice}"
         ));
     }
     let names = Vec::from_iter((exposure.by_incomplete_verdicts.into_iter()).filter_map(get_name));

@@ -150,19 +150,28 @@ fn newcomers_that_have_not_started_isolate_nobody() {
 fn a_revert_does_not_isolate_a_withholding_member_whose_mates_have_left() {
     for (member_count, cohort_size) in [(8, 2), (9, 2), (9, 3)] {
         let old = create_consortium(member_count, cohort_size, 1);
-        for removed in (0..1_u32 << member_count).filter(|bits| bits.count_ones() <= 2) {
+        let removals = (0..1_u32 << member_count).filter(|bits| bits.count_ones() <= 2);
+        for (removed, added_count) in
+            removals.flat_map(|bits| (0..5).map(move |count| (bits, count)))
+        {
             let lowered = derive_successor(&old, |manifest| {
                 (manifest.members).retain(|entry| removed >> entry.id.0 & 1 == 0);
+                add_members(manifest, added_count);
                 manifest.cohort_size = 1;
             });
             let ids = Vec::from_iter(lowered.manifest.members.iter().map(|entry| entry.id));
             for &querier in &ids {
-                for &absent in ids.iter().filter(|&&id| id != querier) {
+                for &absent in ids
+                    .iter()
+                    .filter(|&&id| id != querier && id.0 < member_count)
+                {
                     // A complete sum after the revert exceeds the last one before it by these members.
                     let omitted =
                         (lowered.manifest).list_former_dependents(&old.manifest, querier, absent);
+                    // Every querier knows that a newcomer starts with level 0.
+                    let mut founders = omitted.iter().filter(|id| id.0 < member_count);
                     assert!(
-                        omitted.iter().any(|id| *id != absent && ids.contains(id)),
+                        founders.any(|id| *id != absent && ids.contains(id)),
                         "{querier:?} isolates {absent:?} among {ids:?}"
                     );
                 }
