@@ -6,9 +6,12 @@
 
 **Cause.** A minimum states the approved settings but no version, and the coordinator compared only the settings.
 
-**Fix.** A minimum proves the approval of only the first version with its settings. Under a later version that lowers one, the cover needs a ready ping.
+**Fix.** A minimum proves only that one of the versions with its settings is approved. Unless a ready ping shows which, the cover must be allowed in each case.
+
+**A failed attempt.** Taking the first such version as the approved one still covered a member under regrouped cohorts, as a search over all chains of four changes showed.
 
 **Cost.** Pings are not stored. After an aggregator's restart, a member that did approve the repeated change is uncovered there while it is down.
 The known issue `aggregator_forgets_approval` shows that. A minimum that names its version would end it, but is a new format.
 
-**Tests.** `a_cohort_size_that_is_lowered_again_suspends_the_cover` and `min_responders_that_is_lowered_again_suspends_the_cover`.
+**Tests.** That search is `a_stopped_member_is_covered_only_under_versions_that_it_would_score_under`. Whole batches are in
+`a_cohort_size_that_is_lowered_again_suspends_the_cover` and `min_responders_that_is_lowered_again_suspends_the_cover`.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use nilhaven_manifest::{
-    AggregatorSecrets, Manifest, MemberId, Weakening, list_unapproved_versions, list_weakenings,
+    AggregatorSecrets, Manifest, MemberId, Weakening, list_unapproved_versions,
 };
 use nilhaven_standby::CoverPlan;
 
@@ -26,6 +26,31 @@ struct Restrictions {
     is_cover_suspended: bool,
 }
 
+impl Restrictions {
+    /// Returns those under the last version of `chain`. `is_approved` takes an index into `chain`.
+    fn from_approvals(
+        member: MemberId,
+        chain: &[&Manifest],
+        is_approved: impl Fn(usize) -> bool,
+    ) -> Self {
+        let unapproved = BTreeMap::from_iter(list_unapproved_versions(chain, member, is_approved));
+        let latest = chain.last().expect("a chain is never empty");
+        let Some(weakenings) = unapproved.get(&latest.version) else {
+            return Self::default();
+        };
+        let is_regrouped = weakenings.contains(&Weakening::RegroupedCohorts);
+        Self {
+            former_version: (chain.iter())
+                .rfind(|manifest| !unapproved.contains_key(&manifest.version))
+                .filter(|approved| is_regrouped || latest.cohort_size < approved.cohort_size)
+                .map(|approved| approved.version),
+            // A new holder gets no table from an owner that has not approved it.
+            is_cover_suspended: (weakenings.iter())
+                .any(|weakening| !matches!(weakening, Weakening::NewNamedHolder(_))),
+        }
+    }
+}
+
 /// What a coordinator knows of one member's approvals.
 #[derive(Default)]
 struct MemberRecord {
@@ -42,54 +67,35 @@ struct MemberRecord {
 impl MemberRecord {
     /// Returns the restrictions under the last version of `chain`.
     fn derive_restrictions(&self, member: MemberId, chain: &[&Manifest]) -> Restrictions {
-        let mut restrictions = self
-            .derive_former_cohorts(member, chain)
-            .unwrap_or_default();
-        restrictions.is_cover_suspended |= self.is_lowered_again(member, chain);
-        restrictions
-    }
-
-    /// Returns whether the last version of `chain` lowers a setting without a known approval. A minimum
-    /// proves only the approval of the first version with its settings.
-    fn is_lowered_again(&self, member: MemberId, chain: &[&Manifest]) -> bool {
-        let signed_settings = self.min_responders.zip(self.cohort_size);
-        let Some(signed_index) = chain.iter().position(|manifest| {
-            Some((manifest.min_responders, manifest.cohort_size)) == signed_settings
-                && manifest.get_member(member).is_some()
-        }) else {
-            return false;
-        };
-        let weakenings = list_weakenings(chain, member, |index| {
-            index == signed_index || self.ready_versions.contains(&chain[index].version)
-        });
-        (weakenings.iter()).any(|weakening| matches!(weakening, Weakening::LowerSetting { .. }))
-    }
-
-    fn derive_former_cohorts(&self, member: MemberId, chain: &[&Manifest]) -> Option<Restrictions> {
-        let version = chain.last()?.version;
-        let is_listed = |index: &usize| chain[*index].get_member(member).is_some();
-        let listed = (0..chain.len()).filter(is_listed);
-        let join_index = listed.clone().next()?;
-        if self.ready_versions.is_empty() && self.cohort_size.is_none() && join_index > 0 {
-            return Some(Restrictions {
+        let listed = (0..chain.len()).filter(|&index| chain[index].get_member(member).is_some());
+        if self.ready_versions.is_empty()
+            && self.cohort_size.is_none()
+            && let Some(join_index @ 1..) = listed.clone().next()
+        {
+            return Restrictions {
                 former_version: Some(chain[join_index - 1].version),
                 is_cover_suspended: false,
-            });
+            };
         }
-        // A minimum names no version, and so proves only the approval of the first one with its size.
-        let signed_index =
-            (listed.clone()).find(|&index| Some(chain[index].cohort_size) == self.cohort_size);
-        let unapproved = list_unapproved_versions(chain, member, |index| {
-            Some(index) == signed_index || self.ready_versions.contains(&chain[index].version)
+        let was_ready = |index: usize| self.ready_versions.contains(&chain[index].version);
+        let signed_indices = listed.filter(|&index| {
+            self.cohort_size == Some(chain[index].cohort_size)
+                && (self.min_responders).is_none_or(|k| k == chain[index].min_responders)
         });
-        let (_, weakenings) = unapproved.last().filter(|entry| entry.0 == version)?;
-        let approved = (listed.map(|index| chain[index]))
-            .rfind(|manifest| unapproved.iter().all(|entry| entry.0 != manifest.version))?;
-        let is_regrouped = weakenings.contains(&Weakening::RegroupedCohorts);
-        (is_regrouped || chain.last()?.cohort_size < approved.cohort_size).then_some(Restrictions {
-            former_version: Some(approved.version),
-            is_cover_suspended: is_regrouped,
-        })
+        // A minimum names no version. Unless a ping explains it, it proves only that one of the
+        // versions with its settings is approved, so the restrictions of each case apply.
+        let is_explained = signed_indices.clone().any(was_ready);
+        (signed_indices.filter(|_| !is_explained))
+            .map(|signed| {
+                Restrictions::from_approvals(member, chain, |index| {
+                    index == signed || was_ready(index)
+                })
+            })
+            .reduce(|first, other| Restrictions {
+                former_version: first.former_version.or(other.former_version),
+                is_cover_suspended: first.is_cover_suspended || other.is_cover_suspended,
+            })
+            .unwrap_or_else(|| Restrictions::from_approvals(member, chain, was_ready))
     }
 }
 
@@ -149,7 +155,7 @@ impl Transitions {
         record.cache[&version]
     }
 
-    /// Returns whether `version` regroups cohorts or lowers a setting again, and `member` is not known
+    /// Returns whether `version` regroups cohorts or lowers a setting, and `member` is not known
     /// to have approved that.
     pub fn is_cover_suspended(
         &mut self,
@@ -210,5 +216,90 @@ impl Transitions {
             || (!removal.is_older_than(ACTIVATION_DELAY, now)
                 && (newest.members.iter())
                     .any(|entry| holds_version(entry.id, 0) && !holds_version(entry.id, version)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilhaven_manifest::{list_weakenings, testing::generate_consortium};
+
+    use super::*;
+
+    const MEMBER: MemberId = MemberId(0);
+    const CHANGES: [fn(&mut Manifest); 6] = [
+        |manifest| manifest.cohort_size = 1,
+        |manifest| manifest.cohort_size = 2,
+        |manifest| manifest.cohort_size = 3,
+        |manifest| manifest.min_responders = 2,
+        |manifest| manifest.min_responders = 3,
+        |manifest| manifest.cohorts.swap(0, 1),
+    ];
+
+    /// Calls `check` with every chain that up to `depth` of [`CHANGES`] derive from `chain`.
+    fn visit_chains(chain: &[&Manifest], depth: usize, check: &impl Fn(&[&Manifest])) {
+        check(chain);
+        for change in CHANGES.iter().filter(|_| depth > 0) {
+            let previous = chain[chain.len() - 1];
+            let mut draft = previous.draft_successor();
+            change(&mut draft);
+            if draft.cohort_size != previous.cohort_size {
+                draft.cohorts = draft.derive_cohorts(chain);
+            }
+            visit_chains(&[chain, &[&draft]].concat(), depth - 1, check);
+        }
+    }
+
+    /// Compares a coordinator's restrictions with the member's own rule. The member has approved the
+    /// indices in `approved_bits`, and has stopped while it was ready under `chain[stop_index]`.
+    fn check_restrictions(chain: &[&Manifest], stop_index: usize, approved_bits: u32) {
+        let is_approved = |index| approved_bits >> index & 1 == 1;
+        let is_ready =
+            |&index: &usize| list_weakenings(&chain[..=index], MEMBER, is_approved).is_empty();
+        if !is_ready(&stop_index) {
+            return;
+        }
+        let (signed, latest) = (chain[stop_index], chain[chain.len() - 1]);
+        let weakenings = list_weakenings(chain, MEMBER, is_approved);
+        for has_pings in [true, false] {
+            let ready_indices = (0..=stop_index).filter(|index| has_pings && is_ready(index));
+            let record = MemberRecord {
+                ready_versions: ready_indices.map(|index| chain[index].version).collect(),
+                cohort_size: Some(signed.cohort_size),
+                min_responders: Some(signed.min_responders),
+                cache: BTreeMap::new(),
+            };
+            let restrictions = record.derive_restrictions(MEMBER, chain);
+            let settings = Vec::from_iter(chain.iter().map(|version| {
+                (
+                    version.min_responders,
+                    version.cohort_size,
+                    version.cohorts[0][0].0,
+                )
+            }));
+            let case = (settings, stop_index, approved_bits, has_pings);
+            let is_covered = !restrictions.is_cover_suspended
+                && latest.min_responders >= signed.min_responders
+                && latest.cohort_size >= signed.cohort_size;
+            assert!(
+                !is_covered || weakenings.is_empty(),
+                "{weakenings:?} in {case:?}"
+            );
+            if has_pings && weakenings.is_empty() {
+                assert!(!restrictions.is_cover_suspended, "{case:?}");
+                assert_eq!(restrictions.former_version, None, "{case:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_stopped_member_is_covered_only_under_versions_that_it_would_score_under() {
+        let genesis = generate_consortium(6, 3, 2, 3, &mut rand::rng()).manifest;
+        visit_chains(&[&genesis], 4, &|chain| {
+            for stop_index in 0..chain.len() {
+                for approved_bits in (0..2 << stop_index).step_by(2) {
+                    check_restrictions(chain, stop_index, approved_bits);
+                }
+            }
+        });
     }
 }
