@@ -10,8 +10,7 @@
 
 **A failed attempt.** Taking the first such version as the approved one still covered a member under regrouped cohorts, as a search over all chains of four changes showed.
 
-**Cost.** Pings are not stored. After an aggregator's restart, a member that did approve the repeated change is uncovered there while it is down.
-The known issue `aggregator_forgets_approval` shows that. A minimum that names its version would end it, but is a new format.
+**Cost.** A member that did approve the repeated change is uncovered, while it is down, at an aggregator that has [missed its pings](bug-aggregator-forgets-approval.md).
 
 **Tests.** That search is `a_stopped_member_is_covered_only_under_versions_that_it_would_score_under`. Whole batches are in
 `a_cohort_size_that_is_lowered_again_suspends_the_cover` and `min_responders_that_is_lowered_again_suspends_the_cover`.

@@ -22,8 +22,8 @@ approved k and cohort size, but not the cohorts.
 node's ping, or the cohort size in the member's minimum, as evidence of approval. A member that has not approved now signs its withdrawal with the
 size that it has approved. Without evidence, a member is not covered under regrouped cohorts either.
 
-**Cost.** Verdicts omit the former mates of such a member, which can take them below k. Pings are not stored, so after an aggregator's restart that also
-applies to a member that did approve and has been absent since, unless its minimum shows that. A coordinator of 0.4.0 lacks the rule,
+**Cost.** Verdicts omit the former mates of such a member, which can take them below k. That also applies to an absent member that did approve, at an
+aggregator that [has no evidence](bug-aggregator-forgets-approval.md) of it. A coordinator of 0.4.0 lacks the rule,
 and a member of 0.4.0 signs the new size.
 
 **Tests.** `an_absent_member_takes_its_former_mate_out_unless_it_has_approved_the_lower_size`,

@@ -43,7 +43,7 @@ REPRODUCTIONS = [
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),
     expect_failure("rolling_upgrade_omits_members", is_race=True),
-    expect_failure("aggregator_forgets_approval"),
+    expect_failure("aggregator_misses_approval"),
     expect_failure("removal_isolates_member"),
     expect_failure("uncovered_member_exposes_cohort"),
     expect_failure("return_exposes_expired_levels"),

@@ -116,14 +116,30 @@ impl Transitions {
         }
     }
 
-    /// A node is ready only if its operator has approved its newest version.
-    pub fn observe_ping(&mut self, member: MemberId, ping: &Ping) {
-        if ping.is_responder_ready && self.versions.get(ping.manifest_version).is_some() {
-            let record = self.members.entry(member).or_default();
-            if record.ready_versions.insert(ping.manifest_version) {
-                record.cache.clear();
-            }
+    /// A node is ready only if its operator has approved its newest version. Returns whether `ping`
+    /// shows an approval that was unknown.
+    pub fn observe_ping(&mut self, member: MemberId, ping: &Ping) -> bool {
+        ping.is_responder_ready
+            && self.versions.get(ping.manifest_version).is_some()
+            && self.add_approval(member, ping.manifest_version)
+    }
+
+    /// Records that `member` has been ready under `version`. Returns whether that was unknown.
+    pub fn add_approval(&mut self, member: MemberId, version: u32) -> bool {
+        let record = self.members.entry(member).or_default();
+        let is_new = record.ready_versions.insert(version);
+        if is_new {
+            record.cache.clear();
         }
+        is_new
+    }
+
+    pub fn list_approvals(&self) -> Vec<(MemberId, u32)> {
+        (self.members.iter())
+            .flat_map(|(&member, record)| {
+                (record.ready_versions.iter()).map(move |&version| (member, version))
+            })
+            .collect()
     }
 
     pub fn observe_peer_version(&mut self, version: u32, now: Micros) {

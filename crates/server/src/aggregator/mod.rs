@@ -1,5 +1,6 @@
 //! The aggregator node: connects its state machine to sockets and a disk.
 
+mod approval_file;
 mod audit;
 mod availability;
 mod backend;
@@ -37,6 +38,7 @@ pub fn run_node(config: AggregatorConfig) -> anyhow::Result<()> {
         let shutdown = shutdown.shared();
         tokio::join!(
             AuditLog::new(&config.data_dir).run(&node, shutdown.clone()),
+            node.save_approvals_until(&config.data_dir, shutdown.clone()),
             node.save_budgets_until(&config.data_dir, shutdown),
         );
         server.shutdown().await;

@@ -13,7 +13,9 @@ use nilhaven_protocol::aggregator::{AggregatorEvent, AggregatorNode, AggregatorS
 use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_protocol::tuning::Tuning;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
+use super::approval_file::load_approvals;
 use super::backend::{
     FULL_DISK_REASON, STALLED_DISK_REASON, SUPERSEDED_REASON, describe_future_watermark,
 };
@@ -49,6 +51,8 @@ pub struct Node {
     /// Whether the key share is the one that the manifest expects of this aggregator. Gateways check it
     /// for themselves, and do not use a server whose share is wrong.
     pub is_key_share_correct: AtomicBool,
+    /// Notified when the coordinator has an approval that is not saved.
+    pub approval_observed: Notify,
     metrics: AggregatorMetrics,
     next_mismatch_log_at: Mutex<Micros>,
 }
@@ -90,6 +94,7 @@ impl Node {
             read_monotonic(),
         );
         state.set_budgets(load_budgets(&config.data_dir));
+        state.add_approvals(&load_approvals(&config.data_dir, &versions));
         let network = Network::new(config.node_id(), config.injection.as_ref())?;
         let runtime_directory =
             prepare_runtime_directory(config.runtime_dir.as_deref(), config.local_cluster)?;
@@ -112,6 +117,7 @@ impl Node {
             faults: Mutex::default(),
             has_finished_batch: AtomicBool::default(),
             is_key_share_correct: is_key_share_correct.into(),
+            approval_observed: Notify::new(),
             metrics: AggregatorMetrics::register(),
             next_mismatch_log_at: Mutex::default(),
         });
@@ -187,6 +193,7 @@ impl Node {
                 }
                 self.metrics.record_stage(stage, time)
             }
+            AggregatorEvent::ApprovalObserved => self.approval_observed.notify_one(),
             AggregatorEvent::WorkDropped(work) => record_dropped_work(work),
             AggregatorEvent::StoreFailed(error) => self.handle_store_failure(&error),
             AggregatorEvent::ValuesLost(member_id) => {

@@ -99,3 +99,34 @@ fn absent_member_is_covered_under_a_stricter_manifest_but_not_under_a_weaker_one
     change_manifest("--min-responders 3 --cohort-size 1");
     wait_for_sums_without_m05(&cluster);
 }
+
+#[test]
+fn restarted_aggregators_remember_the_approval_of_an_absent_member() {
+    let cluster = TestCluster::start();
+    let (operators, nodes) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
+    report_at_every_member(&cluster);
+    // Two versions then have the settings of m05's minimum.
+    for cohort_size in [1, 2, 1] {
+        let hash = operators.sign_version(&format!("--cohort-size {cohort_size}"), &[]);
+        operators.approve_manifest(&cluster.file.members, &hash);
+        operators.publish_manifests(&cluster, &hash, &nodes);
+    }
+    // A verdict shows k, and thus that this version is in use.
+    operators.change_manifest(&cluster, "--min-responders 5", &[], &nodes);
+    let wait_for_complete_sum = |responder_count: u16| {
+        wait_for_verdict(&cluster, |body| {
+            body["min_responders"] == 5
+                && body["responders"] == responder_count
+                && body["identifiers"][0]["flagged_by"] == 6
+        });
+    };
+    wait_for_complete_sum(6);
+    cluster.wait_for_coverage("m05-0");
+    cluster.kill_member("m05");
+    wait_for_complete_sum(5);
+    for name in nodes.iter().filter(|name| name.starts_with('a')) {
+        cluster.processes.kill_node(name).unwrap();
+        cluster.restart_nodes(&[name]);
+    }
+    wait_for_complete_sum(5);
+}

@@ -1,6 +1,6 @@
-"""Restarted aggregators forget a stopped member's approval, and omit its former mate with it.
+"""Aggregators without a record of a stopped member's approval omit its former mate with it.
 
-The control restarts no aggregator.
+In the control, they keep their records.
 """
 
 import time
@@ -24,8 +24,10 @@ def find_violation(consortium):
     time.sleep(ACTIVATION_DELAY_S)
     wait_for_verdict(querier, complete=True)
     stop_nodes(consortium.members[5].nodes)
-    for aggregator in [] if IS_CONTROL else consortium.aggregators:
+    for aggregator in consortium.aggregators:
         stop_nodes(aggregator.nodes)
+        if not IS_CONTROL:
+            (aggregator.nodes[0].directory / "data" / "member-approvals.json").unlink()
         start_nodes(aggregator.nodes)
     if not poll_until(lambda: wait_for_verdict(querier)["members_counted"] >= 5, 10):
         return "verdicts omit a running member, although all have approved cohort_size 1"
