@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use nilhaven_crypto::Token;
 use nilhaven_scoring::messages::{Item, ScoreBatchRequest};
-use nilhaven_scoring::{Level, ScorerConfigError, ScoringError, ServiceClient, ServiceConfig};
+use nilhaven_scoring::{
+    Level, ReportedForm, ScorerConfigError, ScoringError, ServiceClient, ServiceConfig,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -329,7 +330,7 @@ impl ScoringService {
         let request = create_request(node, batch.items.clone())?;
         let levels = self
             .client
-            .score_with_former_tokens(request, &batch.former_tokens)
+            .score_reported_forms(&request, &batch.forms)
             .await?;
         let answers = record_answers(&mut batch, levels.into_iter().map(Some).collect());
         batch.levels.retain(|(_, levels)| !levels.is_empty());
@@ -344,14 +345,11 @@ impl ScoringService {
         replica: &Replica,
         state: Arc<State>,
         items: Vec<Item>,
-        former_tokens: &[Vec<Token>],
+        forms: &[Vec<ReportedForm>],
     ) -> Result<Vec<Option<Level>>, BatchError> {
         let request = create_request(node, items)?;
         let client = &self.client;
-        let error = match client
-            .score_with_former_tokens(request.clone(), former_tokens)
-            .await
-        {
+        let error = match client.score_reported_forms(&request, forms).await {
             Ok(levels) => return Ok(levels.into_iter().map(Some).collect()),
             Err(error) if error.may_be_refusal(request.items.len()) => error,
             Err(error) => return Err(error.into()),
@@ -364,7 +362,7 @@ impl ScoringService {
             .machine
             .inspect_progress(Progress::is_in_first_sweep);
         let levels =
-            client.score_around_refusals(&request, former_tokens, candidates, needs_control, error);
+            client.score_around_refusals(&request, forms, candidates, needs_control, error);
         let results = levels.await?;
         // The holders still have the right level, which a new history would replace by a provisional one.
         let may_be_transient = |result: &Result<_, ScoringError>| {
@@ -401,17 +399,10 @@ impl ScoringService {
         if due_indexes.is_empty() {
             return Ok(levels);
         }
-        let copy_item = |&index: &usize| {
-            (
-                batch.items[index].clone(),
-                batch.former_tokens[index].clone(),
-            )
-        };
-        let (items, former_tokens): (_, Vec<_>) = due_indexes.iter().map(copy_item).unzip();
+        let copy_item = |&index: &usize| (batch.items[index].clone(), batch.forms[index].clone());
+        let (items, forms): (_, Vec<_>) = due_indexes.iter().map(copy_item).unzip();
         let (started_at, batch_size) = (Instant::now(), cursor.batch_size);
-        let result = self
-            .score_items(node, replica, state, items, &former_tokens)
-            .await;
+        let result = self.score_items(node, replica, state, items, &forms).await;
         cursor.batch_size = match result {
             Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
             Err(BatchError::Service(ScoringError::Timeout { .. })) => {

@@ -12,7 +12,7 @@ use crate::Level;
 impl ServiceClient {
     /// Like [`Self::score_batch`], where item `i` has replaced `former_tokens[i]`. Its level is the
     /// highest among those of its tokens that the service knows.
-    pub async fn score_with_former_tokens(
+    pub(super) async fn score_with_former_tokens(
         &self,
         request: ScoreBatchRequest,
         former_tokens: &[Vec<Token>],

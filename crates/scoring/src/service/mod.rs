@@ -4,6 +4,7 @@ mod config;
 mod former_tokens;
 pub mod messages;
 mod refusals;
+mod reported_forms;
 
 use std::error::Error;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -21,6 +22,7 @@ use tower::ServiceExt;
 
 pub use self::config::ServiceConfig;
 use self::messages::{SCORE_BATCH_PATH, ScoreBatchRequest, ScoreBatchResponse};
+pub use self::reported_forms::ReportedForm;
 use crate::{Level, ScorerConfigError};
 
 /// Failure to score a batch. Its identifiers keep their levels.

@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use nilhaven_crypto::Token;
 use tonic::Code;
 
 use super::messages::{Item, ScoreBatchRequest};
-use super::{ScoringError, ServiceClient};
+use super::{ReportedForm, ScoringError, ServiceClient};
 use crate::Level;
 
 /// How long a service that has exited during a call may take to listen again.
@@ -60,7 +59,7 @@ impl ScoringError {
 }
 
 impl ServiceClient {
-    /// Like [`Self::score_with_former_tokens`], for a `request` that has failed. It bisects the items.
+    /// Like [`Self::score_reported_forms`], for a `request` that has failed. It bisects the items.
     ///
     /// An item has its error instead of a level if it fails alone twice, and a control succeeds in between. The control
     /// is the first of `candidates` that the service scores; without one, the result is `error`. Unless
@@ -68,7 +67,7 @@ impl ServiceClient {
     pub async fn score_around_refusals(
         &self,
         request: &ScoreBatchRequest,
-        former_tokens: &[Vec<Token>],
+        forms: &[Vec<ReportedForm>],
         candidates: Vec<Item>,
         needs_control: bool,
         error: ScoringError,
@@ -81,7 +80,8 @@ impl ServiceClient {
         let score_range = |range: Range<usize>| {
             call_after_restart(may_restart, move || {
                 let part = create_request(&request.items[range.clone()]);
-                self.score_with_former_tokens(part, &former_tokens[range.clone()])
+                let forms = &forms[range.clone()];
+                async move { self.score_reported_forms(&part, forms).await }
             })
         };
         let score_control = |control: ScoreBatchRequest| {

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use nilhaven_crypto::Token;
 use nilhaven_scoring::messages::{Item, MAX_REPORT_IDS};
-use nilhaven_scoring::{Level, ScorerSettings};
+use nilhaven_scoring::{Level, ReportedForm, ScorerSettings};
 use serde::{Deserialize, Serialize};
 
 use super::engine::convert_error;
@@ -57,9 +57,8 @@ pub(crate) struct ScoringBatch {
     pub levels: Vec<(u64, Vec<(Token, u8)>)>,
     /// One item for each of those tokens, in order.
     pub items: Vec<Item>,
-    /// For each item, the tokens that a retokenization has replaced with its token, and those of
-    /// the other forms in which it was reported.
-    pub former_tokens: Vec<Vec<Token>>,
+    /// For each item, the forms under which the service is asked.
+    pub forms: Vec<Vec<ReportedForm>>,
     /// The end of the range, inclusive.
     pub last_hash: u64,
     byte_count: usize,
@@ -208,9 +207,9 @@ impl Transaction<'_> {
     }
 }
 
-/// An identifier's token, its service level, its item, and the tokens of the other forms in which
-/// it was reported. The API shows a service only those.
-type ScoringEntry = (Token, u8, Item, Vec<Token>);
+/// An identifier's token, its service level, its item, and the token and value of each form in
+/// which it was reported.
+type ScoringEntry = (Token, u8, Item, BTreeMap<Token, String>);
 
 impl State {
     /// Reads up to `limit` identifiers from `start_hash`: all in a sweep, otherwise the unscored.
@@ -281,14 +280,23 @@ impl State {
         is_retokenized: bool,
     ) -> io::Result<()> {
         let mut levels = Vec::new();
-        for (token, level, item, mut former_tokens) in self.read_items(hash)? {
+        for (token, level, item, reported_values) in self.read_items(hash)? {
             batch.byte_count += item.identifier_value.len();
             batch.byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
             levels.push((token, level));
-            if is_retokenized {
-                former_tokens.extend(self.read_former_tokens(token, &item.report_ids)?);
+            let mut forms = Vec::new();
+            for (token, identifier_value) in reported_values {
+                let former_tokens = match is_retokenized {
+                    true => self.read_former_tokens(token, &item.report_ids)?,
+                    false => Vec::new(),
+                };
+                forms.push(ReportedForm {
+                    token,
+                    identifier_value,
+                    former_tokens,
+                });
             }
-            batch.former_tokens.push(former_tokens);
+            batch.forms.push(forms);
             batch.items.push(item);
         }
         batch.levels.push((hash, levels));
@@ -319,22 +327,24 @@ impl State {
             let StoredReport { content, tokens } = &report;
             for (index, (identifier, token)) in content.identifiers.iter().zip(tokens).enumerate() {
                 if hash_identifier(identifier) == hash {
-                    let (_, report_ids, reported_tokens) = (identifiers.entry(*token))
-                        .or_insert_with(|| (identifier.clone(), Vec::new(), BTreeSet::new()));
+                    let (_, report_ids, reported_values) = (identifiers.entry(*token))
+                        .or_insert_with(|| (identifier.clone(), Vec::new(), BTreeMap::new()));
                     report_ids.push(content.report_id.clone());
-                    reported_tokens.extend(report.find_reported_form(index).map(|i| tokens[i]));
+                    let reported_index = report.find_reported_form(index).unwrap_or(index);
+                    (reported_values.entry(tokens[reported_index]))
+                        .or_insert_with(|| content.identifiers[reported_index].value().to_owned());
                 }
             }
         }
         let items = identifiers.into_iter().filter_map(
-            |(token, (identifier, mut report_ids, reported_tokens))| {
+            |(token, (identifier, mut report_ids, reported_values))| {
                 let features = self.index.get(&token)?;
                 report_ids.dedup();
                 Some((
                     token,
                     features.service_level(),
                     Item::new(token, features, &identifier, report_ids),
-                    Vec::from_iter(reported_tokens),
+                    reported_values,
                 ))
             },
         );

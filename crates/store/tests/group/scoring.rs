@@ -1,17 +1,21 @@
 //! The replicated scorer, and levels from a scoring service.
 
+use std::collections::HashMap;
 use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
+use itertools::Itertools;
+use nilhaven_identifier::{IdentifierType, add_equivalents, normalize};
 use nilhaven_scoring::messages::Item;
 use nilhaven_scoring::testing::{Status, TestService};
 use nilhaven_scoring::{ScorerConfig, ServiceConfig};
-use nilhaven_store::{BUCKET_COUNT, Store};
+use nilhaven_store::{BUCKET_COUNT, Store, StoredReport};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
-    Group, create_report, create_reports, look_up_level, save_with_retries, wait_until,
+    Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
+    wait_until,
 };
 
 fn create_config(service: &TestService, sweep_interval_s: u32) -> ScorerConfig {
@@ -545,11 +549,7 @@ async fn new_report_is_scored_again_without_a_sweep_also_by_the_next_leader() {
     let service_level = Arc::new(AtomicU32::new(2));
     let service = start_constant_service(&service_level);
     let mut group = start_group_with_service(3, create_config(&service, 86_400)).await;
-    // A node that lacks the record of a sweep would repeat it.
-    wait_until("the first sweep counts", || {
-        (group.list_running()).all(|(_, store)| store.get_status().rescored_index > 0)
-    })
-    .await;
+    wait_for_first_sweep(&group).await;
     save_with_retries(group.get_store(0), create_reports(0..1)).await;
     group.wait_for_level(0, 2).await;
     service_level.store(3, Ordering::Relaxed);
@@ -619,4 +619,59 @@ async fn reply_of_a_slow_call_applies_although_another_node_has_replied_meanwhil
     .await;
     first_call.send(()).unwrap();
     group.wait_for_level(0, 4).await;
+}
+
+/// Waits until no node would repeat the first sweep.
+async fn wait_for_first_sweep(group: &Group) {
+    wait_until("the first sweep counts", || {
+        (group.list_running()).all(|(_, store)| store.get_status().rescored_index > 0)
+    })
+    .await;
+}
+
+/// Returns a report of a UDID in all its forms, whose tokens have the numbers from 0.
+fn create_udid_report() -> StoredReport {
+    let mut report = create_report("udid", &[0]);
+    let udid = normalize(IdentifierType::Device, "00008030-001A2B3C4D5E802E", None);
+    let identifiers = &mut report.content.identifiers;
+    *identifiers = vec![udid.unwrap()];
+    add_equivalents(identifiers);
+    assert!(identifiers.len() > 1);
+    report.tokens = (0..identifiers.len() as u64).map(create_token).collect();
+    report
+}
+
+#[tokio::test]
+async fn every_form_has_the_highest_level_of_the_reported_values() {
+    let first = create_udid_report();
+    let mut second = first.clone();
+    second.content.report_id = "second".to_owned();
+    second.content.identifiers.swap(0, 1);
+    second.tokens.swap(0, 1);
+    // The fallback level 3 is above one case's level and below the other's.
+    let cases = [(first, 2_u8), (second, 4)];
+    let levels = HashMap::from((cases.each_ref()).map(|(report, level)| {
+        (
+            report.content.identifiers[0].value().to_owned(),
+            u32::from(*level),
+        )
+    }));
+    let has_duplicate = Arc::new(AtomicBool::new(false));
+    let flag = has_duplicate.clone();
+    let service = TestService::start(move |request| {
+        let values = request.items.iter().map(|item| &item.identifier_value);
+        flag.fetch_or(!values.clone().all_unique(), Ordering::Relaxed);
+        ready(Ok(values
+            .map(|value| *levels.get(value).unwrap_or(&3))
+            .collect()))
+    });
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    for (report, expected) in cases {
+        let form_count = report.tokens.len() as u64;
+        save_with_retries(group.get_store(0), vec![report]).await;
+        for token_number in 0..form_count {
+            group.wait_for_level(token_number, expected).await;
+        }
+    }
+    assert!(!has_duplicate.load(Ordering::Relaxed));
 }

@@ -85,7 +85,9 @@ async fn version_3_data_directory_opens() {
     let state = storage.machine.get_current().state;
     assert_eq!(look_up_levels(&state), [4, 4]);
     let batch = state.read_scoring_batch(true, 0, 10).unwrap();
-    assert_eq!(batch.former_tokens.concat(), [FORMER_TOKEN]);
+    let forms = batch.forms.into_iter().flatten();
+    let former_tokens = Vec::from_iter(forms.flat_map(|form| form.former_tokens));
+    assert_eq!(former_tokens, [FORMER_TOKEN]);
     assert_eq!(state.read_retokenization_time().unwrap(), Some(7));
 
     let finish_sweep = create_entry(5, Some(8), vec![create_reply(4, &[], u64::MAX)]);
@@ -120,10 +122,10 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
     let state = storage.machine.get_current().state;
     let batch = state.read_scoring_batch(true, 0, 10).unwrap();
     let values = batch.items.iter().map(|item| &*item.identifier_value);
-    let mut entries = Vec::from_iter(values.zip(batch.former_tokens));
+    let tokens =
+        (batch.forms.iter()).map(|forms| Vec::from_iter(forms.iter().map(|form| form.token)));
+    let mut entries = Vec::from_iter(values.zip(tokens));
     entries.sort_unstable();
-    assert_eq!(
-        entries,
-        [("1A2B-3C4D", vec![Token([1; 16])]), ("1a2b-3c4d", vec![])]
-    );
+    let expected = ["1A2B-3C4D", "1a2b-3c4d"].map(|value| (value, vec![Token([1; 16])]));
+    assert_eq!(entries, expected);
 }
