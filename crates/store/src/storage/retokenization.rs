@@ -38,6 +38,10 @@ impl Transaction<'_> {
             .extend(list_search_keys(saved).map(|key| (key, None)));
         self.pending_rows
             .extend(list_search_keys(&report).map(|key| (key, Some(Vec::new()))));
+        let service_levels = match state {
+            ReportState::Live => self.read_inherited_levels(saved, &report)?,
+            _ => Vec::new(),
+        };
         let replacement = Record {
             state: ReportState::Expired,
             report: Some(Cow::Owned(report)),
@@ -46,7 +50,40 @@ impl Transaction<'_> {
         // The old tokens stop counting and the new ones start in one transaction.
         self.write_record(report_id, record, ReportState::Expired)?;
         self.write_record(report_id, replacement, state)?;
+        for (token, level) in service_levels {
+            self.set_service_level(token, level)?;
+        }
         Ok(true)
+    }
+
+    /// Returns the service levels with which the tokens of `migrated` start. A token of `saved` keeps
+    /// its level, and an added form takes that of the reported form.
+    fn read_inherited_levels(
+        &mut self,
+        saved: &StoredReport,
+        migrated: &StoredReport,
+    ) -> io::Result<Vec<(Token, u8)>> {
+        let Some(scorer) = (self.progress.scorer.clone()).filter(ScorerSettings::uses_service)
+        else {
+            return Ok(Vec::new());
+        };
+        let mut levels = Vec::new();
+        for (index, &token) in (0..migrated.content.identifiers.len()).zip(&migrated.tokens) {
+            let source = match migrated.find_reported_form(index) {
+                Some(reported) if !saved.tokens.contains(&token) => migrated.tokens[reported],
+                _ => token,
+            };
+            let Some(mut level) = self.read_service_level(source)? else {
+                continue;
+            };
+            if let Some(own_level) = self.read_service_level(token)?.filter(|&own| own != level) {
+                // The service has not scored the reports of both forms together.
+                level =
+                    (scorer.mark_level_outdated(level)).max(scorer.mark_level_outdated(own_level));
+            }
+            levels.push((token, level));
+        }
+        Ok(levels)
     }
 
     /// A scoring service may know a report's case only by the tokens that `migrated` replaces.

@@ -53,7 +53,8 @@ pub(crate) struct ServiceReply {
 /// Identifiers to score, read from one range of search hashes.
 #[derive(Default)]
 pub(crate) struct ScoringBatch {
-    /// Each search hash with its tokens that have a live report, and their last service levels.
+    /// Each search hash with its tokens that have a live report, and their last service levels,
+    /// or 0 if the hash is unscored.
     pub levels: Vec<(u64, Vec<(Token, u8)>)>,
     /// One item for each of those tokens, in order.
     pub items: Vec<Item>,
@@ -264,13 +265,16 @@ impl State {
         let mut batch = ScoringBatch::default();
         let is_retokenized = self.read_retokenization_time()?.is_some();
         for hash in hashes {
-            let change_index: Option<u64> =
-                self.read_value(&create_hash_key(UNSCORED_PREFIX, hash))?;
-            if change_index.is_none() && batch.byte_count < MAX_BATCH_BYTES {
+            if !self.is_unscored(hash)? && batch.byte_count < MAX_BATCH_BYTES {
                 self.add_to_batch(&mut batch, hash, is_retokenized)?;
             }
         }
         Ok(batch)
+    }
+
+    fn is_unscored(&self, hash: u64) -> io::Result<bool> {
+        let key = create_hash_key(UNSCORED_PREFIX, hash);
+        Ok(self.read_value::<u64>(&key)?.is_some())
     }
 
     fn add_to_batch(
@@ -279,11 +283,13 @@ impl State {
         hash: u64,
         is_retokenized: bool,
     ) -> io::Result<()> {
-        let mut levels = Vec::new();
+        let (mut levels, is_unscored) = (Vec::new(), self.is_unscored(hash)?);
         for (token, level, item, reported_values) in self.read_items(hash)? {
             batch.byte_count += item.identifier_value.len();
             batch.byte_count += item.report_ids.iter().map(|id| id.len() + 3).sum::<usize>();
-            levels.push((token, level));
+            // A replica of release 0.4.0 resets the levels of a retokenized report, so the reply for
+            // an unscored identifier must also have a level that is unchanged here.
+            levels.push((token, if is_unscored { 0 } else { level }));
             let mut forms = Vec::new();
             for (token, identifier_value) in reported_values {
                 let former_tokens = match is_retokenized {

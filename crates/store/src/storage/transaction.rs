@@ -335,6 +335,12 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// Returns `None` for a token without a live report.
+    pub(super) fn read_service_level(&mut self, token: Token) -> io::Result<Option<u8>> {
+        let entry = self.load_tally(token)?.to_index_entry();
+        Ok(entry.map(Features::service_level))
+    }
+
     /// Has no effect on a token without a live report.
     pub(super) fn set_service_level(&mut self, token: Token, level: u8) -> io::Result<()> {
         let pending = self.load_tally(token)?;

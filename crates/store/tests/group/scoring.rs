@@ -675,3 +675,34 @@ async fn every_form_has_the_highest_level_of_the_reported_values() {
     }
     assert!(!has_duplicate.load(Ordering::Relaxed));
 }
+
+#[tokio::test]
+async fn retokenization_keeps_the_service_level_and_copies_it_to_added_forms() {
+    // Three reports have the provisional level 3.
+    for expected in [4, 1] {
+        let service_level = Arc::new(AtomicU32::new(u32::from(expected)));
+        let service = start_constant_service(&service_level);
+        let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+        let store = group.get_store(0);
+        let migrated = ["a", "b", "c"].map(|report_id| {
+            let mut report = create_udid_report();
+            report.content.report_id = report_id.to_owned();
+            report
+        });
+        let saved = migrated.clone().map(|mut report| {
+            report.content.identifiers.truncate(1);
+            report.tokens.truncate(1);
+            report
+        });
+        save_with_retries(store, saved.into()).await;
+        group.wait_for_level(0, expected).await;
+        // Level 9 is an invalid reply, so no call can restore a level.
+        service_level.store(9, Ordering::Relaxed);
+        store.retokenize_reports(&migrated).await.unwrap();
+        for token_number in 0..migrated[0].tokens.len() as u64 {
+            assert_eq!(look_up_level(store, token_number), Some(expected));
+        }
+        service_level.store(2, Ordering::Relaxed);
+        group.wait_for_level(1, 2).await;
+    }
+}
