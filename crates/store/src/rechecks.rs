@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 /// Round `n` is due 2<sup>n</sup> s after the first reply.
 const ROUND_COUNT: usize = 10;
-const MAX_ENTRY_COUNT: usize = 1 << 16;
+pub(crate) const MAX_ENTRY_COUNT: usize = 1 << 16;
 /// If more identifiers change, as in an import, a sweep follows this long after the last excess.
 const SWEEP_DELAY: Duration = Duration::from_secs(60);
 /// How long an identifier stays in the schedule.

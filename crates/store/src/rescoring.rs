@@ -2,7 +2,9 @@
 //!
 //! The leader calls its own instance. A follower takes over while the leader makes no progress.
 
-use std::collections::HashMap;
+mod rechecker;
+
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,11 +17,11 @@ use nilhaven_scoring::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::rechecker::Rechecker;
 use crate::error::{StoreError, Unavailability};
 use crate::network::messages::Request;
 use crate::node::Node;
 use crate::raft_types::{LogPosition, Operation, Outcome};
-use crate::rechecks::RECHECK_DURATION;
 use crate::recovery::history::HistoryError;
 use crate::refusals::{RetrySchedule, SweepRefusals};
 use crate::replica::Replica;
@@ -56,6 +58,8 @@ pub(crate) struct ScoringService {
     /// Why the latest call failed, while identifiers wait for a level.
     error: Mutex<Option<String>>,
     retries: Mutex<RetrySchedule>,
+    /// See [`Self::queue_rechecks`].
+    queued_rechecks: Mutex<VecDeque<u64>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -141,23 +145,16 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
     let mut cursors = [false, true].map(Cursor::new);
     let mut next_warning_at = Instant::now();
     let mut wrote_last_reply = false;
-    // A follower rechecks what it has scored, because the leader's service may be failing.
-    let mut recheck_until = Instant::now();
+    let mut rechecker = Rechecker::new();
     let get_request_index = || machine.inspect_progress(|progress| progress.service.request_index);
     let mut request_index = get_request_index();
     loop {
         if service.request_sweep_if_due(node, replica).await {
             request_index = get_request_index();
         }
-        if (replica.raft.is_leader() || Instant::now() < recheck_until) && node.is_up_to_date() {
-            let limit = cursors[0].batch_size.min(cursors[1].batch_size);
-            // The identifiers have levels, and the next round repeats the call.
-            if let Err(error) = service.recheck_identifiers(node, replica, limit).await {
-                tracing::debug!(%error, "cannot score recently changed identifiers again");
-            }
-        }
+        rechecker.run_batch(service, node, replica).await;
         if !machine.inspect_progress(has_work) {
-            (*service.error.lock(), wrote_last_reply) = (None, false);
+            (*service.error.lock(), wrote_last_reply) = (rechecker.get_error(), false);
             *service.retries.lock() = RetrySchedule::default();
             cursors.iter_mut().for_each(|cursor| cursor.error = None);
             let _ = timeout(
@@ -200,8 +197,8 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
             let is_refused = matches!(result, Err(BatchError::Refused(_)));
             // A refusal shows that the service works, so a follower continues.
             wrote_last_reply = matches!(result, Ok(true)) || (is_refused && wrote_last_reply);
-            if wrote_last_reply && !cursor.is_sweep {
-                recheck_until = started_at + RECHECK_DURATION;
+            if wrote_last_reply && !cursor.is_sweep && !replica.raft.is_leader() {
+                rechecker.record_takeover();
             }
             cursor.error = result.err().map(|error| error.to_string());
             if let Some(error) = &cursor.error {
@@ -216,7 +213,9 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         }
         *service.error.lock() = machine.inspect_progress(|progress| {
             let mut busy_cursors = cursors.iter().filter(|cursor| cursor.has_work(progress));
-            busy_cursors.find_map(|cursor| cursor.error.clone())
+            busy_cursors
+                .find_map(|cursor| cursor.error.clone())
+                .or_else(|| rechecker.get_error())
         });
         sleep_until(started_at + BATCH_INTERVAL).await;
     }
@@ -232,19 +231,19 @@ async fn detect_stall(replica: &Replica) -> bool {
 }
 
 /// Reads some live identifiers, from a random search hash on.
-fn read_sample(state: &State) -> io::Result<Vec<Item>> {
+fn read_sample(state: &State) -> io::Result<Vec<(Item, Vec<ReportedForm>)>> {
     let (mut items, mut next_hash, mut wrap_count) = (Vec::new(), rand::random(), 0);
     let mut batch_size = CONTROL_CANDIDATE_COUNT;
     for _ in 0..MAX_SAMPLE_BATCH_COUNT {
         let batch = state.read_scoring_batch(true, next_hash, batch_size)?;
-        items.extend(batch.items);
+        items.extend(batch.items.into_iter().zip(batch.forms));
         (next_hash, batch_size) = (batch.last_hash.wrapping_add(1), MAX_BATCH_SIZE);
         wrap_count += u8::from(next_hash == 0);
         if items.len() >= CONTROL_CANDIDATE_COUNT || wrap_count == 2 {
             break;
         }
     }
-    let distinct_items = items.into_iter().unique_by(|item| item.token.clone());
+    let distinct_items = items.into_iter().unique_by(|(item, _)| item.token.clone());
     Ok(distinct_items.take(CONTROL_CANDIDATE_COUNT).collect())
 }
 
@@ -255,6 +254,7 @@ impl ScoringService {
             sweep_interval_s: config.sweep_interval_s,
             error: Mutex::default(),
             retries: Mutex::default(),
+            queued_rechecks: Mutex::default(),
         })
     }
 
@@ -304,40 +304,6 @@ impl ScoringService {
                 .is_ok()
     }
 
-    /// Scores up to `limit` identifiers of the [`crate::rechecks::RecheckSchedule`], and commits the levels that differ.
-    async fn recheck_identifiers(
-        &self,
-        node: &Node,
-        replica: &Replica,
-        limit: usize,
-    ) -> Result<(), BatchError> {
-        let AppliedState { state, progress } = replica.storage.machine.get_current();
-        let hashes = state
-            .rechecks
-            .lock()
-            .take_due_hashes(limit, Instant::now().into_std());
-        if hashes.is_empty() || !progress.uses_service() {
-            return Ok(());
-        }
-        let read = replica
-            .storage
-            .disk
-            .run(move || state.read_recheck_batch(hashes));
-        let mut batch = read.await.map_err(Unavailability::from)?;
-        if batch.items.is_empty() {
-            return Ok(());
-        }
-        let request = create_request(node, batch.items.clone())?;
-        let levels = self
-            .client
-            .score_reported_forms(&request, &batch.forms)
-            .await?;
-        let answers = record_answers(&mut batch, levels.into_iter().map(Some).collect());
-        batch.levels.retain(|(_, levels)| !levels.is_empty());
-        commit_answers(node, replica, &progress, batch, &answers, None).await?;
-        Ok(())
-    }
-
     /// Returns a level for each of `items`, or `None` if the service refuses it and scores others.
     async fn score_items(
         &self,
@@ -355,7 +321,8 @@ impl ScoringService {
             Err(error) => return Err(error.into()),
         };
         let sample = replica.storage.disk.run(move || read_sample(&state)).await;
-        let candidates = sample.map_err(Unavailability::from)?;
+        let sample = sample.map_err(Unavailability::from)?;
+        let candidates = sample.into_iter().map(|(item, _)| item).collect();
         // A first sweep must end, whereas a later one can wait for a node whose service works.
         let needs_control = !replica
             .storage

@@ -1,5 +1,6 @@
 //! The wire format between store nodes. [`PROTOCOL`] carries its version.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +17,8 @@ use crate::raft_types::{LogId, LogPosition, Operation, RaftId, SnapshotMeta, Typ
 pub(crate) const PROTOCOL: &str = "nilhaven-store/2";
 /// Offered before [`PROTOCOL`]. It adds the scorers for which `ScorerSettings::has_floor` is true.
 pub(crate) const PROTOCOL_3: &str = "nilhaven-store/3";
-/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`] and [`Request::SweepRefusals`].
+/// Offered before [`PROTOCOL_3`]. It adds [`Request::Fitness`], [`Request::SweepRefusals`] and
+/// [`Request::Recheck`].
 pub(crate) const PROTOCOL_4: &str = "nilhaven-store/4";
 
 /// The encoded response to a [`Request`], whose type depends on the request.
@@ -78,6 +80,9 @@ pub(crate) enum Request {
     Fitness,
     /// Since [`PROTOCOL_4`]. The response is the receiver's `SweepRefusals` of that sweep.
     SweepRefusals { request_index: u64 },
+    /// Since [`PROTOCOL_4`]. Asks the receiver to score the identifiers with these search hashes again.
+    /// The response is empty.
+    Recheck(BTreeSet<u64>),
 }
 
 #[derive(Serialize, Deserialize)]

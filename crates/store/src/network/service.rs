@@ -85,6 +85,12 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
         Request::SweepRefusals { request_index } => {
             encode_reply(Ok(node.sweep_records.get_refusals(request_index)))
         }
+        Request::Recheck(hashes) => {
+            if let Some(service) = &node.scoring_service {
+                service.queue_rechecks(hashes);
+            }
+            encode_reply(Ok(()))
+        }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

@@ -199,6 +199,7 @@ fn messages_of_version_4_keep_their_bytes() {
         encode(&(Request::SweepRefusals { request_index: 9 }, refusals)),
         [14, 9, 7, 2, 1, b'a']
     );
+    assert_eq!(encode(&Request::Recheck([5, 3].into())), [15, 2, 3, 5]);
 }
 
 #[test]

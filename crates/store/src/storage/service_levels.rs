@@ -260,16 +260,22 @@ impl State {
         Ok(batch)
     }
 
-    /// Reads the identifiers with `hashes` that are not unscored, as far as one batch holds them.
-    pub(crate) fn read_recheck_batch(&self, hashes: BTreeSet<u64>) -> io::Result<ScoringBatch> {
+    /// Reads the identifiers with `hashes` that are not unscored. Also returns the hashes that exceed
+    /// one batch.
+    pub(crate) fn read_recheck_batch(
+        &self,
+        mut hashes: BTreeSet<u64>,
+    ) -> io::Result<(ScoringBatch, BTreeSet<u64>)> {
         let mut batch = ScoringBatch::default();
         let is_retokenized = self.read_retokenization_time()?.is_some();
-        for hash in hashes {
-            if !self.is_unscored(hash)? && batch.byte_count < MAX_BATCH_BYTES {
+        while batch.byte_count < MAX_BATCH_BYTES
+            && let Some(hash) = hashes.pop_first()
+        {
+            if !self.is_unscored(hash)? {
                 self.add_to_batch(&mut batch, hash, is_retokenized)?;
             }
         }
-        Ok(batch)
+        Ok((batch, hashes))
     }
 
     fn is_unscored(&self, hash: u64) -> io::Result<bool> {

@@ -706,3 +706,66 @@ async fn retokenization_keeps_the_service_level_and_copies_it_to_added_forms() {
         group.wait_for_level(1, 2).await;
     }
 }
+
+#[tokio::test]
+async fn follower_takes_over_rechecks_while_the_service_of_the_leader_is_unavailable() {
+    let service_levels = [2; 3].map(|level| Arc::new(AtomicU32::new(level)));
+    let services = service_levels.clone().map(|level| {
+        TestService::start(move |request| {
+            ready(match level.load(Ordering::Relaxed) {
+                0 => Err(Status::unavailable("")),
+                level => Ok(vec![level; request.items.len()]),
+            })
+        })
+    });
+    let mut group = Group::new(3);
+    for (node, service) in services.iter().enumerate() {
+        group.scorers[node] = create_config(service, 86_400);
+    }
+    group.start_all().await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, 2).await;
+    let leader = group.find_leader().await;
+    for expected in [3, 4] {
+        for (node, level) in service_levels.iter().enumerate() {
+            let new_level = if node == leader { 0 } else { expected };
+            level.store(u32::from(new_level), Ordering::Relaxed);
+        }
+        group.wait_for_level(0, expected).await;
+    }
+    let has_error = || group.get_store(leader).get_status().scoring_error.is_some();
+    wait_until("the status shows the error", has_error).await;
+    service_levels[leader].store(4, Ordering::Relaxed);
+    wait_until("the error ends", || !has_error()).await;
+}
+
+#[tokio::test]
+async fn identifier_that_a_recheck_refuses_does_not_block_the_others() {
+    for is_hanging in [false, true] {
+        let service_level = Arc::new(AtomicU32::new(2));
+        let shared_level = service_level.clone();
+        let service = TestService::start(move |request| {
+            let level = shared_level.load(Ordering::Relaxed);
+            let has_report = |item: &Item| item.report_ids == ["report-0"];
+            async move {
+                match level == 4 && request.items.iter().any(has_report) {
+                    true if is_hanging => std::future::pending().await,
+                    true => Err(Status::internal("")),
+                    false => Ok(vec![level; request.items.len()]),
+                }
+            }
+        });
+        let config = ScorerConfig::Grpc(ServiceConfig {
+            timeout_ms: 1_000,
+            sweep_interval_s: Some(86_400),
+            ..ServiceConfig::new(service.get_url())
+        });
+        let group = start_group_with_service(1, config).await;
+        wait_for_first_sweep(&group).await;
+        save_with_retries(group.get_store(0), create_reports(0..2)).await;
+        group.wait_for_level(1, 2).await;
+        service_level.store(4, Ordering::Relaxed);
+        group.wait_for_level(1, 4).await;
+    }
+}
