@@ -6,13 +6,13 @@
 
 **Cause.** A changed identifier was scored once.
 
-**Fix.** It is scored again 1, 2, 4 and so on up to 512 s after the first reply, and a level that differs is committed (`rechecks.rs`). Every node keeps that schedule, so it survives a change of leader.
-If more than 65,536 identifiers are in it, as in an import, a sweep follows a minute after the last excess.
+**Fix.** It is scored again 1, 2, 4 s and so on, up to 18 hours after the first reply, and a level that differs is committed (`rechecks.rs`). Every node keeps that schedule, so it survives a change of leader.
+Entries that a restart or an overflow has lost are replaced by sweeps, at delays that double from a minute.
 
 A replicated schedule needs a new log operation, which release 0.4.0 cannot decode. Shorter intervals between sweeps do not help a store whose sweep takes hours.
 
-**Cost and limit.** The service gets each changed identifier up to ten more times. A restart of all nodes loses the schedule, and a service that polls less often than every 8 minutes still needs a sweep.
+**First attempt.** It ended after 512 s, swept once after an overflow, and ignored restarts. One sweep follows a restart of all nodes after about 10 s, for [another reason](bug-rescore-hides-refusals.md), which hid that case from a service that polls every few seconds.
 
-**Tests.** `new_report_is_scored_again_without_a_sweep_also_by_the_next_leader`, and the unit tests of `rechecks.rs`.
+**Cost.** The service gets each changed identifier up to 17 more times, and the schedule takes up to 6 MB. A leader that has restarted causes up to 11 more sweeps in its first day.
 
-**Attempt to show the limit.** With one node and one report, a restart between the first call and the poll still gave the right level within 20 s, in 5 of 5 runs.
+**Tests.** `new_report_is_scored_again_without_a_sweep_also_by_the_next_leader`, `sweeps_replace_the_rechecks_that_a_restart_has_lost`, and the unit tests of `rechecks.rs`.

@@ -1,18 +1,19 @@
 //! Schedules further calls of the scoring service for identifiers whose reports have changed.
 //!
 //! The first call follows a report at once, so a service that polls for its cases does not know it
-//! yet. Every node keeps the schedule in memory, from the replies that it applies.
+//! yet. Every node keeps the schedule in memory, from the replies that it applies. Entries that
+//! a restart or an overflow has lost are replaced by sweeps, whose delays double too.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 /// Round `n` is due 2<sup>n</sup> s after the first reply.
-const ROUND_COUNT: usize = 10;
-pub(crate) const MAX_ENTRY_COUNT: usize = 1 << 16;
-/// If more identifiers change, as in an import, a sweep follows this long after the last excess.
+const ROUND_COUNT: usize = 17;
+pub(crate) const MAX_ENTRY_COUNT: usize = 1 << 18;
+/// The delay of the first sweep that replaces the rounds of a lost entry.
 const SWEEP_DELAY: Duration = Duration::from_secs(60);
-/// How long an identifier stays in the schedule.
-pub(crate) const RECHECK_DURATION: Duration = compute_delay(ROUND_COUNT);
+/// How long an identifier stays in the schedule. It exceeds the longest default time between sweeps.
+const RECHECK_DURATION: Duration = compute_delay(ROUND_COUNT);
 
 const fn compute_delay(round: usize) -> Duration {
     Duration::from_secs(1 << round)
@@ -24,7 +25,8 @@ pub(crate) struct RecheckSchedule {
     entries: VecDeque<(Instant, u64)>,
     /// The index of each round's next entry.
     next_indexes: [usize; ROUND_COUNT],
-    sweep_at: Option<Instant>,
+    lost_entry_time: Option<Instant>,
+    sweep_requested_at: Option<Instant>,
 }
 
 impl RecheckSchedule {
@@ -34,7 +36,7 @@ impl RecheckSchedule {
                 if self.entries.len() < MAX_ENTRY_COUNT {
                     break;
                 }
-                self.sweep_at = Some(now + SWEEP_DELAY);
+                self.record_loss(scored_at);
             }
             self.entries.pop_front();
             self.next_indexes = self.next_indexes.map(|index| index.saturating_sub(1));
@@ -60,15 +62,22 @@ impl RecheckSchedule {
         hashes
     }
 
-    pub(crate) fn is_sweep_due(&self, now: Instant) -> bool {
-        self.sweep_at.is_some_and(|sweep_at| now >= sweep_at)
+    /// Records that identifiers which were scored up to `scored_at` may be missing from the schedule.
+    pub(crate) fn record_loss(&mut self, scored_at: Instant) {
+        self.lost_entry_time = Some(scored_at);
     }
 
-    /// The tolerance is for the node that requested the sweep, which may have applied the replies earlier.
+    /// Returns whether the age of the newest lost entry has doubled since the last sweep's request.
+    pub(crate) fn is_sweep_due(&self, now: Instant) -> bool {
+        self.lost_entry_time.is_some_and(|scored_at| {
+            let requested_at = self.sweep_requested_at.unwrap_or(scored_at);
+            now >= scored_at
+                + SWEEP_DELAY.max(2 * requested_at.saturating_duration_since(scored_at))
+        })
+    }
+
     pub(crate) fn record_sweep_request(&mut self, now: Instant) {
-        if self.is_sweep_due(now + SWEEP_DELAY / 10) {
-            self.sweep_at = None;
-        }
+        self.sweep_requested_at = Some(now);
     }
 }
 
@@ -79,22 +88,20 @@ mod tests {
     #[test]
     fn hash_is_due_at_doubling_delays_and_a_missed_round_is_skipped() {
         let start = Instant::now();
-        for (first_s, expected) in [
-            (0, vec![1, 2, 4, 8, 16, 32, 64, 128, 256, 512]),
-            (200, vec![200, 256, 512]),
-        ] {
+        for (first_s, mut expected) in [(0, vec![1, 2, 4, 8, 16, 32, 64, 128]), (200, vec![200])] {
             let mut schedule = RecheckSchedule::default();
             schedule.add_hash(7, start);
             let is_due = |&age_s: &u64| {
                 let now = start + Duration::from_secs(age_s);
                 schedule.take_due_hashes(1, now).contains(&7)
             };
-            assert_eq!(Vec::from_iter((first_s..2_000).filter(is_due)), expected);
+            expected.extend([256, 512, 1024, 2048, 4096, 8192, 16_384, 32_768, 65_536]);
+            assert_eq!(Vec::from_iter((first_s..200_000).filter(is_due)), expected);
         }
     }
 
     #[test]
-    fn only_an_overflow_causes_a_sweep() {
+    fn overflow_causes_sweeps_at_doubling_delays() {
         let (mut schedule, start) = (RecheckSchedule::default(), Instant::now());
         let now = start + RECHECK_DURATION;
         schedule.add_hash(0, start);
@@ -102,9 +109,16 @@ mod tests {
         assert!(!schedule.is_sweep_due(now + SWEEP_DELAY));
         schedule.add_hash(0, now);
         assert_eq!(schedule.entries.len(), MAX_ENTRY_COUNT);
-        schedule.record_sweep_request(now);
-        assert!(!schedule.is_sweep_due(now) && schedule.is_sweep_due(now + SWEEP_DELAY));
-        schedule.record_sweep_request(now + SWEEP_DELAY);
-        assert!(!schedule.is_sweep_due(now + SWEEP_DELAY));
+        let request_if_due = |&age_s: &u64| {
+            let time = now + Duration::from_secs(age_s);
+            let is_due = schedule.is_sweep_due(time);
+            // A sweep for another reason counts too.
+            if is_due || age_s == 300 {
+                schedule.record_sweep_request(time);
+            }
+            is_due
+        };
+        let sweep_ages_s = Vec::from_iter((0..3_000).filter(request_if_due));
+        assert_eq!(sweep_ages_s, [60, 120, 240, 600, 1_200, 2_400]);
     }
 }

@@ -183,6 +183,9 @@ impl State {
             .read_value(PROGRESS_KEY)?
             .ok_or_else(|| create_corruption_error("the progress record is missing"))?;
         state.replay_changes(&progress)?;
+        if progress.live_report_count > 0 {
+            state.rechecks.lock().record_loss(std::time::Instant::now());
+        }
         (state.last_write_index).store(progress.get_position().index, Ordering::Release);
         let shards = Shards::load(&state)?;
         state.update_rules(&progress, &shards);

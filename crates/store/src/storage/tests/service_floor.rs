@@ -1,5 +1,7 @@
 //! Pins data directory version 3: the scorers with a floor, outdated levels and former tokens.
 
+use std::time::{Duration, Instant};
+
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{IdentifierType, Rules};
 use nilhaven_scoring::{ScorerConfig, ScorerSettings};
@@ -128,4 +130,21 @@ async fn another_form_of_a_device_is_also_scored_under_the_reported_token() {
     entries.sort_unstable();
     let expected = ["1A2B-3C4D", "1a2b-3c4d"].map(|value| (value, vec![Token([1; 16])]));
     assert_eq!(entries, expected);
+}
+
+#[tokio::test]
+async fn sweeps_replace_the_rechecks_that_a_restart_has_lost() {
+    let directory = TempDir::new().unwrap();
+    unpack_fixture(FIXTURE, directory.path());
+    let storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    let (state, opened_at) = (storage.machine.get_current().state, Instant::now());
+    let mut schedule = state.rechecks.lock();
+    for age_s in [60, 600] {
+        let time = opened_at + Duration::from_secs(age_s);
+        assert!(schedule.is_sweep_due(time));
+        schedule.record_sweep_request(time);
+        assert!(!schedule.is_sweep_due(time));
+    }
 }
