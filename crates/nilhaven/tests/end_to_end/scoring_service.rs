@@ -10,13 +10,20 @@ use serde_json::Value;
 
 use crate::harness::{TestCluster, VISIBILITY_DELAY, build_command, wait_until};
 
-/// Gives `case_level` to the identifiers of report `case-1`, and 2 to all others.
-fn start_service(port: u16, case_level: &Arc<AtomicU32>) -> TestService {
-    let case_level = Arc::clone(case_level);
+/// Gives `case_level` to the identifiers of report `case-1`, and 2 to all others. `sent_level`
+/// is the `case_level` of the latest call.
+fn start_service(
+    port: u16,
+    case_level: &Arc<AtomicU32>,
+    sent_level: &Arc<AtomicU32>,
+) -> TestService {
+    let (case_level, sent_level) = (Arc::clone(case_level), Arc::clone(sent_level));
     TestService::start_with(port, None, move |request| {
+        let level = case_level.load(Ordering::Relaxed);
+        sent_level.store(level, Ordering::Relaxed);
         let levels = request.items.iter().map(|item| {
             if item.report_ids == ["case-1"] {
-                case_level.load(Ordering::Relaxed)
+                level
             } else {
                 2
             }
@@ -43,7 +50,8 @@ fn run_on_member(cluster: &TestCluster, subcommand: &str) -> String {
 #[test]
 fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     let case_level = Arc::new(AtomicU32::new(4));
-    let service = start_service(0, &case_level);
+    let sent_level = Arc::default();
+    let service = start_service(0, &case_level, &sent_level);
     let port = service.get_port();
     let cluster = TestCluster::start_with(|spec| {
         spec.scorers[2] = ScorerConfig::Grpc(ServiceConfig {
@@ -73,12 +81,16 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     // Level 9 is an invalid reply, on which no query depends.
     case_level.store(9, Ordering::Relaxed);
     wait_for_sums([4, 0]);
-    case_level.store(3, Ordering::Relaxed);
-    assert_eq!(
-        run_on_member(&cluster, "rescore"),
-        "every level is up to date\n"
-    );
-    wait_for_sums([3, 0]);
+    // Rechecks also deliver a level, but their delays double, so they cannot do so during each command.
+    for level in [2, 1, 4, 2, 1, 4, 2, 3] {
+        case_level.store(level, Ordering::Relaxed);
+        assert_eq!(
+            run_on_member(&cluster, "rescore"),
+            "every level is up to date\n"
+        );
+        assert_eq!(sent_level.load(Ordering::Relaxed), level);
+        wait_for_sums([level.into(), 0]);
+    }
 
     drop(service);
     cluster.save_report("m02-0", "case-2", &["second-mule"]);
@@ -101,7 +113,7 @@ fn service_levels_are_summed_rescored_and_kept_while_the_service_is_down() {
     let covered = cluster.wait_for_flags("m04-0", "second-mule", 5, 1).json;
     assert_eq!(list_score_sums(&covered), [4]);
     cluster.restart_member("m02");
-    let _service = start_service(port, &case_level);
+    let _service = start_service(port, &case_level, &sent_level);
     wait_for_sums([3, 2]);
     wait_for_fault(false);
 }
