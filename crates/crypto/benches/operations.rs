@@ -98,6 +98,19 @@ fn time_sharing() {
                 add_mask_shares(&responses, &labels, MaskHalf::First, black_box(&mut values));
             },
         );
+        let tokens = sealing_key.unseal_all(&labels, &sealed_tokens);
+        print_timing(&format!("encode values: {count} labels"), 1, || {
+            let keys = sealing_key.derive_sum_keys(&labels, black_box(&tokens));
+            for (value, key) in values.iter_mut().zip(keys) {
+                *value = key.encode_value(*value);
+            }
+        });
+        print_timing(&format!("decode sums: {count} labels"), 1, || {
+            let keys = sealing_key.derive_sum_keys(&labels, black_box(&tokens));
+            for (value, key) in values.iter_mut().zip(keys) {
+                *value = key.decode_sum(*value, 40);
+            }
+        });
         print_timing(&format!("unseal: {count} labels"), 1, || {
             sealing_key.unseal_all(&labels, &sealed_tokens)
         });

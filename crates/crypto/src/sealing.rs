@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::block_cipher::{AesKey, xor_blocks};
+use crate::sharing::SumKey;
 use crate::{Label, Token};
 
 /// The consortium-wide key for sealing tokens.
@@ -44,6 +45,25 @@ impl SealingKey {
     /// Encrypts `token`. Sealing two different tokens under one `label` reveals their XOR.
     pub fn seal(&self, label: &Label, token: &Token) -> SealedToken {
         SealedToken(xor_blocks(self.0.encrypt_block(label.0), token.0))
+    }
+
+    /// Derives a key from the CBC-MAC of each of `tokens` followed by the label at the same index.
+    ///
+    /// # Panics
+    /// If the slices differ in length.
+    pub fn derive_sum_keys(&self, labels: &[Label], tokens: &[Token]) -> Vec<SumKey> {
+        assert_eq!(
+            labels.len(),
+            tokens.len(),
+            "labels and tokens differ in length"
+        );
+        let mut blocks: Vec<[u8; 16]> = tokens.iter().map(|token| token.0).collect();
+        self.0.encrypt_blocks(&mut blocks);
+        for (block, label) in blocks.iter_mut().zip(labels) {
+            *block = xor_blocks(*block, label.0);
+        }
+        self.0.encrypt_blocks(&mut blocks);
+        blocks.into_iter().map(SumKey::from_block).collect()
     }
 
     /// Decrypts each of `sealed_tokens` with the label at the same index.

@@ -40,6 +40,9 @@ pub struct Manifest {
     /// The number of share refreshes so far. Each one may replace an aggregator organization.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub roster: u32,
+    /// Whether members encode their values under [`Self::derive_sum_keys`], which release 0.4.0 cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub authenticates_sums: bool,
     /// The aggregator organizations. An index in this list is an aggregator's number.
     pub aggregators: Vec<AggregatorEntry>,
     /// The member organizations, in ascending order of ID.
@@ -220,13 +223,15 @@ impl Manifest {
     }
 
     /// Returns the lowest format version that can express the manifest. Format 2 adds
-    /// [`Self::roster`] and [`MemberEntry::declaration`].
+    /// [`Self::roster`] and [`MemberEntry::declaration`], and format 3 [`Self::authenticates_sums`].
     pub fn get_format(&self) -> u32 {
         let has_declaration = self
             .members
             .iter()
             .any(|entry| !entry.declaration.is_empty());
-        if self.roster > 0 || has_declaration {
+        if self.authenticates_sums {
+            3
+        } else if self.roster > 0 || has_declaration {
             2
         } else {
             1
@@ -282,6 +287,7 @@ impl Manifest {
                 public_keys,
             },
             roster: 0,
+            authenticates_sums: true,
             aggregators,
             members: Vec::new(),
             sealing_key: None,

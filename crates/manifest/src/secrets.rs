@@ -5,9 +5,10 @@
 //! recipient is invalid in every manifest without that recipient.
 
 use nilhaven_crypto::{
+    Label, Token,
     envelope::{EncryptionPublicKey, EncryptionSecretKey, Envelope, decrypt, encrypt_to},
     sealing::SealingKey,
-    sharing::{AggregatorSeeds, MemberSeeds},
+    sharing::{AggregatorSeeds, MemberSeeds, SumKey},
     signing::{Signature, SigningKey},
 };
 use rand::CryptoRng;
@@ -99,6 +100,20 @@ impl MemberEntry {
 }
 
 impl Manifest {
+    /// Derives the encoding of this version's values for each of `tokens` and the label at the same index.
+    pub fn derive_sum_keys(
+        &self,
+        sealing_key: &SealingKey,
+        labels: &[Label],
+        tokens: &[Token],
+    ) -> Vec<SumKey> {
+        if self.authenticates_sums {
+            sealing_key.derive_sum_keys(labels, tokens)
+        } else {
+            vec![SumKey::IDENTITY; tokens.len()]
+        }
+    }
+
     /// Generates fresh mask seeds for `member`, encrypts them to their holders and signs them.
     pub fn generate_seeds(
         &self,

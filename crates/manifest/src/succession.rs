@@ -31,6 +31,10 @@ impl Manifest {
                 "normalization_version",
                 self.normalization_version == previous.normalization_version,
             ),
+            (
+                "authenticates_sums, once true,",
+                self.authenticates_sums || !previous.authenticates_sums,
+            ),
         ];
         if let Some((field, _)) = immutable_fields.iter().find(|(_, is_equal)| !is_equal) {
             return Err(SuccessionError::ImmutableField(field));

@@ -37,6 +37,19 @@ fn format_2_keeps_its_hash_signatures_and_bytes() {
 }
 
 #[test]
+fn format_3_keeps_its_hash_signatures_and_bytes() {
+    let text = include_str!("fixtures/v3-genesis.json");
+    let genesis = SignedManifest::from_bytes(text.as_bytes()).unwrap();
+    genesis.verify_genesis().unwrap();
+    assert_eq!(genesis.to_bytes(), text.as_bytes());
+    let downgraded = text
+        .replace("\"format\": 3", "\"format\": 1")
+        .replace("\"authenticates_sums\": true,", "");
+    let downgraded = SignedManifest::from_bytes(downgraded.as_bytes()).unwrap();
+    assert!(downgraded.verify_genesis().is_err());
+}
+
+#[test]
 fn reformatting_the_json_keeps_the_hash() {
     let json: serde_json::Value = serde_json::from_slice(GENESIS).unwrap();
     let compact = SignedManifest::from_bytes(json.to_string().as_bytes()).unwrap();
@@ -47,8 +60,8 @@ fn reformatting_the_json_keeps_the_hash() {
 fn unreadable_input_names_its_cause() {
     let parse = |bytes: &[u8]| SignedManifest::from_bytes(bytes).unwrap_err();
     assert!(matches!(
-        parse(br#"{"format": 3, "other": 1}"#),
-        ManifestError::UnsupportedFormat(3)
+        parse(br#"{"format": 4, "other": 1}"#),
+        ManifestError::UnsupportedFormat(4)
     ));
     assert!(matches!(
         parse(&vec![b' '; MAX_MANIFEST_BYTES + 1]),

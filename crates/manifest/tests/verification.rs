@@ -189,6 +189,11 @@ fn changes_that_break_stored_data_or_decisions_are_refused() {
         ImmutableField("the aggregator count"),
         |draft| draft.aggregators.truncate(3),
     );
+    assert_refused(
+        consortium,
+        ImmutableField("authenticates_sums, once true,"),
+        |draft| draft.authenticates_sums = false,
+    );
     assert_refused(consortium, ImmutableField("consortium"), |draft| {
         draft.consortium.push('x')
     });

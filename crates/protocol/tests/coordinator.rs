@@ -107,15 +107,19 @@ fn run_step(coordinator: &mut Aggregator, time: Micros) -> Vec<Message> {
         .collect()
 }
 
-/// Announces [`MEMBER_NODE`] as ready, and returns the reply.
-fn send_ping(coordinator: &mut Aggregator, time: Micros) -> Status {
-    let ping = MemberMessage::Ping(Ping {
+fn create_ping(time: Micros) -> MemberMessage {
+    MemberMessage::Ping(Ping {
         sent_at: time,
         round_trip: Some(1_000),
         min_round_trip: 1_000,
         manifest_version: 1,
         is_responder_ready: true,
-    });
+    })
+}
+
+/// Announces [`MEMBER_NODE`] as ready, and returns the reply.
+fn send_ping(coordinator: &mut Aggregator, time: Micros) -> Status {
+    let ping = create_ping(time);
     coordinator
         .handle_frame(MEMBER_NODE, &Message::from(ping).encode(), create_now(time))
         .unwrap();
@@ -209,4 +213,28 @@ fn is_prepare_answered(wait: Micros) -> bool {
 fn an_acceptor_drops_a_prepare_that_has_outlived_its_queries() {
     assert!(is_prepare_answered(QUERY_LIFETIME - 1));
     assert!(!is_prepare_answered(QUERY_LIFETIME));
+}
+
+#[test]
+fn a_flood_of_messages_is_refused_only_for_its_member_and_while_it_lasts() {
+    let submit = MemberMessage::Submit(create_query(0).submit);
+    for (message, limit) in [(create_ping(READY_AT), 5_000), (submit, 100_000)] {
+        let mut coordinator = start_coordinator();
+        let frame = Message::from(message).encode();
+        let mut send_frame = |member, node, time| {
+            let (sender, now) = (NodeId::Member { member, node }, create_now(time));
+            // A new connection does not renew the quota.
+            coordinator.handle_disconnect(sender, now);
+            coordinator.handle_frame(sender, &frame, now)
+        };
+        for index in 0..limit {
+            assert_eq!(send_frame(MEMBER, (index % 5) as u8, READY_AT), Ok(()));
+        }
+        assert_eq!(
+            send_frame(MEMBER, 0, READY_AT),
+            Err(MessageError::RateExceeded(MEMBER))
+        );
+        assert_eq!(send_frame(MemberId(1), 0, READY_AT), Ok(()));
+        assert_eq!(send_frame(MEMBER, 0, READY_AT + MILLISECOND), Ok(()));
+    }
 }

@@ -25,6 +25,8 @@ pub struct ManifestChanges {
     /// The names of an aggregator and of the enrolled organization that takes its index. It implies
     /// `refresh_shares`, and new mask seeds from every member.
     pub replace_aggregator: Option<(String, String)>,
+    /// Sets [`Manifest::authenticates_sums`].
+    pub authenticate_sums: bool,
     /// A new k.
     pub min_responders: Option<u16>,
     /// A new cohort size.
@@ -154,6 +156,7 @@ impl ManifestChanges {
             self.known_fraud_flagged_by,
         );
         assign_if_some(&mut draft.retention_s, self.retention_s);
+        draft.authenticates_sums |= self.authenticate_sums;
         draft.routing.extend(self.add_routing);
         draft.reassign_cohorts();
         self.quotas.apply_to(draft)

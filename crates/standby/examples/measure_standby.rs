@@ -3,6 +3,7 @@
 
 use std::time::Instant;
 
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_crypto::{Token, TokenHash};
 use nilhaven_standby::{
     HeldVersion, HolderKind, LevelChange, VersionId, VersionSeed, build_delta, build_shard,
@@ -118,8 +119,12 @@ fn measure_batches(
             .map(|entry| entry.map_or(Token(rng.random()), |(token, _)| *token))
             .collect();
         let digest = rng.random();
-        let table = time_call(&mut seconds[0], || table.encode_words(&digest, &tokens));
-        let key = time_call(&mut seconds[1], || key.encode_words(&digest, &tokens));
+        let table = time_call(&mut seconds[0], || {
+            table.encode_words(&digest, &tokens, |_| FieldElement::ONE)
+        });
+        let key = time_call(&mut seconds[1], || {
+            key.encode_words(&digest, &tokens, |_| FieldElement::ONE)
+        });
         let decoded = time_call(&mut seconds[2], || decode_words(&table.words, &key.words));
         for ((entry, value), negated_blind) in entries.iter().zip(decoded).zip(key.negated_blinds) {
             let expected = encode_level(entry.map_or(0, |(_, change)| change.level));

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_crypto::{Token, TokenHash};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -100,14 +101,20 @@ impl HeldVersion {
         }))
     }
 
-    /// Encodes this holder's answer for `tokens`. The result is deterministic.
+    /// Encodes this holder's answer for `tokens`. The result is deterministic. A key holder multiplies the
+    /// owner's value for each token by `get_factor` of its index.
     ///
     /// The holder must compute `batch_digest` itself, from data that determines `tokens` and their
     /// order. Answers for two different token lists under one digest reveal levels.
-    pub fn encode_words(&self, batch_digest: &[u8; 32], tokens: &[Token]) -> EncodedWords {
+    pub fn encode_words(
+        &self,
+        batch_digest: &[u8; 32],
+        tokens: &[Token],
+        get_factor: impl Fn(usize) -> FieldElement,
+    ) -> EncodedWords {
         let outputs = self.look_up_outputs(tokens);
         let hash = blake3::keyed_hash(&self.seed.0, batch_digest);
         let batch_key = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-        words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0)
+        words::encode_outputs(self.kind(), batch_key, outputs.as_chunks().0, get_factor)
     }
 }

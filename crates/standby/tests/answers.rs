@@ -16,8 +16,8 @@ fn open_levels(
     tokens: &[Token],
 ) -> Vec<Option<FieldElement>> {
     let (table, key) = (
-        table.encode_words(&[1; 32], tokens),
-        key.encode_words(&[1; 32], tokens),
+        table.encode_words(&[1; 32], tokens, |_| FieldElement::ONE),
+        key.encode_words(&[1; 32], tokens, |_| FieldElement::ONE),
     );
     assert!(table.negated_blinds.is_empty());
     let decoded = decode_words(&table.words, &key.words);
@@ -103,9 +103,18 @@ fn words_of_different_versions_or_batches_do_not_decode() {
     let tokens = [Token([1; 16]), Token([2; 16])];
     let [first, second] = [(); 2].map(|()| build_version(&[(tokens[0], 3)], &mut rng));
     assert_eq!(open_levels(&first.table, &second.key, &tokens), [None; 2]);
-    let table = first.table.encode_words(&[1; 32], &tokens);
-    assert_eq!(table, first.table.encode_words(&[1; 32], &tokens));
-    let key = first.key.encode_words(&[2; 32], &tokens);
+    let table = first
+        .table
+        .encode_words(&[1; 32], &tokens, |_| FieldElement::ONE);
+    assert_eq!(
+        table,
+        first
+            .table
+            .encode_words(&[1; 32], &tokens, |_| FieldElement::ONE)
+    );
+    let key = first
+        .key
+        .encode_words(&[2; 32], &tokens, |_| FieldElement::ONE);
     assert_eq!(decode_words(&table.words, &key.words), [None; 2]);
     let zeros = [HolderKind::Table, HolderKind::Key].map(|kind| vec![0; kind.get_word_bytes()]);
     assert_eq!(decode_words(&zeros[0], &zeros[1]), [None]);
@@ -179,7 +188,13 @@ fn words_of_fixed_parts_keep_their_bytes() {
                 Arc::new([part.clone()]),
                 part,
             );
-            blake3::hash(&version.unwrap().encode_words(&[4; 32], &tokens).words).to_hex()[..16]
+            blake3::hash(
+                &version
+                    .unwrap()
+                    .encode_words(&[4; 32], &tokens, |_| FieldElement::ONE)
+                    .words,
+            )
+            .to_hex()[..16]
                 .to_owned()
         });
     assert_eq!(hashes, ["0e0d1f2ad0c98d53", "05f26568d9006621"]);

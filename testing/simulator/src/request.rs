@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nilhaven_crypto::FingerprintKey;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey};
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::member::{Identifier, Query};
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
@@ -92,6 +92,24 @@ impl Request {
             timeout: None,
             is_retry_only: self.is_retry_only,
         }
+    }
+
+    /// Derives the key of each identifier's sum under `manifest_version`.
+    pub fn derive_sum_keys(&self, fixture: &Fixture, manifest_version: u32) -> Vec<SumKey> {
+        let identifier_count = self.count_identifiers();
+        if !fixture.get_manifest(manifest_version).authenticates_sums {
+            return vec![SumKey::IDENTITY; identifier_count];
+        }
+        let tokens = Vec::from_iter(self.list_indices().map(|index| match index {
+            Some(index) => fixture.reported_tokens[index],
+            None => fixture.oprf_key.tokenize(&[&self.key.query_id.0[..]])[0],
+        }));
+        let labels = (self.key).derive_labels(
+            &self.compute_fingerprint(),
+            manifest_version,
+            identifier_count,
+        );
+        (fixture.member_secrets[0].sealing_key).derive_sum_keys(&labels, &tokens)
     }
 
     /// Computes the fingerprint that a gateway gives the request.

@@ -54,6 +54,7 @@ pub struct Fixture {
     pub(crate) member_keys: Vec<SecretKeys>,
     pub(crate) key_shares: Vec<KeyShare>,
     pub(crate) topology: Arc<Topology>,
+    pub(crate) oprf_key: CombinedKey,
     /// The token of each reported identifier.
     pub(crate) reported_tokens: Vec<Token>,
     /// For each member, its chains that end at version 1, 2 and so on.
@@ -91,6 +92,8 @@ impl Fixture {
         );
         let mut manifests = vec![Manifest {
             retention_s: scenario.retention_s,
+            // That mode has no member nodes.
+            authenticates_sums: scenario.mode != Mode::Registers,
             ..consortium.manifest
         }];
         for committee in 1..scenario.committee_count {
@@ -102,13 +105,13 @@ impl Fixture {
             manifests.push(manifest);
         }
         let oprf_key =
-            CombinedKey::from_shares(&manifests[0].oprf.public_keys, &consortium.key_shares);
+            CombinedKey::from_shares(&manifests[0].oprf.public_keys, &consortium.key_shares)
+                .expect("the shares are valid");
         let identifiers = Vec::from_iter(0..REPORTED_COUNT as u8);
         Self {
             scenario,
-            reported_tokens: oprf_key
-                .expect("the shares are valid")
-                .tokenize(&Vec::from_iter(identifiers.chunks(1))),
+            reported_tokens: oprf_key.tokenize(&Vec::from_iter(identifiers.chunks(1))),
+            oprf_key,
             topology: Arc::new(Topology::new(&manifests[0])),
             member_keys: consortium.member_keys,
             key_shares: consortium.key_shares,

@@ -7,9 +7,11 @@
 mod field;
 mod masks;
 mod shamir;
+mod sum_key;
 
 pub use field::FieldElement;
 pub use masks::{
     AggregatorSeeds, InvalidSeeds, MaskHalf, MemberSeeds, Nonce, ResponseSeeds, add_mask_shares,
 };
 pub use shamir::{derive_zero_share, reconstruct};
+pub use sum_key::SumKey;

@@ -12,6 +12,7 @@ mod coordinator;
 mod epoch_check;
 mod expiry;
 mod handoffs;
+mod message_quota;
 mod node;
 mod oprf_server;
 mod peers;

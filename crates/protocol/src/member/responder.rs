@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey};
 use nilhaven_manifest::{MemberSecrets, NodeId};
 use nilhaven_standby::{HolderKind, Holdings};
 use rand::rngs::StdRng;
@@ -152,13 +152,14 @@ impl Responder {
             return Err(DeclineCause::Timestamp);
         }
         let secrets = &version.secrets;
+        let tokens = (secrets.sealing_key).unseal_all(&batch.labels, &batch.sealed_tokens);
+        let manifest = &version.consortium.manifest;
         let mut opened = OpenedBatch {
             batch,
             secrets,
             digest: batch.compute_digest(&version.consortium.hash),
-            tokens: secrets
-                .sealing_key
-                .unseal_all(&batch.labels, &batch.sealed_tokens),
+            sum_keys: manifest.derive_sum_keys(&secrets.sealing_key, &batch.labels, &tokens),
+            tokens,
             rng: &mut context.rng,
         };
         let mut replies = Vec::with_capacity(1 + request.standby_requests.len());
@@ -167,7 +168,9 @@ impl Responder {
             if !self.levels.look_up_levels(&opened.tokens, &mut levels) {
                 return Err(DeclineCause::StaleStore);
             }
-            let values = levels.into_iter().map(encode_level).collect();
+            let values = (levels.into_iter().zip(&opened.sum_keys))
+                .map(|(level, key)| key.encode_value(encode_level(level)))
+                .collect();
             replies.push(BatchReply::Scores(
                 opened.mask_values(opened.digest, values),
             ));
@@ -199,6 +202,7 @@ struct OpenedBatch<'a> {
     /// Computed locally: the words of two token lists under one digest would reveal levels.
     digest: [u8; 32],
     tokens: Vec<Token>,
+    sum_keys: Vec<SumKey>,
     rng: &'a mut StdRng,
 }
 
@@ -215,7 +219,8 @@ impl OpenedBatch<'_> {
         let Some(version) = holdings.get(request.owner, request.version_id) else {
             return StandbyReply::UnknownVersion;
         };
-        let encoded = version.encode_words(&self.digest, &self.tokens);
+        let get_factor = |index: usize| self.sum_keys[index].get_factor();
+        let encoded = version.encode_words(&self.digest, &self.tokens, get_factor);
         match request.part {
             Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.words).into()),
             Part::Words => StandbyReply::Words(Words {

@@ -101,6 +101,9 @@ pub enum MessageError {
     /// The message breaks a limit of the protocol.
     #[error("invalid message: {0}")]
     Invalid(&'static str),
+    /// A member's nodes flood an aggregator node.
+    #[error("member {0} has exceeded the rate limit for messages to this node")]
+    RateExceeded(nilhaven_manifest::MemberId),
 }
 
 impl Message {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use nilhaven_crypto::Token;
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_manifest::testing::{Consortium, generate_consortium};
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_publishing::testing::{HashAuthenticator, MemoryStore};
@@ -652,7 +653,7 @@ impl Cluster {
                 Process::Aggregator(..) => None,
             });
             let version = versions.find(|version| version.kind() == kind)?;
-            Some(version.encode_words(&[0; 32], &tokens))
+            Some(version.encode_words(&[0; 32], &tokens, |_| FieldElement::ONE))
         };
         let (table, key) = encode_words(HolderKind::Table).zip(encode_words(HolderKind::Key))?;
         let values = decode_words(&table.words, &key.words).into_iter();

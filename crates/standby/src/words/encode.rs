@@ -25,11 +25,12 @@ type Header = [[u8; 16]; HEADER_BLOCKS];
 /// Each slot's pad and noise. They are the same for both holders if the slot's prefix is.
 type SlotBlocks = [[[u8; 16]; 2]; SLOT_COUNT];
 
-/// Encodes the shard's and the delta's output for each token.
+/// Encodes the shard's and the delta's output for each token. See [`crate::HeldVersion::encode_words`].
 pub(crate) fn encode_outputs(
     kind: HolderKind,
     batch_key: [u8; 16],
     outputs: &[[u64; 2]],
+    get_factor: impl Fn(usize) -> FieldElement,
 ) -> EncodedWords {
     let cipher = Aes128Enc::new(&batch_key.into());
     let encrypt_blocks =
@@ -62,7 +63,9 @@ pub(crate) fn encode_outputs(
             match kind {
                 HolderKind::Table => lookup.write_table_words(header, slots, bytes),
                 HolderKind::Key => {
-                    negated_blinds[lookup.position] -= lookup.write_key_words(header, slots, bytes)
+                    let factor = get_factor(lookup.position);
+                    negated_blinds[lookup.position] -=
+                        lookup.write_key_words(header, slots, factor, bytes)
                 }
             }
         }
@@ -135,16 +138,18 @@ impl Lookup {
         self,
         header: &Header,
         slots: &SlotBlocks,
+        factor: FieldElement,
         bytes: &mut [u8],
     ) -> FieldElement {
         let shared = SharedRandomness::read(header);
         // On a hit, the code is this share XOR the table holder's selection.
         let code_share = self.layer.truncate_code(self.output ^ shared.code_mask);
-        let blind = shared.offset - self.layer.compute_value(code_share);
+        let blind = shared.offset - factor * self.layer.compute_value(code_share);
         let corrections = from_fn(|bit| {
             // Complementing all 31 bits negates a field element.
             let sign_mask = (code_share >> bit & 1) as u32 * FieldElement::MODULUS;
-            shared.correction_pads[bit] + FieldElement::new(BIT_WEIGHTS[bit].value() ^ sign_mask)
+            shared.correction_pads[bit]
+                + factor * FieldElement::new(BIT_WEIGHTS[bit].value() ^ sign_mask)
         });
         let selection = self.layer.truncate_code(shared.miss_selection);
         let codeword = encode_slot(blind - sum_selected(&corrections, selection), selection);

@@ -65,8 +65,8 @@ fn list_features(view: &View) -> Option<Vec<u8>> {
 fn sample_views(codes: [Option<u64>; 2], rng: &mut StdRng) -> [Histograms; 2] {
     let [table, key] = generate_outputs(codes, SAMPLE_COUNT, rng);
     let batch_key = rng.random();
-    let table = encode_outputs(HolderKind::Table, batch_key, &table).words;
-    let key = encode_outputs(HolderKind::Key, batch_key, &key);
+    let table = encode_outputs(HolderKind::Table, batch_key, &table, |_| FieldElement::ONE).words;
+    let key = encode_outputs(HolderKind::Key, batch_key, &key, |_| FieldElement::ONE);
     let [mut visible, mut unblinded] = [Histograms::default(), Histograms::default()];
     for (position, [shard, delta]) in list_views(&table, &key.words).enumerate() {
         let (Some(mut features), Some(delta_features)) =
@@ -119,8 +119,9 @@ fn replay_across_versions_reveals_hits_only_if_the_seed_is_reused() {
     let mut sample_replays = |codes, batch_keys: [[u8; 16]; 2]| {
         let [first, second] = batch_keys.map(|batch_key| {
             let [table, key] = generate_outputs(codes, 2000, &mut rng);
-            let table = encode_outputs(HolderKind::Table, batch_key, &table).words;
-            let key = encode_outputs(HolderKind::Key, batch_key, &key).words;
+            let table =
+                encode_outputs(HolderKind::Table, batch_key, &table, |_| FieldElement::ONE).words;
+            let key = encode_outputs(HolderKind::Key, batch_key, &key, |_| FieldElement::ONE).words;
             list_views(&table, &key)
                 .map(|[shard, _]| find_slot(&shard).unwrap())
                 .collect::<Vec<_>>()
@@ -151,8 +152,9 @@ fn hits_and_misses_both_fail_rarely() {
                 "codes {codes:?} always have a decodable slot"
             );
             let batch_key = rng.random();
-            let table = encode_outputs(HolderKind::Table, batch_key, &table).words;
-            let key = encode_outputs(HolderKind::Key, batch_key, &key).words;
+            let table =
+                encode_outputs(HolderKind::Table, batch_key, &table, |_| FieldElement::ONE).words;
+            let key = encode_outputs(HolderKind::Key, batch_key, &key, |_| FieldElement::ONE).words;
             for (value, views) in decode_words(&table, &key)
                 .into_iter()
                 .zip(list_views(&table, &key))
@@ -178,13 +180,16 @@ fn known_issue_a_table_holder_makes_only_hits_undecodable() {
     let [is_hit_decoded, is_miss_decoded] = [Some(1), None].map(|code| {
         let [table, key] = generate_outputs([code, None], 1, &mut rng);
         let batch_key = rng.random();
-        let mut words = encode_outputs(HolderKind::Table, batch_key, &table).words;
+        let mut words =
+            encode_outputs(HolderKind::Table, batch_key, &table, |_| FieldElement::ONE).words;
         // The holder's own output matches itself, so the slot that then decodes is the hit slot.
-        let own_words = encode_outputs(HolderKind::Key, batch_key, &table).words;
+        let own_words =
+            encode_outputs(HolderKind::Key, batch_key, &table, |_| FieldElement::ONE).words;
         let [shard, _] = list_views(&words, &own_words).next().unwrap();
         let (hit_index, ..) = find_slot(&shard).unwrap();
         rng.fill(&mut words[hit_index * super::SLOT_BYTES..][..super::SLOT_BYTES - 1]);
-        let key_words = encode_outputs(HolderKind::Key, batch_key, &key).words;
+        let key_words =
+            encode_outputs(HolderKind::Key, batch_key, &key, |_| FieldElement::ONE).words;
         decode_words(&words, &key_words)[0].is_some()
     });
     assert!(

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use nilhaven_crypto::Token;
+use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_manifest::MemberId;
 use nilhaven_protocol::message::{BatchRequest, Words};
@@ -106,10 +107,10 @@ impl Version {
     ) -> Option<Levels> {
         let table = self.holdings[0]
             .get(owner, id)?
-            .encode_words(&digest, tokens);
+            .encode_words(&digest, tokens, |_| FieldElement::ONE);
         let key = self.holdings[1]
             .get(owner, id)?
-            .encode_words(&digest, tokens);
+            .encode_words(&digest, tokens, |_| FieldElement::ONE);
         let mut levels = Levels::default();
         for (index, value) in decode_words(&table.words, &key.words)
             .into_iter()

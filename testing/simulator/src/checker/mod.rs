@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools as _;
-use nilhaven_crypto::sharing::{FieldElement, Nonce, reconstruct};
+use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey, reconstruct};
 use nilhaven_manifest::{Manifest, MemberId, NodeId};
 use nilhaven_protocol::member::{AggregatorAddress, Outcome};
 use nilhaven_protocol::message::QueryShares;
@@ -151,6 +151,7 @@ struct Value {
     first_committee: u8,
     /// `None` for a refusal, and for a set that is smaller than k.
     expected: Option<Sums>,
+    sum_keys: Vec<SumKey>,
 }
 
 struct Poll {
@@ -288,6 +289,9 @@ impl Checker {
                     None => self.statistics.refusal_count += 1,
                 }
                 register.values.push(Value {
+                    sum_keys: Request::from_entry(entry).map_or_else(Vec::new, |request| {
+                        request.derive_sum_keys(&self.fixture, basis.manifest_version)
+                    }),
                     expected: compute_sums(&self.fixture, &self.responses, basis, entry),
                     basis: basis.clone(),
                     entry: entry.clone(),
@@ -333,7 +337,7 @@ impl Checker {
         let is_exact = value
             .expected
             .as_ref()
-            .is_none_or(|sums| opens_to(&quorum, sums));
+            .is_none_or(|sums| opens_to(&quorum, &value.sum_keys, sums));
         require(is_exact, Violation::WrongSum(key))?;
         self.statistics.chosen_count += u64::from(register.chosen.is_none());
         let chosen = register
@@ -399,7 +403,7 @@ impl Checker {
                     .flat_map(|poll| &poll.votes)
                     .combinations(self.fixture.get_threshold())
                     .filter(|votes| votes.iter().map(|vote| vote.0).all_unique())
-                    .any(|votes| opens_to(&votes, sums));
+                    .any(|votes| opens_to(&votes, &value.sum_keys, sums));
                 require(!is_opened, Violation::UnchosenValueOpened(key))?;
             }
         }
@@ -411,10 +415,11 @@ fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
     condition.then_some(()).ok_or(violation)
 }
 
-fn opens_to(votes: &[&Vote], (_, tallies): &Sums) -> bool {
+fn opens_to(votes: &[&Vote], sum_keys: &[SumKey], (counts, tallies): &Sums) -> bool {
     tallies.iter().enumerate().all(|(position, tally)| {
         let points = votes.iter().map(|vote| (vote.0, vote.1[position]));
-        Tally::decode(reconstruct(&points.collect_vec()), usize::MAX) == Some(*tally)
+        let sum = sum_keys[position].decode_sum(reconstruct(&points.collect_vec()), counts.live);
+        Tally::decode(sum, usize::MAX) == Some(*tally)
     })
 }
 

@@ -400,7 +400,9 @@ fn a_retry_opens_a_version_1_value_with_its_fresh_levels() {
     let labels = request
         .key
         .derive_labels(&request.compute_fingerprint(), 1, 1);
-    let mut masked_sum = FieldElement::ZERO;
+    let sum_key = request.derive_sum_keys(&cluster.fixture, 1)[0];
+    // The member that does not count has no offset.
+    let mut masked_sum = -sum_key.encode_value(FieldElement::ZERO);
     for (member_index, level) in (1..7).zip([3, 0, 4, 1, 0, 2]) {
         let half = if member_index == 1 {
             MaskHalf::Second
@@ -421,7 +423,7 @@ fn a_retry_opens_a_version_1_value_with_its_fresh_levels() {
             );
             (aggregator, shares[0])
         });
-        masked_sum += encode_level(level) + reconstruct(&mask_shares);
+        masked_sum += sum_key.encode_value(encode_level(level)) + reconstruct(&mask_shares);
     }
     send_accept(&mut cluster, request, scoring, masked_sum);
     let expected = (

@@ -2,12 +2,11 @@
 //! the promise, and is expected to fail at that assertion alone.
 
 use std::cell::Cell;
-use std::rc::Rc;
 
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{
-    AggregatorMessage, BatchReply, MemberMessage, Ping, Prepare, PrepareKind, StandbyReply,
+    AggregatorMessage, BatchReply, MemberMessage, Prepare, PrepareKind, StandbyReply,
 };
 use nilhaven_protocol::tally::Tally;
 use nilhaven_protocol::value::Ballot;
@@ -18,19 +17,27 @@ use crate::*;
 const QUERIER: u16 = 3;
 
 /// Runs a query on one reported identifier.
-fn run_query(cluster: &mut Cluster) -> Outcome {
+pub fn run_query(cluster: &mut Cluster) -> Outcome {
     run_request(cluster, Request::new(QUERIER, cluster.get_unix_ms(), 0))
 }
 
 /// Returns the tally of a query whose verdict must be complete and have a flag.
-fn query_tally(cluster: &mut Cluster) -> Tally {
+pub fn query_tally(cluster: &mut Cluster) -> Tally {
     let (counts, tallies) = get_sums(run_query(cluster));
     assert!(counts.counted == 7 && tallies[0].flagged_by > 1);
     tallies[0]
 }
 
-fn encode_tally(tally: Tally) -> FieldElement {
+pub fn encode_tally(tally: Tally) -> FieldElement {
     FieldElement::new(tally.flagged_by << 16 | tally.score_sum)
+}
+
+/// Returns a request like that of [`run_query`], and the part of its sum that encodes `tally`. Any member can
+/// derive that from the batch.
+fn create_request_with_offset(cluster: &Cluster, tally: Tally) -> (Request, FieldElement) {
+    let request = Request::new(QUERIER, cluster.get_unix_ms(), 0);
+    let factor = request.derive_sum_keys(&cluster.fixture, 1)[0].get_factor();
+    (request, factor * encode_tally(tally))
 }
 
 /// A refusal or an incomplete verdict keeps the promise too.
@@ -73,22 +80,27 @@ fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
 fn known_issue_a_member_cancels_the_flags_of_others() {
     let mut cluster = start_system(1);
     let expected = query_tally(&mut cluster);
-    alter_scores(&mut cluster, encode_tally(expected));
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    let (request, offset) = create_request_with_offset(&cluster, expected);
+    alter_scores(&mut cluster, offset);
+    assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
 #[test]
-#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
-fn known_issue_a_coordinator_replaces_a_token() {
+#[should_panic(expected = "a new query ID gets a conflict")]
+fn known_issue_a_coordinator_decides_a_query_id_for_another_request() {
     let mut cluster = start_system(1);
-    let expected = query_tally(&mut cluster);
+    query_tally(&mut cluster);
     // The receiver is the coordinator, so this is the same as a change after its receipt.
     cluster.alter_frames(|frame| {
         if let Message::Member(MemberMessage::Submit(submit)) = &mut frame.message {
-            submit.sealed_tokens[0].0[0] ^= 1;
+            submit.fingerprint.0[0] ^= 1;
         }
     });
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    let outcome = run_query(&mut cluster);
+    assert!(
+        outcome != Outcome::Conflict,
+        "a new query ID gets a conflict"
+    );
 }
 
 #[test]
@@ -132,6 +144,7 @@ fn known_issue_the_only_key_holder_that_answers_removes_flags() {
     let position = (other_holders.iter()).position(|&index| index != usize::from(QUERIER));
     let faulty_index = other_holders.remove(position.unwrap());
     cluster.hold_frames(move |frame| is_standby_reply(frame, &other_holders));
+    let (request, offset) = create_request_with_offset(&cluster, expected);
     cluster.alter_frames(move |frame| {
         if is_node_of(frame.sender, &[faulty_index])
             && let Message::Member(MemberMessage::BatchReply {
@@ -139,10 +152,10 @@ fn known_issue_the_only_key_holder_that_answers_removes_flags() {
                 ..
             }) = &mut frame.message
         {
-            words.negated_blinds.as_mut().unwrap().values[0] -= encode_tally(expected);
+            words.negated_blinds.as_mut().unwrap().values[0] -= offset;
         }
     });
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
 #[test]
@@ -198,37 +211,4 @@ fn known_issue_clocks_that_were_ahead_for_long_stop_the_committee() {
     run_ballot_on(&mut cluster, A[0], request, &A);
     let quorum_count = cluster.checker.count_quorums(&request.key);
     assert!(quorum_count == 1, "a new query ID gets no quorum");
-}
-
-#[test]
-#[should_panic(expected = "no quota limits pings")]
-fn known_issue_a_member_occupies_an_aggregator_with_pings() {
-    const PING_COUNT: usize = 10_000;
-    let mut cluster = start_system(1);
-    let sender = cluster.list_member_nodes(OWNER)[0];
-    let reply_count = Rc::new(Cell::new(0));
-    let counter = reply_count.clone();
-    cluster.alter_frames(move |frame| {
-        let is_reply = matches!(
-            &frame.message,
-            Message::Aggregator(AggregatorMessage::Status(status)) if status.echo == Some(0)
-        );
-        counter.set(counter.get() + usize::from(is_reply));
-    });
-    for _ in 0..PING_COUNT {
-        let ping = Ping {
-            sent_at: 0,
-            round_trip: None,
-            min_round_trip: 0,
-            manifest_version: 1,
-            is_responder_ready: true,
-        };
-        cluster.inject_frame(Frame {
-            sender,
-            receiver: A[0],
-            message: MemberMessage::Ping(ping).into(),
-        });
-    }
-    cluster.run_for(100 * MILLISECOND);
-    assert!(reply_count.get() < PING_COUNT, "no quota limits pings");
 }

@@ -1,5 +1,6 @@
 //! Scripted traces. Most are counterexamples to a simpler protocol that random search rarely finds.
 
+mod altered_sums;
 mod attestation;
 mod covering;
 mod gateway;

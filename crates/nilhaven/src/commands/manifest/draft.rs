@@ -49,6 +49,9 @@ pub struct DraftOptions {
     /// How long a query ID can be retried [default for version 1: 3600]
     #[arg(long, value_name = "SECONDS")]
     retention_s: Option<u32>,
+    /// Detect sums that an aggregator has altered; needs release 0.5.0 on every node [always in version 1]
+    #[arg(long)]
+    authenticate_sums: bool,
     /// The query quota
     #[arg(long, value_name = "RATE")]
     queries_per_s: Option<u32>,
@@ -96,6 +99,7 @@ pub fn draft_manifest(options: DraftOptions) -> anyhow::Result<()> {
         known_fraud_score_sum: options.known_fraud_score_sum,
         known_fraud_flagged_by: options.known_fraud_flagged_by,
         retention_s: options.retention_s,
+        authenticate_sums: options.authenticate_sums,
         quotas: QuotaChange {
             members: options.quotas_for,
             queries_per_s: options.queries_per_s,

@@ -22,8 +22,8 @@ use nilhaven_config::NodeConfig;
 use crate::harness::{Api, BackgroundProcess, TestCluster, build_command, wait_until};
 
 /// Runs commands as any organization in `ROOT/organizations`, on the exchange `ROOT/exchange`.
-struct Operators {
-    root: PathBuf,
+pub struct Operators {
+    pub root: PathBuf,
 }
 
 impl Operators {
@@ -54,7 +54,7 @@ impl Operators {
 
     /// Asserts that the command succeeds, and returns its standard output.
     #[track_caller]
-    fn run_command(&self, organization: &str, arguments: &str) -> String {
+    pub fn run_command(&self, organization: &str, arguments: &str) -> String {
         let output = self
             .build_command(organization, arguments)
             .output()
@@ -97,7 +97,7 @@ impl Operators {
 
     /// Signs a version, publishes it at `a1`, and waits until every node of `observers` has it.
     #[track_caller]
-    fn change_manifest(
+    pub fn change_manifest(
         &self,
         api: &Api,
         changes: &str,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use nilhaven_cluster::NodeInfo;
-use nilhaven_crypto::sharing::{FieldElement, Nonce};
+use nilhaven_crypto::sharing::{FieldElement, Nonce, SumKey};
 use nilhaven_crypto::{Label, Token};
 use nilhaven_decisions::format::{FrameParser, Record, decode_header};
 use nilhaven_manifest::{MemberId, MemberSecrets, NodeId};
@@ -77,6 +77,13 @@ impl Samples {
 fn assert_independent(view: &Samples, control: &Samples) {
     assert_eq!(view.list_distinguishable_levels(), [0_usize; 0]);
     assert_eq!(control.list_distinguishable_levels(), [1, 2, 3, 4]);
+}
+
+/// Returns `value` both as it is and decoded, since masks must also hide it from whoever has the sealing key.
+fn create_sample(value: FieldElement, sum_key: SumKey, live_count: u16) -> Vec<u8> {
+    [value, sum_key.decode_sum(value, live_count)]
+        .map(FieldElement::to_bytes)
+        .concat()
 }
 
 /// A run in which the owner reported devices, which were then queried while it was live and covered.
@@ -217,6 +224,7 @@ impl CapturedRun {
             let tokens = self.secrets[0]
                 .sealing_key
                 .unseal_all(&batch.labels, &batch.sealed_tokens);
+            let sum_keys = (self.secrets[0].sealing_key).derive_sum_keys(&batch.labels, &tokens);
             let levels = tokens
                 .iter()
                 .map(|token| self.token_levels[token])
@@ -233,8 +241,13 @@ impl CapturedRun {
                             &mut values,
                         );
                         for (slot, level) in levels.clone() {
-                            live.0[level].push(scores.values[slot].to_bytes().into());
-                            live_control.0[level].push(values[slot].to_bytes().into());
+                            live.0[level].push(create_sample(
+                                scores.values[slot],
+                                sum_keys[slot],
+                                1,
+                            ));
+                            let value = sum_keys[slot].decode_sum(values[slot], 1);
+                            live_control.0[level].push(value.to_bytes().into());
                         }
                     }
                     BatchReply::Standby(OWNER, StandbyReply::Words(words)) => {
@@ -271,9 +284,10 @@ impl CapturedRun {
                 };
                 let xor = Vec::from_iter(table.iter().zip(key).map(|(left, right)| left ^ right));
                 let elements = [blinded, blinds.values[slot], blinded + blinds.values[slot]]
-                    .map(FieldElement::to_bytes);
-                covered.0[level].push([table, key, &xor, elements.as_flattened()].concat());
-                covered_control.0[level].push((blinded + negated_blinds[slot]).to_bytes().into());
+                    .map(|value| create_sample(value, sum_keys[slot], 0));
+                covered.0[level].push([table, key, &xor, &elements.concat()[..]].concat());
+                let value = sum_keys[slot].decode_sum(blinded + negated_blinds[slot], 0);
+                covered_control.0[level].push(value.to_bytes().into());
             }
         }
         assert_independent(&live, &live_control);
@@ -281,7 +295,13 @@ impl CapturedRun {
     }
 
     /// The control has the masks of all members.
-    fn check_stored_sums(&self, node: &NodeInfo) {
+    fn check_stored_sums(&self, node: &NodeInfo, batches: &[CapturedBatch]) {
+        let (sealing_key, mut sum_keys) = (&self.secrets[0].sealing_key, HashMap::new());
+        for CapturedBatch { batch, .. } in batches {
+            let tokens = sealing_key.unseal_all(&batch.labels, &batch.sealed_tokens);
+            let keys = sealing_key.derive_sum_keys(&batch.labels, &tokens);
+            sum_keys.extend(batch.labels.iter().map(|label| label.0).zip(keys));
+        }
         let [mut stored, mut control] = <[Samples; 2]>::default();
         let mut seen_ids = BTreeSet::new();
         for record in read_decision_records(node) {
@@ -318,8 +338,13 @@ impl CapturedRun {
                         &mut sums,
                     );
                 }
-                stored.0[level].extend(entry.masked_sums.iter().map(|sum| sum.to_bytes().into()));
-                control.0[level].extend(sums.iter().map(|sum| sum.to_bytes().into()));
+                let live_count = scoring.nonces.len() as u16;
+                for (index, label) in labels.iter().enumerate() {
+                    let key = sum_keys[&label.0];
+                    stored.0[level].push(create_sample(entry.masked_sums[index], key, live_count));
+                    let sum = key.decode_sum(sums[index], live_count);
+                    control.0[level].push(sum.to_bytes().into());
+                }
             }
         }
         assert_independent(&stored, &control);
@@ -402,7 +427,7 @@ fn frames_and_disks_of_one_holder_or_aggregator_are_independent_of_levels() {
 
     let batches = run.read_batches();
     run.check_coordinator_frames(&batches);
-    run.check_stored_sums(&cluster.file.aggregators[0].node);
+    run.check_stored_sums(&cluster.file.aggregators[0].node, &batches);
 
     let holders = get_holders(cluster, OWNER_INDEX);
     let find_suppliers = |batch: &CapturedBatch| {

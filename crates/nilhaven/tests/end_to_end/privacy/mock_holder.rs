@@ -124,6 +124,7 @@ impl<'a> MockHolder<'a> {
             member: self.config.member,
         };
         let labels = key.derive_labels(&fingerprint, manifest.version, tokens.len());
+        let sum_keys = manifest.derive_sum_keys(&self.secrets.sealing_key, &labels, tokens);
         let seal_token = |(label, token)| self.secrets.sealing_key.seal(label, token);
         let submit = Submit {
             query_id,
@@ -145,12 +146,13 @@ impl<'a> MockHolder<'a> {
             self.shares
                 .retain(|(_, vote)| Some(vote.ballot) == ballot && vote.counts.is_some());
             if self.shares.len() >= manifest.threshold().into() {
+                let live_count = self.shares[0].1.counts?.live;
                 let open_sum = |index: usize| {
                     let points = self
                         .shares
                         .iter()
                         .map(|(aggregator, vote)| (*aggregator, vote.shares[index]));
-                    reconstruct(&Vec::from_iter(points))
+                    sum_keys[index].decode_sum(reconstruct(&Vec::from_iter(points)), live_count)
                 };
                 return Some((0..tokens.len()).map(open_sum).collect());
             }
@@ -238,6 +240,8 @@ impl<'a> MockHolder<'a> {
             .secrets
             .sealing_key
             .unseal_all(&batch.labels, &batch.sealed_tokens);
+        let manifest = self.cluster.processes.get_prepared().manifest.manifest();
+        let sum_keys = manifest.derive_sum_keys(&self.secrets.sealing_key, &batch.labels, &tokens);
         let mask_values = |digest, mut values: Vec<FieldElement>| {
             let nonce = Nonce(rand::random());
             self.secrets
@@ -249,7 +253,11 @@ impl<'a> MockHolder<'a> {
         if request.needs_scores {
             replies.push(BatchReply::Scores(mask_values(
                 digest,
-                vec![FieldElement::ZERO; tokens.len()],
+                Vec::from_iter(
+                    sum_keys
+                        .iter()
+                        .map(|key| key.encode_value(FieldElement::ZERO)),
+                ),
             )));
         }
         for &StandbyRequest {
@@ -270,8 +278,9 @@ impl<'a> MockHolder<'a> {
                 StandbyReply::UnknownVersion,
                 |version| {
                     let unreported = vec![Token([0; 16]); tokens.len()];
-                    let encoded = version
-                        .encode_words(&digest, if is_altered { &unreported } else { &tokens });
+                    let tokens = if is_altered { &unreported } else { &tokens };
+                    let encoded =
+                        version.encode_words(&digest, tokens, |index| sum_keys[index].get_factor());
                     match part {
                         Part::Hash => StandbyReply::Hash(blake3::hash(&encoded.words).into()),
                         Part::Words => StandbyReply::Words(Words {

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use aho_corasick::AhoCorasick;
 use nilhaven_cluster::NodeInfo;
 use nilhaven_config::{AggregatorConfig, MemberConfig};
-use nilhaven_crypto::Token;
-use nilhaven_crypto::sharing::{FieldElement, MaskHalf, reconstruct};
+use nilhaven_crypto::sharing::{FieldElement, MaskHalf, SumKey, reconstruct};
+use nilhaven_crypto::{Label, Token};
 use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, normalize};
 use nilhaven_manifest::{Holders, MemberId, MemberSecrets, NodeId};
 use nilhaven_protocol::message::{
     AggregatorMessage, Batch, BatchReply, MaskedValues, MemberMessage, Message, WIRE_PROTOCOL,
 };
+use nilhaven_protocol::query::{QueryId, QueryKey};
 use nilhaven_protocol::tally::{Tally, encode_level};
 use nilhaven_publishing::{Authenticator, Sizing, StandbyMember, Topology};
 use nilhaven_transport::capture::{CapturedFrame, Direction, read_capture};
@@ -376,6 +377,12 @@ fn start_with_one_flagger() -> (TestCluster, Value) {
     (cluster, verdict)
 }
 
+/// Derives the key of the sum for `mule` under the only one of `labels`.
+fn derive_sum_key(cluster: &TestCluster, labels: &[Label]) -> SumKey {
+    let sealing_key = open_member_secrets(cluster, 0).sealing_key;
+    sealing_key.derive_sum_keys(labels, &[compute_device_token(cluster, "mule")])[0]
+}
+
 fn list_subsets<T: Copy>(items: &[T], size: usize) -> Vec<Vec<T>> {
     let Some(rest_size) = size.checked_sub(1) else {
         return vec![Vec::new()];
@@ -394,6 +401,7 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
     retry["query_id"] = verdict["query_id"].clone();
     let query_id: uuid::Uuid = serde_json::from_value(verdict["query_id"].clone()).unwrap();
 
+    let mut fingerprint = None;
     // Each retry proposes the chosen value again under a new ballot.
     let shares = wait_until("two ballots with at least three shares each", || {
         assert_eq!(cluster.query_until_final("m00-0", &retry).json, verdict);
@@ -403,6 +411,7 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
                 && vote.query_id.0 == query_id.into_bytes()
                 && let NodeId::Aggregator { aggregator, .. } = peer
             {
+                fingerprint = Some(vote.fingerprint);
                 ballots
                     .entry(vote.ballot)
                     .or_default()
@@ -418,6 +427,11 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
             .ok_or(ballot_count)
     });
 
+    let key = QueryKey {
+        query_id: QueryId(query_id.into_bytes()),
+        member: MemberId(0),
+    };
+    let sum_key = derive_sum_key(&cluster, &key.derive_labels(&fingerprint.unwrap(), 1, 1));
     for subset in (1..=5).flat_map(|size| list_subsets(&shares, size)) {
         let (ballots, points): (BTreeSet<_>, Vec<_>) = subset.into_iter().unzip();
         let aggregators: BTreeSet<u8> = points.iter().map(|point| point.0).collect();
@@ -429,7 +443,7 @@ fn only_three_shares_of_one_ballot_open_a_sum() {
                 flagged_by: 1,
             });
             assert_eq!(
-                Tally::decode(reconstruct(&points), 6),
+                Tally::decode(sum_key.decode_sum(reconstruct(&points), 6), 6),
                 expected,
                 "{ballots:?} {aggregators:?}"
             );
@@ -465,9 +479,10 @@ fn seeds_of_two_aggregators_do_not_unmask_a_response() {
         .iter()
         .map(|entry| derive_share(&entry.node))
         .collect();
+    let sum_key = derive_sum_key(&cluster, &batch.labels);
     for subset in (0..=3).flat_map(|size| list_subsets(&mask_shares, size)) {
         let unmasked = scores.values[0] - reconstruct(&subset);
-        let level = (0..=4).find(|&level| encode_level(level) == unmasked);
+        let level = (0..=4).find(|&level| sum_key.encode_value(encode_level(level)) == unmasked);
         assert_eq!(level, (subset.len() == 3).then_some(2));
     }
 }

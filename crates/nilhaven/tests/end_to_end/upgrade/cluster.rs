@@ -47,7 +47,7 @@ pub struct MixedCluster {
     /// The nodes that the test has started. The others are children of the launcher.
     processes: BTreeMap<String, BackgroundProcess>,
     _launcher: BackgroundProcess,
-    _directory: TestDirectory,
+    pub directory: TestDirectory,
     _slot: ClusterSlot,
 }
 
@@ -73,7 +73,7 @@ impl MixedCluster {
             previous_executable,
             processes: BTreeMap::new(),
             _launcher: launcher,
-            _directory: directory,
+            directory,
             _slot: slot,
         }
     }

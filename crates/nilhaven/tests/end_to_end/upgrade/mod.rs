@@ -1,5 +1,6 @@
 //! Upgrades from the previous release's real executable: one node at a time under load, and all nodes at once.
 
+mod authenticated_sums;
 mod clients;
 mod cluster;
 mod device_forms;
