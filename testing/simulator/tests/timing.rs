@@ -221,10 +221,14 @@ fn known_issue_the_isolation_of_the_busiest_coordinator_loses_100_queries() {
     );
 }
 
+/// The mean of 64 seeds is 0.9997, but eight seeds can meet the target by chance.
 #[test]
 #[should_panic(expected = "expected a verdict fraction of 0.9999 and")]
 fn known_issue_packet_loss_misses_its_target() {
     check_service(&PACKET_LOSS, 0.9999, 0.998);
+    let load = get_load("packet-loss", SCALE);
+    let results = run_seeds(&load, SEED_COUNT..2 * SEED_COUNT).unwrap();
+    check_service(&Summary::new(&load, &results), 0.9999, 0.998);
 }
 
 #[test]
