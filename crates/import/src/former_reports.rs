@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use nilhaven_api::{NormalizedIdentifier, ProblemCode, Rules, ValidReport};
 use nilhaven_client::ClientError;
 
-use crate::{ParsedReport, ReadOptions, Rejection, read::RowGroup, upload::Uploader};
+use crate::{ParsedReport, Rejection, read::RowGroup, upload::Uploader};
 
 /// Lookups in flight per batch. The API has no batch route for them.
 const LOOKUP_CONCURRENCY: usize = 8;
@@ -13,12 +13,11 @@ const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the 
 const MISREAD_CAUSE: &str =
     "report_id: an earlier release saved the row with a misread category or time zone";
 
-const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, pass --skip-invalid as then, and otherwise remove the address's text up to the slash";
+const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, delete the row and report the address alone if the case still counts, and otherwise remove the address's text up to the slash";
 
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(
     uploader: &Uploader,
-    options: &ReadOptions,
     groups: &[RowGroup],
     conversions: &mut [Result<ParsedReport, Vec<Rejection>>],
 ) -> Result<(), ClientError> {
@@ -36,7 +35,7 @@ pub(crate) async fn reconcile_reports(
         .filter(|(_, conversion)| conversion.as_ref().is_ok_and(needs_lookup))
         .map(|(group, conversion)| async move {
             if let Ok(parsed) = conversion
-                && let Some(cause) = reconcile_report(uploader, options, parsed).await?
+                && let Some(cause) = reconcile_report(uploader, parsed).await?
             {
                 *conversion = Err(group.reject_rows(&cause));
             }
@@ -49,7 +48,6 @@ pub(crate) async fn reconcile_reports(
 /// Returns the cause if the report is rejected.
 async fn reconcile_report(
     uploader: &Uploader,
-    options: &ReadOptions,
     parsed: &mut ParsedReport,
 ) -> Result<Option<String>, ClientError> {
     let report = &mut parsed.report;
@@ -68,7 +66,6 @@ async fn reconcile_report(
             let former = FormerReport {
                 report_id: former_id,
                 is_other_row: parsed.is_former_id_shared,
-                is_expected: options.skip_invalid,
             };
             if let Some(cause) = subtract_former_report(uploader, report, former).await? {
                 return Ok(Some(cause.to_owned()));
@@ -124,8 +121,6 @@ struct FormerReport {
     report_id: String,
     /// Whether another row of the file has just that content.
     is_other_row: bool,
-    /// Whether that release would have saved it under the options of this import.
-    is_expected: bool,
 }
 
 /// Removes the identifiers that `candidate` has saved. Returns the cause if `report` is rejected,
@@ -143,7 +138,7 @@ async fn subtract_former_report(
         // If the row is saved whole, another row has created the former ID since.
         Saved::Identifiers(saved) if saved == report.identifiers => return Ok(None),
         Saved::Nothing if candidate.is_other_row && former != Saved::Retraction => return Ok(None),
-        Saved::Nothing if !candidate.is_expected => return Ok(Some(SIMILAR_REPORT_CAUSE)),
+        Saved::Nothing => return Ok(Some(SIMILAR_REPORT_CAUSE)),
         _ => {}
     }
     match former {

@@ -203,10 +203,10 @@ async fn process_batch(
 ) -> Result<(Batch, Vec<GroupResult>), ImportError> {
     let conversion = tokio::task::spawn_blocking(move || {
         let rows = Vec::from_iter(batch.groups.iter().map(|group| group.convert(&options)));
-        (batch, rows, options)
+        (batch, rows)
     });
-    let (batch, mut rows, options) = conversion.await.expect("the conversion panicked");
-    reconcile_reports(uploader, &options, &batch.groups, &mut rows).await?;
+    let (batch, mut rows) = conversion.await.expect("the conversion panicked");
+    reconcile_reports(uploader, &batch.groups, &mut rows).await?;
     let mut reports = Vec::with_capacity(rows.len());
     let conversions = Vec::from_iter(rows.into_iter().map(|row| {
         let parsed = row?;

@@ -467,6 +467,47 @@ fn the_rest_of_an_unquoted_line_break_is_not_a_report() {
 }
 
 #[test]
+fn a_total_in_any_language_is_rejected() {
+    let tables = [
+        "report_id,device\nc1,fp_8Kq2Wd41\n@\nc2,fp_9Lr3Xe52\n@\n",
+        "analyst,device\nAnn,fp_8Kq2Wd41\n@\nBo,fp_9Lr3Xe52\n@\n",
+        "device,hits\nfp_8Kq2Wd41,5\n@\nfp_9Lr3Xe52,7\n@\n",
+    ];
+    for table in tables {
+        for total in [
+            "Gesamt,12",
+            "Gesamtsumme,12",
+            "Total général :,1250.50",
+            "ИТОГО,12",
+            "合计,12",
+            "कुल,12",
+        ] {
+            let content = table.replace('@', total);
+            let quote_cells = |line: &str| format!("\"{}\"\n", line.replace(',', "\",\""));
+            for content in [&content, &content.lines().map(quote_cells).collect()] {
+                assert_lines(content, &["fp_8Kq2Wd41", "fp_9Lr3Xe52"], &[3, 5], &[]);
+            }
+        }
+    }
+    for total in ["Anzahl: 1", "1 Zeile", "(1 ligne)"] {
+        assert_lines(&format!("device\nd-1\n{total}\n"), &["d-1"], &[3], &[]);
+    }
+}
+
+#[test]
+fn a_row_with_an_id_a_category_or_a_quoted_device_is_not_a_total() {
+    for (row, device) in [
+        ("\"kiosk\",12,", "kiosk"),
+        ("kiosk,12,other", "kiosk"),
+        ("qwhzkrtp,12,", "qwhzkrtp"),
+        ("356938035643809,many,", "356938035643809"),
+    ] {
+        let content = format!("device,hits,category\nq7hz3rt1,5,\n{row}\n");
+        assert_lines(&content, &["q7hz3rt1", device], &[], &[]);
+    }
+}
+
+#[test]
 fn ordinary_titles_are_skipped() {
     for (title, skipped_lines) in [
         ("Report,Confirmed fraud,Run date,2024-02-01\n", &[1][..]),
@@ -688,6 +729,17 @@ fn an_id_that_keeps_its_quotes_is_rejected() {
         &format!("device,report_id\n{rows}"),
         &["d-3", "d-4"],
         &[2, 3],
+        &[],
+    );
+}
+
+#[test]
+#[should_panic(expected = r#"left: (["4711", "12"], [])"#)]
+fn known_issue_a_total_among_short_numeric_devices_is_saved() {
+    assert_lines(
+        "analyst,device\nAnn,4711\nGesamt,12\n",
+        &["4711"],
+        &[3],
         &[],
     );
 }

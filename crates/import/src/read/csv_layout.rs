@@ -240,6 +240,8 @@ impl CsvLayout {
         let damage = self.find_damage(record).map(Defect::Damage);
         damage.or_else(|| {
             self.has_only_words(record).then(|| Defect::Words("the row has only words, and may be a header or the rest of a cell with a line break; quote its device if it is data".to_owned()))
+        }).or_else(|| {
+            self.has_shape_of_total(record).then(|| Defect::Words("the row has only a label and numbers, and may be a total; delete it, or give it a category if it is data".to_owned()))
         })
     }
 

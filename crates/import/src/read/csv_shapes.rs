@@ -12,6 +12,18 @@ static WORDS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\p{Lu}?\p{Ll}+[ _]?)+(?:ID)?[0-9]?$").expect("the pattern is valid")
 });
 
+/// A word of any script. A random ID has digits or mixed case.
+static LABEL_WORD: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?:\p{Lu}+|\p{Lu}?[\p{Ll}\p{Lo}\p{Lm}\p{M}'’]+)$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A count or a sum: a number that is too short for an ID, or has thousands separators.
+static QUANTITY: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?:[0-9]{1,7}|[0-9]{1,3}(?:[.,'’][0-9]{3}){1,2})(?:[.,][0-9]{1,2})?$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 /// A number, a space and a value, as in a printed data frame.
 static INDEXED_VALUE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^(0|[1-9][0-9]{0,8})[.):]? +\S").expect("the pattern is valid"));
@@ -49,6 +61,7 @@ impl IdShape {
 pub(super) struct FirstDeviceRow {
     index: usize,
     device_length: usize,
+    is_quoted: bool,
     shape: IdShape,
     /// The ignored columns in which that row has text of another shape.
     text_columns: Vec<usize>,
@@ -67,6 +80,7 @@ impl CsvLayout {
         Some(FirstDeviceRow {
             index,
             device_length: row.get_text(index).len(),
+            is_quoted: row.is_quoted(index),
             text_columns: self.list_ignored_columns().filter(has_other_text).collect(),
             shape,
         })
@@ -91,14 +105,44 @@ impl CsvLayout {
     /// Returns whether `record` has only words, unlike the first row. It may be a header without a
     /// known name, or the rest of a cell with a line break.
     pub(super) fn has_only_words(&self, record: &Record) -> bool {
-        let is_category = |(index, cell): (usize, &String)| {
-            self.fields.get(index) == Some(&Some(Field::Category))
-                && resolve_category(cell.trim(), &self.options.category_labels).is_ok()
-        };
         record.list_filled_cells().nth(1).is_some()
             && (record.list_filled_cells()).all(|(_, cell)| WORDS.is_match(cell.trim()))
             && self.find_unusual_device(record).is_some()
-            && !record.list_filled_cells().any(is_category)
+            && !self.has_valid_category(record)
+    }
+
+    /// Returns whether `record` has only a label and quantities, such as `Gesamt,12`, and one of
+    /// them is its device, although the first row has an ID there.
+    pub(super) fn has_shape_of_total(&self, record: &Record) -> bool {
+        let Some(first) = &self.first_device_row else {
+            return false;
+        };
+        let is_doubtful_device = |&index: &usize| {
+            let device = record.get_text(index);
+            !is_missing_value(device)
+                // Quotes mean nothing in a file that has them everywhere.
+                && (first.is_quoted || !record.is_quoted(index))
+                // Some random IDs have no digit.
+                && first.shape != IdShape::Layout(String::new(), device.len())
+        };
+        let list_cells = || {
+            record
+                .list_filled_cells()
+                .map(|(_, cell)| split_terms(cell))
+        };
+        self.device_columns.iter().any(is_doubtful_device)
+            && (list_cells().flatten())
+                .all(|term| LABEL_WORD.is_match(term) || QUANTITY.is_match(term))
+            && (list_cells().take(1).flatten()).any(|term| LABEL_WORD.is_match(term))
+            && list_cells().flatten().any(|term| QUANTITY.is_match(term))
+            && !self.has_valid_category(record)
+    }
+
+    fn has_valid_category(&self, record: &Record) -> bool {
+        record.list_filled_cells().any(|(index, cell)| {
+            self.fields.get(index) == Some(&Some(Field::Category))
+                && resolve_category(cell.trim(), &self.options.category_labels).is_ok()
+        })
     }
 
     /// Returns whether an ignored column of `record` has what the first row has as its device,
@@ -181,4 +225,11 @@ impl CsvLayout {
             false => Ok(()),
         }
     }
+}
+
+/// Returns the words and numbers of `cell`, without the punctuation and symbols around them.
+fn split_terms(cell: &str) -> impl Iterator<Item = &str> {
+    (cell.split_whitespace())
+        .map(|term| term.trim_matches(|c: char| !c.is_alphanumeric()))
+        .filter(|term| !term.is_empty())
 }

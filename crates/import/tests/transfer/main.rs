@@ -430,7 +430,7 @@ async fn a_row_that_was_saved_without_its_java_address_counts_once() {
         };
         let reader = ReportReader::open(&job.input_path, options).unwrap();
         let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
-        summary.unwrap().reports
+        summary.unwrap()
     };
     // With `--skip-invalid`, release 0.3.0 saved the first two rows below as if they had no address.
     import_rows(&[("d-1", "")]).await;
@@ -443,6 +443,9 @@ async fn a_row_that_was_saved_without_its_java_address_counts_once() {
         ("d-3", "/198.51.100.3"),
     ];
     let first = import_rows(&rows).await;
+    assert_eq!((first.reports.created, first.rejected_rows), (1, 2));
+    // The remedy that the cause names.
+    import_rows(&[("", "198.51.100.2")]).await;
     // This separate report does not change how the third row was saved.
     import_rows(&[("d-3", "")]).await;
     let second = import_rows(&rows).await;
@@ -455,8 +458,7 @@ async fn a_row_that_was_saved_without_its_java_address_counts_once() {
         values,
         ["198.51.100.2", "198.51.100.3", "d-2", "d-3", "d-3"]
     );
-    assert_eq!((first.created, first.retracted), (2, 1));
-    assert_eq!((second.duplicates, second.retracted), (2, 1));
+    assert_eq!((second.reports.duplicates, second.rejected_rows), (1, 2));
 }
 
 #[tokio::test]

@@ -171,7 +171,7 @@ async fn a_row_with_a_java_address_loses_no_identifier_to_another_row() {
     import_text(&client, plain).await;
     let (summary, rejected) = import_text(&client, plain.replace(",,", ",/198.51.100.1,")).await;
     assert_eq!((summary.reports.created, summary.rejected_rows), (0, 1));
-    assert!(rejected.contains("--skip-invalid"), "{rejected}");
+    assert!(rejected.contains("report the address alone"), "{rejected}");
     let plain_id = member.lock().reports.keys().next().unwrap().clone();
     client.retract_report(&plain_id).await.unwrap();
     let (summary, _) = import_text(&client, &both).await;
@@ -342,8 +342,7 @@ async fn known_issue_aliases_in_two_files_without_ids_count_separately() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row is neither saved nor rejected")]
-async fn known_issue_skip_invalid_takes_a_row_with_a_java_address_for_a_similar_one() {
+async fn skip_invalid_does_not_take_a_row_with_a_java_address_for_a_similar_one() {
     let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
     let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
     import_text(&client, plain).await;
@@ -364,4 +363,48 @@ async fn known_issue_skip_invalid_takes_a_row_with_a_java_address_for_a_similar_
         1,
         "the row is neither saved nor rejected"
     );
+}
+
+#[tokio::test]
+async fn a_total_that_an_earlier_release_saved_counts_once_and_can_be_retracted() {
+    let (client, member) = start_member().await;
+    let content = "report_id,device\nc1,d-1\nGesamt,12\n";
+    let directory = TempDir::new().unwrap();
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    // With quotes, the row is read as release 0.4.0 read it without them.
+    for (content, expected) in [
+        (&*content.replace("12", "\"12\""), (2, 0)),
+        (content, (0, 1)),
+    ] {
+        fs::write(&job.input_path, content).unwrap();
+        let options = ReadOptions {
+            category: Some(nilhaven_api::Category::Other),
+            confirmed_at: Some("2024-01-05T00:00:00Z".parse().unwrap()),
+            ..ReadOptions::default()
+        };
+        let reader = ReportReader::open(&job.input_path, options).unwrap();
+        let summary = import_file(&client, reader, &job, |_, _, _| {})
+            .await
+            .unwrap();
+        assert_eq!((summary.reports.created, summary.rejected_rows), expected);
+    }
+    client.retract_report("Gesamt").await.unwrap();
+    assert_eq!(member.lock().reports.values().flatten().count(), 1);
+}
+
+#[tokio::test]
+async fn a_java_address_that_release_0_4_saved_alone_counts_once() {
+    let (client, member) = start_member().await;
+    let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
+    let content = plain.replace(",,", ",/198.51.100.1,");
+    // Release 0.4.0 saved only the address under the row's ID, beside the report of 0.3.0.
+    import_text(&client, &content).await;
+    for report in member.lock().reports.values_mut().flatten() {
+        (report.identifiers).retain(|identifier| identifier.value != "d-1");
+    }
+    import_text(&client, plain).await;
+    let reports = member.lock().reports.clone();
+    let (summary, _) = import_text(&client, &content).await;
+    assert_eq!((summary.reports.duplicates, summary.rejected_rows), (1, 0));
+    assert_eq!(member.lock().reports, reports);
 }

@@ -284,8 +284,13 @@ fn member_rebuilt_from_files_counts_only_once_it_accepts_the_loss() {
         assert_eq!(get_store_status(&cluster, node)["history"], "behind");
     }
     // Release 0.3.0 saved the second row like the first, because it could not read the address.
-    for ip in ["", "/81.2.69.140"] {
-        let text = format!("device,ip,category,confirmed_at\nthird,{ip},other,2024-01-05\n");
+    // Only a lookup in the store that is behind shows that. The third row is the remedy.
+    for (cells, is_saved) in [
+        ("third,", true),
+        ("third,/81.2.69.140", false),
+        (",/81.2.69.140", true),
+    ] {
+        let text = format!("device,ip,category,confirmed_at\n{cells},other,2024-01-05\n");
         fs::write(&path, text).unwrap();
         let arguments = [
             "import",
@@ -294,13 +299,14 @@ fn member_rebuilt_from_files_counts_only_once_it_accepts_the_loss() {
             path.to_str().unwrap(),
         ];
         let output = run_command(&cluster, &arguments);
-        assert!(
-            output.as_ref().unwrap().contains("1 identifiers"),
-            "{output:?}"
-        );
+        let is_expected = match &output {
+            Ok(text) => is_saved && text.contains("1 identifiers"),
+            Err(text) => !is_saved && text.contains("report the address alone"),
+        };
+        assert!(is_expected, "{cells}: {output:?}");
     }
     run_command(&cluster, &["accept-loss"]).unwrap();
-    for device in ["first", "second"] {
+    for device in ["first", "second", "third"] {
         cluster.wait_for_flags("m00-0", device, 6, 1);
     }
 }
