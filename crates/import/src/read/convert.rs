@@ -38,6 +38,8 @@ pub(super) struct RowValues {
     /// Whether the row is from an export, so that its ID, identifiers and currency
     /// mean what they mean to the API, even if they look missing or damaged.
     pub is_exact: bool,
+    /// Whether the row is under the header of `export`. Release 0.4.0 marked its rows in no other way.
+    pub has_export_header: bool,
     /// A syntax error, which rejects the row whatever its values are.
     pub defect: Option<String>,
     /// Whether the defect may have removed or moved the row's `report_id`.

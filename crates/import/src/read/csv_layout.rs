@@ -179,6 +179,7 @@ impl CsvLayout {
     pub fn map_cells(&self, record: &Record, is_needed: FieldFilter) -> RowValues {
         let mut values = RowValues {
             is_exact: self.is_exported_row(record),
+            has_export_header: self.is_export,
             ..RowValues::default()
         };
         values.cells.reserve(self.fields.iter().flatten().count());

@@ -151,6 +151,29 @@ async fn a_rebuild_takes_an_exported_report_that_is_invalid_today() {
 }
 
 #[tokio::test]
+async fn a_rebuild_takes_such_a_report_from_an_export_of_release_0_4() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    // A spreadsheet has changed the second value, and the third is not canonical.
+    let export = "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at
+a,device,\"352,099,001,761,481\",other,2024-01-05T00:00:00Z,,,
+b,device,3.52099E+14,other,2024-01-05T00:00:00Z,,,
+c,ip,192.0.0.2:80,other,2024-01-05T00:00:00Z,,,
+";
+    let (summary, rejected) = import_text(&client, export).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (0, 3));
+    let job = ImportJob {
+        is_rebuild: true,
+        ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
+    };
+    fs::write(&job.input_path, export).unwrap();
+    run_job(&client, &job).await.unwrap();
+    assert_eq!(Vec::from_iter(member.lock().reports.keys()), ["a"]);
+    assert_eq!(rejected.matches("pass --rebuild").count(), 1, "{rejected}");
+    let (summary, _) = import_text(&client, export).await;
+    assert_eq!((summary.reports.duplicates, summary.rejected_rows), (1, 2));
+}
+
+#[tokio::test]
 async fn a_row_with_a_java_address_loses_no_identifier_to_another_row() {
     let plain = "device,ip,category,confirmed_at\nd-1,,other,2024-01-05\n";
     let both = format!("{plain}d-1,/198.51.100.1,other,2024-01-05\n");
