@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::ConfigError;
+use crate::unnamed_file::{create_unnamed_file, link_file};
 
 const DOCUMENT_FORMAT_VERSION: u32 = 1;
 const TEMPORARY_PREFIX: &str = ".tmp";
@@ -58,20 +59,37 @@ fn write_atomically(
     let write = || {
         let absolute_path = std::path::absolute(path)?;
         let directory = absolute_path.parent().unwrap_or(&absolute_path);
+        let mut unnamed_file = None;
         if access == Access::Private {
             remove_abandoned_files(directory)?;
+            unnamed_file = create_unnamed_file(directory).ok();
         }
-        let permissions = Permissions::from_mode(mode);
-        let mut file = tempfile::Builder::new()
+        let write_contents = |mut file: &File| {
+            // On a file system without locks, `remove_abandoned_files` removes nothing.
+            let _ = file.lock();
+            file.write_all(contents)?;
+            file.sync_all()
+        };
+        let mut builder = tempfile::Builder::new();
+        builder
             .prefix(TEMPORARY_PREFIX)
-            .rand_bytes(TEMPORARY_RANDOM_LENGTH)
-            .permissions(permissions)
-            .tempfile_in(directory)?;
-        // On a file system without locks, `remove_abandoned_files` removes nothing.
-        let _ = file.as_file().lock();
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        persist(file)?;
+            .rand_bytes(TEMPORARY_RANDOM_LENGTH);
+        if let Some(file) = unnamed_file {
+            write_contents(&file)?;
+            match link_file(&file, path) {
+                // Only a rename can replace a file.
+                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {
+                    let link = |name: &Path| link_file(&file, name).and_then(|()| file.try_clone());
+                    persist(builder.make_in(directory, link)?)?;
+                }
+                result => result?,
+            }
+        } else {
+            let file =
+                (builder.permissions(Permissions::from_mode(mode))).tempfile_in(directory)?;
+            write_contents(file.as_file())?;
+            persist(file)?;
+        }
         File::open(directory)?.sync_all()
     };
     write().map_err(ConfigError::wrap_io("write", path))
@@ -221,6 +239,32 @@ mod tests {
             file.persist(directory.path().join("first.json"))
         };
         let path = directory.path().join("first.json");
+        write_atomically(&path, b"new", Access::Private, persist).unwrap();
+    }
+
+    #[test]
+    fn a_new_secret_never_has_a_temporary_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("key.json");
+        let persist = |file: tempfile::NamedTempFile| panic!("{:?} has the secret", file.path());
+        write_atomically(&path, b"secret", Access::Private, persist).unwrap();
+        assert!(create_file(&path, b"other", Access::Private).is_err());
+        assert_eq!(fs::read(&path).unwrap(), b"secret");
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "a second file has the secret")]
+    fn known_issue_a_replacement_of_a_secret_has_a_temporary_name_before_its_rename() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("key.json");
+        create_file(&path, b"old", Access::Private).unwrap();
+        let persist = |file: tempfile::NamedTempFile| {
+            let file_count = fs::read_dir(&directory).unwrap().count();
+            assert_eq!(file_count, 1, "a second file has the secret");
+            file.persist(&path)
+        };
         write_atomically(&path, b"new", Access::Private, persist).unwrap();
     }
 }

@@ -14,6 +14,7 @@ mod manifest_directory;
 mod member;
 mod node;
 mod sections;
+pub mod unnamed_file;
 
 pub use aggregator::AggregatorConfig;
 pub use approvals::Approvals;

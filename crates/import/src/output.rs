@@ -3,11 +3,11 @@
 use std::{
     fs::File,
     io::{self, BufWriter, Write},
-    os::fd::AsRawFd,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use nilhaven_config::unnamed_file::{create_unnamed_file, link_file};
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
 
@@ -36,7 +36,11 @@ impl AtomicFile {
             // NFS, for example, has no unnamed files.
             Err(_) => {
                 let file = create_sibling(path, |sibling| {
-                    open_file(sibling, OFlags::CREATE | OFlags::EXCL)
+                    File::options()
+                        .write(true)
+                        .create_new(true)
+                        .mode(0o600)
+                        .open(sibling)
                 });
                 let (file, sibling) = file.map_err(ImportError::for_file(path))?.into_parts();
                 (file, Some(sibling))
@@ -65,33 +69,6 @@ impl AtomicFile {
         };
         persist().map_err(ImportError::for_file(&self.path))
     }
-}
-
-fn open_file(path: &Path, flags: OFlags) -> io::Result<File> {
-    let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?.into())
-}
-
-fn create_unnamed_file(directory: &Path) -> io::Result<File> {
-    let file = open_file(directory, OFlags::TMPFILE)?;
-    // `link_file` needs this path.
-    get_descriptor_path(&file).metadata()?;
-    Ok(file)
-}
-
-fn link_file(file: &File, path: &Path) -> io::Result<()> {
-    let source = get_descriptor_path(file);
-    Ok(rustix::fs::linkat(
-        CWD,
-        source,
-        CWD,
-        path,
-        AtFlags::SYMLINK_FOLLOW,
-    )?)
-}
-
-fn get_descriptor_path(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 /// Calls `create` with an unused, visible name in the directory of `path`.
