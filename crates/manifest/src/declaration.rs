@@ -10,7 +10,7 @@ pub struct Declaration {
     pub table_capacity: Option<u64>,
     /// The member's own choice of holders, in place of the assigned ones.
     pub holders: Option<NamedHolders>,
-    /// Whether the same organization also runs an aggregator. It is then nobody's holder.
+    /// Whether the same organization may also run an aggregator. It is then nobody's holder.
     pub runs_aggregator: bool,
     /// The most identifiers that the member queries and reports in a day.
     pub identifiers_per_day: Option<u64>,

@@ -13,6 +13,9 @@ use crate::SetupError;
 /// clock difference that nodes accept, so that every node has the entry before it applies.
 pub const MIN_ROUTING_NOTICE_MS: u64 = 60_000;
 
+/// An owner, and the two holders of each kind that cover it in every query.
+const FULL_COVERAGE_MEMBER_COUNT: usize = 5;
+
 /// Checks that each routing entry that `manifest` adds to `previous` starts late enough.
 pub fn check_routing_notice(
     manifest: &Manifest,
@@ -31,7 +34,15 @@ pub fn check_routing_notice(
 
 /// Lists valid settings that weaken privacy or availability.
 pub fn list_warnings(manifest: &Manifest) -> Vec<String> {
+    let eligible_holder_count = (manifest.members.iter())
+        .filter(|entry| !entry.declaration.runs_aggregator)
+        .count();
     let conditions = [
+        (
+            eligible_holder_count < manifest.members.len().min(FULL_COVERAGE_MEMBER_COUNT),
+            "too few members can be holders, so verdicts can omit an absent member; each member \
+             without an aggregator should run `nilhaven org declare --runs-aggregator false`",
+        ),
         (
             manifest.cohort_size == 1,
             "with cohort_size 1, a querier can compute a member's score from two answers",
@@ -234,7 +245,7 @@ fn format_declaration(declaration: &Declaration) -> String {
         text += &format!(", table capacity {capacity}");
     }
     if declaration.runs_aggregator {
-        text += ", runs an aggregator";
+        text += ", may run an aggregator";
     }
     text
 }

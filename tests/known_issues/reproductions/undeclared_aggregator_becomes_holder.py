@@ -1,5 +1,6 @@
-"""A member that does not say whether it runs an aggregator becomes a holder.
+"""A member that does not say whether it runs an aggregator can become a holder.
 
+That needs aggregators with loopback addresses, as here, or an enrolment by release 0.4.0.
 Nothing links an organization's two enrolments, so one with both roles can then learn its owners'
 levels alone. In the control, the member declares its aggregator.
 """

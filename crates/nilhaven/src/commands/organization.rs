@@ -185,14 +185,16 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
             name,
             role,
             addresses,
-            declaration,
+            mut declaration,
         } => {
             let role = match role {
                 RoleName::Member => Role::Member,
                 RoleName::Aggregator => Role::Aggregator,
             };
+            let exchange = Exchange::new(&step.exchange.exchange_directory);
             if role == Role::Member && declaration.runs_aggregator.is_none() {
-                report_undeclared_aggregator(std::io::stdout().is_terminal())?;
+                let is_terminal = std::io::stdout().is_terminal();
+                declaration.runs_aggregator = Some(assume_runs_aggregator(&exchange, is_terminal)?);
             }
             let profile = Profile {
                 consortium,
@@ -201,7 +203,7 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
                 addresses,
                 declaration: declaration.apply_to(Declaration::default()),
             };
-            Exchange::new(&step.exchange.exchange_directory).check_name_available(&profile.name)?;
+            exchange.check_name_available(&profile.name)?;
             Organization::create(&step.organization.organization_directory, profile)?;
             publish_revision(&step, |_| Ok(()))
         }
@@ -224,14 +226,20 @@ pub fn run_organization(command: OrganizationCommand) -> anyhow::Result<()> {
     }
 }
 
-/// Only the operator knows whether two enrolments belong to one organization. An operator at a terminal
-/// must say so, whereas the scripts of earlier releases keep working.
-fn report_undeclared_aggregator(is_terminal: bool) -> anyhow::Result<()> {
+/// Returns the value of an omitted `--runs-aggregator`, which only the operator knows. One at a terminal
+/// must state it. A script enrols a member that is nobody's holder, unless one machine has all secrets anyway.
+fn assume_runs_aggregator(exchange: &Exchange, is_terminal: bool) -> anyhow::Result<bool> {
     let message = "state with --runs-aggregator true or false whether this organization also runs \
                    an aggregator: as a holder, it could then learn other members' levels";
     ensure!(!is_terminal, message);
-    eprintln!("warning: {message}; false is assumed");
-    Ok(())
+    let is_local = exchange.has_only_loopback_aggregators();
+    let assumption = if is_local {
+        "false is assumed, because all aggregators have loopback addresses"
+    } else {
+        "this member is nobody's holder until `nilhaven org declare --runs-aggregator false`"
+    };
+    eprintln!("warning: {message}; {assumption}");
+    Ok(!is_local)
 }
 
 fn publish_revision(
@@ -259,8 +267,10 @@ fn publish_revision(
 mod tests {
     #[test]
     fn an_operator_at_a_terminal_must_declare_whether_it_runs_an_aggregator() {
-        let error = super::report_undeclared_aggregator(true).unwrap_err();
+        let directory = tempfile::tempdir().unwrap();
+        let exchange = super::Exchange::new(directory.path());
+        let error = super::assume_runs_aggregator(&exchange, true).unwrap_err();
         assert!(error.to_string().contains("--runs-aggregator"));
-        assert!(super::report_undeclared_aggregator(false).is_ok());
+        assert!(super::assume_runs_aggregator(&exchange, false).unwrap());
     }
 }

@@ -116,7 +116,7 @@ fn a_restored_organization_directory_keeps_the_published_declaration() {
     };
     operators.run_command(
         "bank",
-        "org init --consortium local --name bank --role member",
+        "org init --consortium local --name bank --role member --runs-aggregator false",
     );
     let path = root.path().join("organizations/bank/enrolment.json");
     let backup = std::fs::read(&path).unwrap();

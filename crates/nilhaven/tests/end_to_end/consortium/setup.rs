@@ -214,3 +214,51 @@ fn a_premature_or_mistaken_command_names_the_cause() {
         "exceeds --members 4",
     );
 }
+
+#[test]
+fn a_member_is_no_holder_until_it_declares_that_it_runs_no_aggregator() {
+    let directory = TestDirectory::create();
+    let operators = Operators {
+        root: directory.to_path_buf(),
+    };
+    // No node starts, so nothing connects to these addresses. Each member sees one more of them.
+    let hosts = ["127.0.0.1", "localhost", "aggregator.example"];
+    for (index, name) in MEMBERS.into_iter().enumerate() {
+        let command = "org init --consortium test --name";
+        operators.run_command(name, &format!("{command} {name} --role member"));
+        if let Some((name, host)) = AGGREGATORS.get(index).zip(hosts.get(index)) {
+            let arguments = format!("{command} {name} --role aggregator --address {host}:7400");
+            operators.run_command(name, &arguments);
+        }
+    }
+    run_ceremony(&operators);
+    let assemble_draft = || {
+        operators.run_command("nobody", "manifest draft --replace");
+        operators.run_at_each(&MEMBERS, "manifest contribute");
+        let mut command = operators.build_command("nobody", "manifest assemble");
+        let output = command.output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let review = assemble_draft();
+    for name in MEMBERS {
+        assert!(
+            review.contains(&format!("holders of {name}: none")),
+            "{review}"
+        );
+    }
+    assert_eq!(
+        review.matches("may run an aggregator").count(),
+        MEMBERS.len()
+    );
+    assert!(
+        review.contains("too few members can be holders"),
+        "{review}"
+    );
+
+    operators.run_at_each(&MEMBERS, "org declare --runs-aggregator false");
+    let review = assemble_draft();
+    assert!(
+        !review.contains(": none") && !review.contains("too few"),
+        "{review}"
+    );
+}
