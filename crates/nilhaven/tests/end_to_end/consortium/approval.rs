@@ -105,28 +105,27 @@ fn restarted_aggregators_remember_the_approval_of_an_absent_member() {
     let cluster = TestCluster::start();
     let (operators, nodes) = (Operators::for_cluster(&cluster), list_nodes(&cluster));
     report_at_every_member(&cluster);
-    // Two versions then have the settings of m05's minimum.
-    for cohort_size in [1, 2, 1] {
-        let hash = operators.sign_version(&format!("--cohort-size {cohort_size}"), &[]);
-        operators.approve_manifest(&cluster.file.members, &hash);
-        operators.publish_manifests(&cluster, &hash, &nodes);
-    }
-    // A verdict shows k, and thus that this version is in use.
-    operators.change_manifest(&cluster, "--min-responders 5", &[], &nodes);
-    let wait_for_complete_sum = |responder_count: u16| {
+    let wait_for_complete_sum = |min_responders: u16, responder_count: u16| {
         wait_for_verdict(&cluster, |body| {
-            body["min_responders"] == 5
+            body["min_responders"] == min_responders
                 && body["responders"] == responder_count
                 && body["identifiers"][0]["flagged_by"] == 6
         });
     };
-    wait_for_complete_sum(6);
+    // Two versions get the same settings, so m05's minimum does not show which it has approved.
+    for (cohort_size, k) in [(1, 5), (2, 6), (1, 5)] {
+        let changes = format!("--cohort-size {cohort_size} --min-responders {k}");
+        let hash = operators.sign_version(&changes, &[]);
+        operators.approve_manifest(&cluster.file.members, &hash);
+        operators.publish_manifests(&cluster, &hash, &nodes);
+        wait_for_complete_sum(k, 6);
+    }
     cluster.wait_for_coverage("m05-0");
     cluster.kill_member("m05");
-    wait_for_complete_sum(5);
+    wait_for_complete_sum(5, 5);
     for name in nodes.iter().filter(|name| name.starts_with('a')) {
         cluster.processes.kill_node(name).unwrap();
         cluster.restart_nodes(&[name]);
     }
-    wait_for_complete_sum(5);
+    wait_for_complete_sum(5, 5);
 }
