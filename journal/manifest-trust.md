@@ -53,4 +53,4 @@ they are most of the file. The hash covers the postcard encoding, so there is no
 - An aggregator's keys cannot be replaced. It would need new seeds from every member, and its nodes could not open the
   superseded versions that retries depend on.
 - Nodes load and open the whole chain at start: about 35 ms per version for an aggregator with 200 members, by the sum
-  of the columns above. Hundreds of versions would need a checkpoint.
+  of the columns above. Hundreds of versions would need a checkpoint, since a retry can name any of them. `known_issue_a_start_opens_the_secrets_of_every_version` shows it.

@@ -348,4 +348,26 @@ mod tests {
         let later = read_monotonic() + 60 * SECOND;
         assert!(running.get_versions().get_current(1, later).is_none());
     }
+
+    /// An aggregator decrypts every member's seeds for each opened version, which dominates its start.
+    #[test]
+    #[should_panic(expected = "a start decrypts the same secrets again")]
+    fn known_issue_a_start_opens_the_secrets_of_every_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let consortium = generate_consortium(4, 3, 2, 2, &mut rand::rng());
+        let chain = ManifestDirectory::open(directory.path()).unwrap();
+        let mut manifest = consortium.manifest.clone();
+        for _ in 0..8 {
+            chain
+                .install(&consortium.sign_manifest(manifest.clone()))
+                .unwrap();
+            manifest = manifest.draft_successor();
+        }
+        let call_count = Arc::new(AtomicU32::new(0));
+        let counter = Arc::clone(&call_count);
+        let open_secrets = move |_: &Manifest| Ok(Some(counter.fetch_add(1, Ordering::Relaxed)));
+        Manifests::load(directory.path(), None, open_secrets).unwrap();
+        let call_count = call_count.load(Ordering::Relaxed);
+        assert_eq!(call_count, 1, "a start decrypts the same secrets again");
+    }
 }

@@ -184,6 +184,9 @@ impl fmt::Debug for BlindPool {
 
 #[cfg(test)]
 mod tests {
+    use std::hint::black_box;
+    use std::os::unix::fs::FileExt as _;
+
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -216,5 +219,35 @@ mod tests {
         let _guard = pool.entries.lock();
         let (_, elements) = pool.blind(&[b"a", b"a"], Verification::Unchecked, &mut rng);
         assert!(elements.len() == 2 && elements[0] != elements[1]);
+    }
+
+    /// Runs `operation` far enough below the caller's frame that later calls do not overwrite its stack.
+    #[inline(never)]
+    fn run_below_padding(operation: &dyn Fn()) {
+        let padding = black_box([0_u8; 16 << 10]);
+        black_box(operation)();
+        black_box(&padding);
+    }
+
+    #[test]
+    #[should_panic(expected = "the stack has a dropped blind")]
+    fn known_issue_dropped_blinds_stay_on_the_stack() {
+        let (public_keys, _) = run_local_ceremony(3, &mut StdRng::seed_from_u64(1)).unwrap();
+        let client = Client::new(&public_keys);
+        let generate_blinds =
+            || Zeroizing::new(client.generate_blinds(REFILL_COUNT, &mut StdRng::seed_from_u64(2)));
+        run_below_padding(&|| drop(generate_blinds()));
+        let mut stack = vec![0; 256 << 10];
+        let start_address = std::ptr::from_ref(&stack).addr() - stack.len();
+        let memory = std::fs::File::open("/proc/self/mem").unwrap();
+        memory
+            .read_exact_at(&mut stack, start_address as u64)
+            .unwrap();
+        for blind in generate_blinds().iter() {
+            let is_found = stack
+                .windows(32)
+                .any(|bytes| bytes == blind.scalar.as_bytes());
+            assert!(!is_found, "the stack has a dropped blind");
+        }
     }
 }
