@@ -83,7 +83,7 @@ pub(super) struct Recovery {
     /// The committee that the current attempt asks: the local one, or an older one in a handover.
     committee: u8,
     sources: BTreeMap<u8, Source>,
-    /// For each committee, the nodes that have let a later round expire.
+    /// For each committee, the nodes that have let a later round expire, unless a later attempt with them has expired only at others.
     slow_nodes: BTreeMap<u8, NodeBits>,
     round: Round,
     /// The timeout of each round after the first.
@@ -212,11 +212,12 @@ impl Recovery {
         }
         if now >= self.round.expires_at {
             if self.round.request != RecoveryRequest::ReadEpoch {
+                let sources = self.get_source_bits();
                 let slow_nodes = self.slow_nodes.entry(self.committee).or_default();
                 if *slow_nodes & self.round.awaited != 0 {
                     self.round_timeout = MAX_ROUND_TIMEOUT.min(2 * self.round_timeout);
                 }
-                *slow_nodes |= self.round.awaited;
+                *slow_nodes = (*slow_nodes & !sources) | self.round.awaited;
             }
             self.start_over(now);
         }

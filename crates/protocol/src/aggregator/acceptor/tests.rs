@@ -579,6 +579,17 @@ fn recovery_replaces_a_source_whose_disk_has_stalled() {
 }
 
 #[test]
+fn recovery_avoids_a_stalled_source_after_another_was_slow_once() {
+    let mut committee = Committee::start(5);
+    committee.stalled = vec![1, 2];
+    committee.restart_node(0);
+    committee.run_for(5 * SECOND);
+    committee.stalled = vec![2];
+    committee.run_for(15 * SECOND);
+    assert!(committee.is_voting(0));
+}
+
+#[test]
 fn acceptor_does_not_vote_until_its_stalled_disk_syncs_in_time() {
     let mut committee = Committee::start(3);
     committee.stalled = vec![0];
