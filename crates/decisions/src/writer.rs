@@ -208,13 +208,13 @@ impl Writer {
         }
     }
 
-    /// On a full disk, cuts the newest segment down to its header once its values have expired. No later
-    /// segment can start there, so it would otherwise never be deleted.
+    /// On a full disk, cuts the newest segment down to its header once it has no unexpired value. No later
+    /// segment can start there, so it would otherwise never be deleted. Its padding alone may fill the disk.
     fn truncate_newest_segment(&mut self) -> Result<(), DecisionError> {
         let state = self.log.state.lock();
         let is_expired = |(_, segment): &(&u64, &Segment)| {
             let timestamps_ms = segment.summary.timestamps_ms.as_ref();
-            timestamps_ms.is_some_and(|range| *range.end() < state.first_retained_bucket * 1000)
+            timestamps_ms.is_none_or(|range| *range.end() < state.first_retained_bucket * 1000)
         };
         let newest = state.segments.last_key_value().filter(is_expired);
         let Some((base_offset, digest)) = newest.map(|(&offset, segment)| (offset, segment.digest))
@@ -223,6 +223,11 @@ impl Writer {
         };
         drop(state);
         if !self.log.is_full()? {
+            return Ok(());
+        }
+        let path = get_segment_path(&self.log.directory, base_offset);
+        let metadata = fs::metadata(&path).map_err(DecisionError::with_path(&path))?;
+        if metadata.len() <= HEADER_BYTES as u64 {
             return Ok(());
         }
         self.overwrite_header(base_offset, self.synced.marks)?;
@@ -235,7 +240,6 @@ impl Writer {
             .lock()
             .segments
             .insert(base_offset, empty_segment);
-        let path = get_segment_path(&self.log.directory, base_offset);
         let truncate_file = || {
             self.update_marker(|synced| {
                 synced.digest = synced

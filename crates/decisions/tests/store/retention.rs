@@ -1,6 +1,7 @@
 //! Expiry bounds disk and memory, and never loses the marks.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use nilhaven_decisions::format::HEADER_BYTES;
 use nilhaven_decisions::{DiskOptions, DiskStore};
@@ -132,21 +133,19 @@ fn full_disk_takes_marks_without_growing_and_deletes_expired_segments() {
     );
 }
 
+fn open_marked_store(directory: &Path, runtime_directory: &Path, min_free_bytes: u64) -> DiskStore {
+    let options = DiskOptions {
+        min_free_bytes,
+        ..DiskOptions::default()
+    };
+    DiskStore::open_with_marker(directory, Some(runtime_directory), options, drop).unwrap()
+}
+
 #[test]
 fn full_disk_truncates_its_newest_segment_once_that_has_expired() {
     let [directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let open_store = |min_free_bytes| {
-        let options = DiskOptions {
-            min_free_bytes,
-            ..DiskOptions::default()
-        };
-        DiskStore::open_with_marker(
-            directory.path(),
-            Some(runtime_directory.path()),
-            options,
-            drop,
-        )
-        .unwrap()
+        open_marked_store(directory.path(), runtime_directory.path(), min_free_bytes)
     };
     let keys = [1000, 9000].map(|timestamp_ms| create_key(timestamp_ms, 0));
     open_store(0)
@@ -170,4 +169,24 @@ fn full_disk_truncates_its_newest_segment_once_that_has_expired() {
         keys.map(|key| store.get(&key).unwrap().is_some()),
         [false, true]
     );
+}
+
+#[test]
+fn full_disk_truncates_a_newest_segment_that_holds_only_marks() {
+    let [directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_store = |min_free_bytes| {
+        open_marked_store(directory.path(), runtime_directory.path(), min_free_bytes)
+    };
+    let marks = Marks {
+        epoch: 4,
+        watermark_ms: 2000,
+    };
+    open_store(0).write_marks(marks).unwrap();
+    let segment = list_segments(directory.path()).remove(0);
+    drop(open_store(u64::MAX));
+    assert_eq!(segment.metadata().unwrap().len(), HEADER_BYTES as u64);
+
+    let store = open_store(0);
+    assert_eq!(store.get_marks(), marks);
+    assert_ne!(store.get_evidence().state, DiskState::Altered);
 }
