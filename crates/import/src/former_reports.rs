@@ -76,12 +76,7 @@ async fn reconcile_report(
         }
         let is_invalid = parsed.cause_if_new.is_some()
             && read_identifiers(uploader, &report.report_id).await? == Saved::Nothing;
-        let cause = parsed.cause_if_new.take().filter(|_| is_invalid);
-        Ok::<_, ClientError>(
-            cause.map(|cause| {
-                format!("{cause}; to keep this exported report as it is, pass --rebuild")
-            }),
-        )
+        Ok::<_, ClientError>(parsed.cause_if_new.take().filter(|_| is_invalid))
     };
     match lookup.await {
         Ok(cause) => Ok(cause),

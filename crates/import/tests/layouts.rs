@@ -743,3 +743,55 @@ fn known_issue_a_total_among_short_numeric_devices_is_saved() {
         &[],
     );
 }
+
+#[test]
+fn the_row_that_ends_the_sample_of_a_large_file_sets_no_convention() {
+    let rows = String::from_iter((0..20_000).map(|index| format!("c{index:05},d-{index:05},\n")));
+    // Each padding moves the end of the sample by one byte within a row.
+    for padding in 1..=16 {
+        let content = format!("report_id,device\n{},d-1,\n{rows}", "c".repeat(padding));
+        let mut reader = open_reader(content, create_options(&[])).unwrap();
+        assert_eq!(reader.next().unwrap().unwrap().err(), None, "{padding}");
+    }
+}
+
+#[test]
+fn a_report_whose_other_cells_are_names_of_fields_is_not_the_header() {
+    for (name, first, second) in [
+        ("email", "a@example.com", "b@example.com"),
+        ("device", "fp_8Kq2Wd41", "fp_9Lr3Xe52"),
+    ] {
+        let content = format!("{name},channel,signal\n{first},Phone,Card\n{second},Web,Velocity\n");
+        assert_lines(&content, &[first, second], &[], &[]);
+    }
+}
+
+#[test]
+fn a_marker_of_a_missing_value_or_a_spreadsheet_error_is_no_report_id() {
+    for marker in ["<NA>", "(null)", "undefined", "#REF!", "#NAME?", "########"] {
+        assert_lines(&format!("device,report_id\nd-1,{marker}\n"), &[], &[2], &[]);
+    }
+    for report_id in ["#4711", "NA-1", "null-7"] {
+        assert_lines(
+            &format!("device,report_id\nd-1,{report_id}\n"),
+            &["d-1"],
+            &[],
+            &[],
+        );
+    }
+}
+
+#[test]
+fn a_field_of_the_report_is_rejected_inside_identifiers() {
+    let read_row = |entry: &str| {
+        let content = format!(r#"{{"identifiers":[{{"type":"device","value":"d-1",{entry}}}]}}"#);
+        let mut reader = open_reader(content, create_options(&[])).unwrap();
+        (reader.next().unwrap().unwrap().err(), reader)
+    };
+    let (rejections, _) = read_row(r#""expires_at":"2030-01-01""#);
+    assert!(rejections.unwrap()[0].cause.starts_with("expires_at: "));
+    // An identifier's own ID is usual, and is listed as ignored.
+    let (rejections, reader) = read_row(r#""report_id":"i-1""#);
+    assert_eq!(rejections, None);
+    assert!((reader.column_summary().unwrap()).contains("identifiers[].report_id"));
+}

@@ -313,3 +313,30 @@ fn a_row_confirmed_far_in_the_future_is_rejected() {
         &["line 3: confirmed_at: must not be more than 24 hours"],
     );
 }
+
+#[test]
+fn only_a_zone_may_stand_beside_an_offset() {
+    let parse_time = |suffix| {
+        let text = format!("25/01/2024 9:30:00 {suffix}");
+        nilhaven_import::parse_timestamp(&text, None, &jiff::tz::TimeZone::UTC).ok()
+    };
+    for suffix in [
+        "CH +07:00",
+        "μμ +07:00",
+        "+07:00 PM",
+        "nachm. +07:00",
+        "+07 30",
+        "+07 +03",
+    ] {
+        assert_eq!(parse_time(suffix), None, "{suffix}");
+    }
+    let expected = "2024-01-25T02:30:00Z".parse().unwrap();
+    for suffix in [
+        "+0700 +07",
+        "+0700 WIB",
+        "ICT +07:00",
+        "+07:00 Asia/Bangkok",
+    ] {
+        assert_eq!(parse_time(suffix), Some(expected), "{suffix}");
+    }
+}

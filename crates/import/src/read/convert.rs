@@ -16,6 +16,8 @@ use super::{
 
 /// The markers of a missing value in columns of free text, where `unknown` may be a label.
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
+const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
+pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
@@ -60,9 +62,10 @@ impl RowValues {
             // Namibia's code.
             Field::Country if text.eq_ignore_ascii_case("NA") => false,
             // An identifier's other markers are skipped later: a derived report ID may depend on them.
-            Field::ReportId | Field::Category | Field::Value | Field::Identifier(_) => {
+            Field::Category | Field::Value | Field::Identifier(_) => {
                 (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(trimmed))
             }
+            Field::ReportId => is_missing_value(trimmed) || is_spreadsheet_error(trimmed),
             Field::ExpiresAt => is_missing_value(text) || is_no_expiry_text(text),
             _ => is_missing_value(text),
         };
@@ -157,7 +160,7 @@ impl RowValues {
             if !self.is_exact {
                 return Err(error.to_string());
             }
-            identifiers.cause_if_new = Some(error.to_string());
+            identifiers.cause_if_new = Some(format!("{error}; {REBUILD_ADVICE}"));
         }
         let (mut former_report_id, mut misread_report_ids) = (None, Vec::new());
         if let Some(mut version_1) = identifiers.version_1 {
@@ -332,6 +335,9 @@ impl RowGroup {
         };
         if !self.rows[0].values.has_report_id_column {
             self.derived_ids.adjust_report(&mut parsed);
+            if self.is_id_expected {
+                parsed.cause_if_new = Some(OMITTED_ID_CAUSE.to_owned());
+            }
         }
         Ok(parsed)
     }
@@ -345,6 +351,11 @@ impl RowGroup {
             })
             .collect()
     }
+}
+
+/// Returns whether `text` is an error such as `#REF!`, or the `####` of a narrow column.
+fn is_spreadsheet_error(text: &str) -> bool {
+    text.starts_with('#') && (text.ends_with(['!', '?']) || text.bytes().all(|byte| byte == b'#'))
 }
 
 /// A damaged ID would make the report count again when the undamaged file is imported.

@@ -120,6 +120,18 @@ impl Header {
         self.record.cells.iter().filter(is_known).count()
     }
 
+    /// Returns whether `later` is a report under this header, with values such as `Phone` in its other columns.
+    fn has_data_row(&self, later: &Self, options: &Arc<ReadOptions>) -> bool {
+        let count_cells = |header: &Self| header.record.list_filled_cells().count();
+        if self.delimiter != later.delimiter || count_cells(self) < count_cells(later) {
+            return false;
+        }
+        let layout = CsvLayout::new(self, options.clone());
+        let has_numbered_name = (layout.device_columns.iter())
+            .any(|&index| NUMBERED_NAME.is_match(later.record.get_text(index)));
+        !has_numbered_name && !layout.is_header(&later.record) && layout.has_report(&later.record)
+    }
+
     fn is_valid(&self, options: &Arc<ReadOptions>) -> bool {
         let layout = CsvLayout::new(self, options.clone());
         let fields = Vec::from_iter(layout.fields.iter().flatten().copied());
@@ -286,16 +298,22 @@ fn list_delimiters(options: &ReadOptions) -> &[u8] {
     (options.delimiter.as_ref()).map_or(&DELIMITERS[..], std::slice::from_ref)
 }
 
-/// Returns the records that have a recognized column name, under each delimiter.
-fn list_candidates(prefix: &[u8], options: &ReadOptions) -> Vec<Header> {
+/// Returns the records that have a recognized column name, under each delimiter, and are not data.
+fn list_candidates(prefix: &[u8], options: &Arc<ReadOptions>) -> Vec<Header> {
     let headers = list_delimiters(options).iter().flat_map(|&delimiter| {
         (RecordReader::new(prefix, delimiter).into_records())
             .take(HEADER_SEARCH_ROWS)
             .map(move |record| Header { delimiter, record })
     });
-    headers
-        .filter(|header| header.has_json_rows() || header.count_known_names(options) > 0)
-        .collect()
+    let mut candidates = Vec::<Header>::new();
+    for header in headers {
+        if (header.has_json_rows() || header.count_known_names(options) > 0)
+            && !(candidates.iter()).any(|earlier| earlier.has_data_row(&header, options))
+        {
+            candidates.push(header);
+        }
+    }
+    candidates
 }
 
 /// Returns the implied header of a list with one identifier of the default type per line.

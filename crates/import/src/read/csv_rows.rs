@@ -53,6 +53,8 @@ impl CsvRows {
         let mut samples: Vec<_> = (RecordReader::new(prefix, header.delimiter).into_records())
             .filter(|record| record.line > line)
             .collect();
+        // The prefix of a longer file ends within a row.
+        samples.pop_if(|record| record.is_unterminated && prefix.len() == super::MAX_ROW_BYTES);
         let has_rejections = has_json_rows || is_rejection_file(&header, &samples, options);
         if has_rejections {
             for record in samples.iter_mut().chain([&mut header.record]) {

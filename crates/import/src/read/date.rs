@@ -167,9 +167,22 @@ fn parse_written_zone(parts: &Captures, time: DateTime) -> Result<Option<TimeZon
 fn parse_zone_words(words: &[&str]) -> Result<TimeZone, DateError> {
     match words {
         // Go prints an offset before its abbreviation, and Rails after it.
-        [offset, _] | [_, offset] if offset.starts_with(['+', '-']) => parse_zone(offset),
+        [offset, name] | [name, offset] if offset.starts_with(['+', '-']) => {
+            let zone = parse_zone(offset)?;
+            let is_same_zone = match name.starts_with(['+', '-']) {
+                true => parse_zone(name)? == zone,
+                false => is_zone_abbreviation(name) || parse_zone(name).is_ok(),
+            };
+            is_same_zone.then_some(zone).ok_or(DateError::UnknownZone)
+        }
         _ => parse_zone(&words.concat()),
     }
+}
+
+/// Tells `PT` and `WIB` from the words for a half of the day, such as `PM`, `CH` and `nachm.`.
+fn is_zone_abbreviation(word: &str) -> bool {
+    word.bytes().all(|byte| byte.is_ascii_alphabetic())
+        && (word.ends_with(['T', 't']) || word.len() >= 3 && !word.contains(char::is_lowercase))
 }
 
 /// Reads Unix time, whose unit follows from the digit count for any date from 1973 to 2286.

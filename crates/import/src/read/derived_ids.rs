@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules};
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules, is_missing_value};
 
 use super::{
     Field, ParsedReport, ReadOptions, ReportReader, RowGroup,
@@ -74,7 +74,8 @@ impl DerivedIds {
     }
 }
 
-/// Returns whether `cell` may have a Java-form address, or an alias of an email address or a device.
+/// Returns whether `cell` may have a Java-form address, an alias of an email address or a device,
+/// or a marker such as `<NA>`, which version 1 read as a device.
 fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
     let identifier_type = match field {
         Field::Identifier(IdentifierType::Ip) => return text.contains('/'),
@@ -84,8 +85,11 @@ fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
         Field::Value => IdentifierType::Device,
         _ => return false,
     };
-    (Rules::Version1.normalize(identifier_type, text, None))
-        .is_ok_and(|form| form.resolve_alias().is_some() || !form.list_equivalents().is_empty())
+    (Rules::Version1.normalize(identifier_type, text, None)).is_ok_and(|form| {
+        is_missing_value(text)
+            || form.resolve_alias().is_some()
+            || !form.list_equivalents().is_empty()
+    })
 }
 
 /// Returns an ID that is equal for all aliases, unless `parsed` lacks a cell or needs a lookup.

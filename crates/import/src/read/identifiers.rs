@@ -9,7 +9,7 @@ use nilhaven_identifier::{
 
 use super::{
     Field, ReadOptions,
-    convert::{Cell, RowValues},
+    convert::{Cell, REBUILD_ADVICE, RowValues},
 };
 
 /// The number of significant digits that a spreadsheet keeps.
@@ -112,7 +112,8 @@ impl RowValues {
                 };
                 match Rules::Stored.normalize(identifier_type, &value, country) {
                     Ok(identifier) if is_exported(&identifier) && !options.skip_invalid => {
-                        identifiers.cause_if_new.get_or_insert(cause);
+                        (identifiers.cause_if_new)
+                            .get_or_insert(format!("{cause}; {REBUILD_ADVICE}"));
                         Ok(identifier)
                     }
                     _ => Err(cause),

@@ -203,9 +203,16 @@ impl ObjectMapper<'_> {
                 false => Ok(()),
             };
             let mut is_ignored = false;
+            let field = resolve_column(key, mappings);
             let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
-            } else if let Some(field) = resolve_column(key, mappings) {
+            } else if is_nested && field == Some(Field::ExpiresAt) && value.get() != "null" {
+                Err(format!(
+                    "expires_at: the value cannot apply to one element of {IDENTIFIERS_KEY}; put it in the row"
+                ))
+            } else if let Some(field) =
+                field.filter(|field| !is_nested || is_part_of_identifier(*field))
+            {
                 fields.push(field);
                 check_first_occurrence().and(insert_value(&mut values, field, value))
             } else if is_same_name(key, "state") && value.get() == r#""retracted""# {
@@ -233,6 +240,11 @@ impl ObjectMapper<'_> {
         }
         Ok(())
     }
+}
+
+fn is_part_of_identifier(field: Field) -> bool {
+    use Field::{Country, RoutingNumber, SortCode, Type};
+    field.has_identifier() || matches!(field, Type | Country | SortCode | RoutingNumber)
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {

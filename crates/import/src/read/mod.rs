@@ -75,6 +75,8 @@ pub(crate) struct RowGroup {
     is_split: bool,
     /// Whether an adjacent row with an unreadable `report_id` may be part of the report.
     may_lack_row: bool,
+    /// Whether a JSON row of the file has a `report_id`.
+    is_id_expected: bool,
     derived_ids: Arc<DerivedIds>,
 }
 
@@ -124,6 +126,7 @@ pub struct ReportReader {
     may_continue_group: bool,
     /// Whether the input is a file of rejected rows, in which unrelated rows are adjacent.
     has_rejections: bool,
+    has_id_key: bool,
     split_reports: SplitReports,
     neighbors: NeighborSurvey,
     derived_ids: Arc<DerivedIds>,
@@ -158,6 +161,7 @@ impl ReportReader {
         derived_ids.find_shared_ids(|| open_reader(|_| true))?;
         reader.derived_ids = Arc::new(derived_ids);
         let survey = survey.lock();
+        reader.has_id_key = survey.has_id_key(&options.columns);
         reader.skipped_rows = survey.skipped.clone();
         if let Some(keys) = survey.describe_keys(&options.columns) {
             // The rejected rows of a file need not have all of its keys.
@@ -229,6 +233,7 @@ impl ReportReader {
             continues_oversized_group: false,
             may_continue_group: false,
             has_rejections,
+            has_id_key: false,
             split_reports: SplitReports::default(),
             neighbors: NeighborSurvey::default(),
             derived_ids: Arc::default(),
@@ -256,6 +261,7 @@ impl ReportReader {
             is_oversized: self.continues_oversized_group,
             is_split: false,
             may_lack_row: std::mem::take(&mut self.may_continue_group),
+            is_id_expected: self.has_id_key,
             derived_ids: self.derived_ids.clone(),
         };
         group.is_split = self.split_reports.contains(&group);

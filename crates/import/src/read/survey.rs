@@ -56,6 +56,10 @@ impl Survey {
         }
     }
 
+    pub fn has_id_key(&self, mappings: &[ColumnMapping]) -> bool {
+        (self.keys.iter()).any(|key| resolve_column(key, mappings) == Some(Field::ReportId))
+    }
+
     /// Returns the mappings to a field that match none of the JSON keys.
     fn list_absent_mappings<'a>(&self, mappings: &'a [ColumnMapping]) -> Vec<&'a ColumnMapping> {
         let is_absent = |mapping: &&ColumnMapping| {

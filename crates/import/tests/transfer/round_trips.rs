@@ -431,3 +431,49 @@ async fn a_java_address_that_release_0_4_saved_alone_counts_once() {
     assert_eq!((summary.reports.duplicates, summary.rejected_rows), (1, 0));
     assert_eq!(member.lock().reports, reports);
 }
+
+#[tokio::test]
+async fn a_json_row_that_omits_the_id_of_the_other_rows_is_rejected_unless_it_is_saved() {
+    let (client, member) = start_member().await;
+    let row = r#"{"device":"d-1","category":"other","confirmed_at":"2024-01-05"}"#;
+    let content = format!(
+        "{row}\n{}\n",
+        row.replace("d-1\"", r#"d-2","report_id":"c2""#)
+    );
+    let (summary, rejected) = import_text(&client, &content).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (1, 1));
+    let (summary, _) = import_text(&client, &rejected).await;
+    assert_eq!((summary.reports.created, summary.rejected_rows), (0, 1));
+    // Release 0.4.0 saved the row under its derived ID.
+    import_text(&client, row).await;
+    let (summary, _) = import_text(&client, &content).await;
+    assert_eq!((summary.reports.duplicates, summary.rejected_rows), (2, 0));
+    assert_eq!(member.lock().reports.len(), 2);
+}
+
+#[tokio::test]
+async fn rows_that_differ_only_in_a_marker_of_a_missing_device_count_once() {
+    let rows =
+        ["", "<NA>", "(blank)"].map(|cell| format!("a@example.com,{cell},other,2024-01-05\n"));
+    let content = format!("email,device,category,confirmed_at\n{}", rows.concat());
+    let (summary, _) = import_text(&start_member().await.0, content).await;
+    assert_eq!(
+        (summary.reports.created, summary.reports.duplicates),
+        (1, 2)
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the row counts twice")]
+async fn known_issue_markers_of_a_missing_device_in_two_files_count_separately() {
+    let (client, member) = start_member().await;
+    for cell in ["", "<NA>"] {
+        let row = format!("a@example.com,{cell},other,2024-01-05");
+        import_text(
+            &client,
+            format!("email,device,category,confirmed_at\n{row}\n"),
+        )
+        .await;
+    }
+    assert_ne!(member.lock().reports.len(), 2, "the row counts twice");
+}

@@ -1,0 +1,11 @@
+# A JSON row that omitted its ID counted twice
+
+**Found by** the independent tester of the clients, a model.
+
+**How it showed.** In a file with IDs, a row without the key got a derived ID silently, and was saved again once it had its own.
+
+**Cause.** Whether IDs are derived was decided for each row.
+
+**Fix.** The pass before the upload notes whether any row has the key. A row without it is then rejected, unless an earlier import has saved it: adding an ID to that one would count it twice.
+
+**Tests.** `a_json_row_that_omits_the_id_of_the_other_rows_is_rejected_unless_it_is_saved`.
