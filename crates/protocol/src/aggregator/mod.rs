@@ -6,6 +6,8 @@
 mod acceptor;
 mod acceptor_queue;
 mod attestation;
+mod audits;
+mod ballot_limit;
 mod budgets;
 mod collection;
 mod coordinator;
@@ -30,6 +32,7 @@ mod transitions;
 mod witnesses;
 
 pub use acceptor::{Acceptor, AcceptorState};
+pub use audits::EXCLUSION_TIME;
 pub use budgets::{BudgetUse, Budgets};
 pub use coordinator::{Coordinator, CoordinatorLoad, MemberHealth};
 pub use node::{AggregatorEvent, AggregatorJobOutput, AggregatorNode, AggregatorStage};

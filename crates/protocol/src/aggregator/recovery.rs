@@ -48,6 +48,9 @@ const MAX_ROUND_TIMEOUT: Micros = 8 * ROUND_TIMEOUT;
 /// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
 /// empty stores would conceal the loss from the next attempt.
 const MIN_EPOCH_AFTER_LOSS: u32 = 1 << 16;
+/// How far a source's watermark may exceed both the local one and the committee's clock. That of a loss of
+/// values leads by up to [`MAX_FUTURE_MS`].
+const MAX_WATERMARK_LEAD_MS: u64 = 2 * MAX_FUTURE_MS;
 /// The most buckets in one request. Each page repeats those that remain of them.
 const MAX_REQUESTED_BUCKETS: usize = 4_096;
 /// The wait before the fence: coordinators learn the epoch, and their earlier queries finish.
@@ -347,6 +350,12 @@ impl Recovery {
                 }
             }
             (Request::ReadWatermark, Reply::Watermark(watermark_ms)) => {
+                // A copy would stop this acceptor too. The round expires instead, and the next attempt avoids the source.
+                let local_ms = registers.store.get_marks().watermark_ms;
+                let get_lead_ms = |unix_ms: u64| watermark_ms.saturating_sub(unix_ms.max(local_ms));
+                if self.committee_unix_ms.map(get_lead_ms) > Some(MAX_WATERMARK_LEAD_MS) {
+                    return Ok(());
+                }
                 self.watermark_ms = self.watermark_ms.max(watermark_ms);
             }
             _ => return Ok(()),
@@ -509,7 +518,9 @@ impl Recovery {
             self.start_attempt(self.handed_over_count, now);
             return;
         }
-        self.epoch = self.get_highest_epoch().saturating_add(1);
+        // A node whose epoch is below a recorded recovery of its own counts as superseded.
+        let recovery_epochs = registers.attestor.get_recovery_epochs().into_iter();
+        self.epoch = (recovery_epochs.fold(self.get_highest_epoch(), u32::max)).saturating_add(1);
         if has_loss {
             self.epoch = self.epoch.max(MIN_EPOCH_AFTER_LOSS);
         }

@@ -43,6 +43,19 @@ impl Batch {
         }
         blake3::keyed_hash(manifest_hash, &input).into()
     }
+
+    pub(super) fn validate(&self) -> Result<(), MessageError> {
+        require(
+            self.labels.len() == self.sealed_tokens.len() && self.labels.len() <= MAX_BATCH_TOKENS,
+            "a batch needs one label for each of at most 2048 tokens",
+        )?;
+        require(
+            self.labels.is_sorted_by(|left, right| {
+                u128::from_be_bytes(left.0) < u128::from_be_bytes(right.0)
+            }),
+            "a batch's labels must be strictly ascending",
+        )
+    }
 }
 
 /// Derives the digest under which a key holder masks its blinds for `owner`.
@@ -127,18 +140,7 @@ pub enum BatchReply {
 
 impl BatchRequest {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
-        let batch = &self.batch;
-        require(
-            batch.labels.len() == batch.sealed_tokens.len()
-                && batch.labels.len() <= MAX_BATCH_TOKENS,
-            "a batch needs one label for each of at most 2048 tokens",
-        )?;
-        require(
-            batch.labels.is_sorted_by(|left, right| {
-                u128::from_be_bytes(left.0) < u128::from_be_bytes(right.0)
-            }),
-            "a batch's labels must be strictly ascending",
-        )?;
+        self.batch.validate()?;
         require(
             self.standby_requests
                 .is_sorted_by(|left, right| left.owner < right.owner),

@@ -51,6 +51,8 @@ pub enum MemberMessage {
     },
     /// Precedes the first ping on a link.
     Witness(Witness),
+    /// A query that the receiver coordinated has opened to an impossible sum. It starts audits.
+    InvalidSum,
 }
 
 /// A value that a member node has opened in the receiver's committee. The node names the one with the
@@ -286,7 +288,7 @@ impl MemberMessage {
                 "an OPRF request needs 1 to 512 elements",
             ),
             Self::Submit(submit) => submit.validate(),
-            Self::Ping(_) | Self::BatchReply { .. } | Self::Witness(_) => Ok(()),
+            Self::Ping(_) | Self::BatchReply { .. } | Self::Witness(_) | Self::InvalidSum => Ok(()),
         }
     }
 }

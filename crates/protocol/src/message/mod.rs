@@ -1,5 +1,6 @@
 //! The wire format of the query protocol: each frame is a sequence of postcard-encoded [`Message`]s.
 
+mod audit;
 mod batch;
 mod member_link;
 mod outbox;
@@ -10,6 +11,7 @@ mod sibling_link;
 use nilhaven_manifest::{MAX_MEMBER_NODES, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use audit::*;
 pub use batch::*;
 pub use member_link::*;
 pub use outbox::*;
@@ -148,7 +150,10 @@ impl Message {
                     ..
                 },
             )
-            | Self::Member(MemberMessage::Witness(_))
+            | Self::Member(MemberMessage::Witness(_) | MemberMessage::InvalidSum)
+            | Self::Coordinator(
+                CoordinatorMessage::AuditRequest(_) | CoordinatorMessage::AuditShares(_),
+            )
             | Self::Sibling(SiblingMessage::QuorumRoundTrip(_))
             | Self::Manifest(ManifestMessage::Hash(_)) => true,
             _ => false,

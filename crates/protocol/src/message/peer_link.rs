@@ -5,7 +5,10 @@ use std::sync::Arc;
 use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_BATCH_TOKENS, MessageError, NodeBits, ShareSlacks, Submit, require};
+use super::{
+    AuditRequest, AuditShares, MAX_BATCH_TOKENS, MessageError, NodeBits, ShareSlacks, Submit,
+    require,
+};
 use crate::decision_store::BucketDigest;
 use crate::query::{MAX_IDENTIFIERS, QueryKey};
 use crate::time::{Micros, Now};
@@ -28,6 +31,10 @@ pub enum CoordinatorMessage {
     Promise(Promise),
     /// Copies of newly admitted queries, for their successor.
     Handoff(Handoff),
+    /// Starts the sender's audit of one batch.
+    AuditRequest(AuditRequest),
+    /// Answers the receiver's audit.
+    AuditShares(AuditShares),
 }
 
 /// To an acceptor.
@@ -323,7 +330,8 @@ fn validate_proposal(proposal: &Proposal) -> Result<(), MessageError> {
 impl CoordinatorMessage {
     pub(super) fn validate(&self) -> Result<(), MessageError> {
         let promise = match self {
-            Self::Heartbeat(_) => return Ok(()),
+            Self::Heartbeat(_) | Self::AuditShares(_) => return Ok(()),
+            Self::AuditRequest(request) => return request.validate(),
             Self::Promise(promise) => promise,
             Self::Handoff(handoff) => {
                 require(!handoff.queries.is_empty(), "a handoff needs a query")?;

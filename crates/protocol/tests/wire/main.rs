@@ -113,6 +113,28 @@ fn a_frame_for_version_3_keeps_all_that_such_a_peer_can_read() {
     }
 }
 
+/// Any other request could unmask a member's level for a chosen token.
+#[test]
+fn an_audit_request_needs_the_label_and_the_sealed_token_of_its_seed() {
+    let changes: [fn(&mut Batch); 3] = [
+        |batch| batch.labels[0].0[0] ^= 1,
+        |batch| batch.sealed_tokens[0].0[0] ^= 1,
+        |batch| {
+            batch.labels.push(batch.labels[0]);
+            batch.sealed_tokens.push(create_batch().sealed_tokens[0]);
+        },
+    ];
+    for change_batch in changes {
+        let mut request = create_audit_request();
+        change_batch(Arc::make_mut(&mut request.batch));
+        let frame = Message::from(CoordinatorMessage::AuditRequest(request)).encode();
+        assert!(matches!(
+            decode_on_permitted_link(&frame),
+            Err(MessageError::Invalid(_))
+        ));
+    }
+}
+
 #[test]
 fn each_message_is_permitted_only_between_its_roles() {
     let within_committees = [

@@ -392,7 +392,28 @@ pub fn list_version_4_additions() -> Vec<Message> {
             opened_at_ms: Some(NOW.unix_ms),
         })
         .into(),
+        MemberMessage::InvalidSum.into(),
+        CoordinatorMessage::AuditRequest(create_audit_request()).into(),
+        CoordinatorMessage::AuditShares(AuditShares {
+            batch_id: 9,
+            mask_shares: vec![FieldElement::new(7); 2],
+        })
+        .into(),
     ]
+}
+
+pub fn create_audit_request() -> AuditRequest {
+    let seed = AuditSeed([0xdd; 32]);
+    let (label, sealed_token) = seed.derive_token();
+    AuditRequest {
+        seed,
+        batch: Arc::new(Batch {
+            labels: vec![label],
+            sealed_tokens: vec![sealed_token],
+            ..create_batch()
+        }),
+        responses: vec![(1, Nonce([1; 8])), (300, Nonce([2; 8]))],
+    }
 }
 
 pub fn list_messages() -> Vec<Message> {

@@ -204,6 +204,15 @@ impl Node {
                     "the committee's disks lack an answer that this member reports, so earlier query IDs expire"
                 )
             }
+            AggregatorEvent::AuditFailed(member_id) => {
+                let versions = self.manifests.get_versions();
+                let member = versions.get_newest().manifest.get_member(member_id);
+                tracing::error!(
+                    member = member.map(|member| &member.name),
+                    "this member's values have failed an audit, so it counts as absent for {} s",
+                    nilhaven_protocol::aggregator::EXCLUSION_TIME / SECOND
+                )
+            }
             AggregatorEvent::LocalFrameRejected(error) => {
                 tracing::error!(%error, "dropped an invalid frame of the local node")
             }

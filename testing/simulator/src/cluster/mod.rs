@@ -84,6 +84,8 @@ pub struct Cluster {
     pub answers: Vec<Answer>,
     /// The holders that a coordinator has reported as faulty.
     pub suspected_holders: BTreeSet<MemberId>,
+    /// The members that have failed an audit.
+    pub excluded_members: BTreeSet<MemberId>,
     /// The messages about each query, if they are recorded.
     pub(crate) traces: Option<BTreeMap<QueryKey, Vec<TraceEntry>>>,
     covers: CoverChecker,
@@ -116,6 +118,7 @@ impl Cluster {
             checker: Checker::new(fixture.clone()),
             answers: Vec::new(),
             suspected_holders: BTreeSet::new(),
+            excluded_members: BTreeSet::new(),
             traces: None,
             covers: CoverChecker::default(),
             network: Network::new(seed),

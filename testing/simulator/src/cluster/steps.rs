@@ -241,6 +241,10 @@ impl Cluster {
             AggregatorEvent::HoldersDisagree { suspects, .. } => {
                 self.suspected_holders.extend(suspects)
             }
+            AggregatorEvent::AuditFailed(member) if self.alter_frame.is_none() => {
+                return Err(Violation::FalseAccusation(format!("{member:?}")));
+            }
+            AggregatorEvent::AuditFailed(member) => drop(self.excluded_members.insert(member)),
             _ => {}
         }
         Ok(())

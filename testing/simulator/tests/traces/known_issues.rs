@@ -1,15 +1,10 @@
 //! Open bugs, most of which need an organization that deviates from the protocol. Each test asserts
 //! the promise, and is expected to fail at that assertion alone.
 
-use std::cell::Cell;
-
 use nilhaven_crypto::sharing::FieldElement;
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::{
-    AggregatorMessage, BatchReply, MemberMessage, Prepare, PrepareKind, StandbyReply,
-};
+use nilhaven_protocol::message::{BatchReply, MemberMessage, StandbyReply};
 use nilhaven_protocol::tally::Tally;
-use nilhaven_protocol::value::Ballot;
 
 use crate::covering::*;
 use crate::*;
@@ -42,7 +37,7 @@ fn create_request_with_offset(cluster: &Cluster, tally: Tally) -> (Request, Fiel
 
 /// A refusal or an incomplete verdict keeps the promise too.
 #[track_caller]
-fn assert_no_wrong_verdict(outcome: Outcome, expected: Tally) {
+pub fn assert_no_wrong_verdict(outcome: Outcome, expected: Tally) {
     if matches!(outcome, Outcome::Verdict { .. }) {
         let (counts, tallies) = get_sums(outcome);
         assert!(
@@ -53,7 +48,7 @@ fn assert_no_wrong_verdict(outcome: Outcome, expected: Tally) {
 }
 
 #[track_caller]
-fn assert_verdicts_resume(cluster: &mut Cluster) {
+pub fn assert_verdicts_resume(cluster: &mut Cluster) {
     let has_verdict = (0..20).any(|_| {
         cluster.run_for(SECOND);
         matches!(run_query(cluster), Outcome::Verdict { .. })
@@ -62,7 +57,7 @@ fn assert_verdicts_resume(cluster: &mut Cluster) {
 }
 
 /// Has member 0 subtract `offset` from each of its masked values.
-fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
+pub fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
     cluster.alter_frames(move |frame| {
         if is_node_of(frame.sender, &[0])
             && let Message::Member(MemberMessage::BatchReply {
@@ -71,6 +66,25 @@ fn alter_scores(cluster: &mut Cluster, offset: FieldElement) {
             }) = &mut frame.message
         {
             scores.values.iter_mut().for_each(|value| *value -= offset);
+        }
+    });
+}
+
+/// Has one key holder of [`OWNER`] subtract `offset` from each of its blinds, and the others give no answer.
+fn alter_blinds(cluster: &mut Cluster, offset: FieldElement) {
+    let mut other_holders = get_holders(cluster).key;
+    let position = (other_holders.iter()).position(|&index| index != usize::from(QUERIER));
+    let faulty_index = other_holders.remove(position.unwrap());
+    cluster.hold_frames(move |frame| is_standby_reply(frame, &other_holders));
+    cluster.alter_frames(move |frame| {
+        if is_node_of(frame.sender, &[faulty_index])
+            && let Message::Member(MemberMessage::BatchReply {
+                reply: BatchReply::Standby(OWNER, StandbyReply::Words(words)),
+                ..
+            }) = &mut frame.message
+        {
+            let blinds = &mut words.negated_blinds.as_mut().unwrap().values;
+            blinds.iter_mut().for_each(|blind| *blind -= offset);
         }
     });
 }
@@ -104,93 +118,37 @@ fn known_issue_a_coordinator_decides_a_query_id_for_another_request() {
 }
 
 #[test]
-#[should_panic(expected = "a complete verdict has")]
-fn known_issue_a_coordinator_asks_for_an_outdated_table() {
-    let mut cluster = start_system(1);
-    let old_tally = query_tally(&mut cluster);
-    // Coordinators name the first version that they ask for in every later request.
-    let old_version = Cell::new(None);
-    cluster.alter_frames(move |frame| {
-        if let Message::Aggregator(AggregatorMessage::Batch(request)) = &mut frame.message {
-            let requests = request.standby_requests.iter_mut();
-            for standby in requests.filter(|standby| standby.owner == OWNER) {
-                standby.version_id = old_version.get().unwrap_or(standby.version_id);
-                old_version.set(Some(standby.version_id));
-            }
-        }
-    });
-    cluster.hold_frames(|frame| is_node_of(frame.sender, &[0]));
-    assert_eq!(query_tally(&mut cluster), old_tally);
-    cluster.hold_frames(|_| false);
-    let mut new_tallies = (0..10).map(|_| {
-        cluster.change_levels(OWNER);
-        query_tally(&mut cluster)
-    });
-    let expected = new_tallies.find(|&tally| tally != old_tally).unwrap();
-    cluster.run_for(2 * SECOND);
-    assert!(cluster.is_acknowledged(OWNER));
-    kill_member(&mut cluster, OWNER);
-    cluster.run_for(5 * SECOND);
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
-}
-
-#[test]
 #[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
 fn known_issue_the_only_key_holder_that_answers_removes_flags() {
     let mut cluster = start_system(1);
     let expected = query_tally(&mut cluster);
     kill_member(&mut cluster, OWNER);
-    let mut other_holders = get_holders(&cluster).key;
-    let position = (other_holders.iter()).position(|&index| index != usize::from(QUERIER));
-    let faulty_index = other_holders.remove(position.unwrap());
-    cluster.hold_frames(move |frame| is_standby_reply(frame, &other_holders));
     let (request, offset) = create_request_with_offset(&cluster, expected);
-    cluster.alter_frames(move |frame| {
-        if is_node_of(frame.sender, &[faulty_index])
-            && let Message::Member(MemberMessage::BatchReply {
-                reply: BatchReply::Standby(_, StandbyReply::Words(words)),
-                ..
-            }) = &mut frame.message
-        {
-            words.negated_blinds.as_mut().unwrap().values[0] -= offset;
-        }
-    });
+    alter_blinds(&mut cluster, offset);
     assert_no_wrong_verdict(run_request(&mut cluster, request), expected);
 }
 
 #[test]
 #[should_panic(expected = "no query gets a verdict")]
-fn known_issue_a_member_makes_every_sum_invalid() {
+fn known_issue_a_key_holder_makes_every_sum_with_its_cover_invalid() {
     let mut cluster = start_system(1);
     query_tally(&mut cluster);
-    alter_scores(&mut cluster, FieldElement::new(1 << 24));
+    kill_member(&mut cluster, OWNER);
+    alter_blinds(&mut cluster, FieldElement::new(1 << 24));
     assert_verdicts_resume(&mut cluster);
 }
 
 #[test]
 #[should_panic(expected = "no query gets a verdict")]
-fn known_issue_an_aggregator_stops_its_committee_with_the_highest_ballot() {
+fn known_issue_an_aggregator_keeps_its_peers_in_recovery() {
     let mut cluster = start_system(1);
     query_tally(&mut cluster);
-    for receiver in [A[0], A[1]] {
-        let message = AcceptorMessage::Prepare(Prepare {
-            roster: 0,
-            ballot: Ballot {
-                epoch: u32::MAX,
-                round: u64::MAX,
-                incarnation: u64::MAX,
-            },
-            kind: PrepareKind::Ordinary,
-            keys: vec![create_request(&cluster, 0).key],
-        });
-        cluster.inject_frame(Frame {
-            sender: A[2],
-            receiver,
-            message: message.into(),
-        });
-    }
-    // The promise is then folded into the floor of every register.
-    cluster.run_for(10 * SECOND);
+    cluster.alter_frames(|frame| {
+        if frame.sender == A[2] && matches!(frame.message, Message::Coordinator(_)) {
+            frame.message =
+                crate::false_ballots::wrap_request(RecoveryRequest::RevokeMarker).into();
+        }
+    });
     assert_verdicts_resume(&mut cluster);
 }
 

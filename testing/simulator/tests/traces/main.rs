@@ -2,7 +2,9 @@
 
 mod altered_sums;
 mod attestation;
+mod audits;
 mod covering;
+mod false_ballots;
 mod gateway;
 mod handover;
 mod known_issues;

@@ -37,6 +37,8 @@ pub enum Behaviour {
 
 pub struct MockHolder<'a> {
     pub behaviour: Behaviour,
+    /// Its own member's value for every token.
+    pub value: FieldElement,
     /// The round trip in its pings. A coordinator asks the nearest holder for words, and the next for a hash.
     pub round_trip_us: u32,
     /// The number of standby requests that it has received for each part.
@@ -90,6 +92,7 @@ impl<'a> MockHolder<'a> {
             });
         Self {
             behaviour: Behaviour::Correct,
+            value: FieldElement::ZERO,
             round_trip_us: 0,
             request_counts: BTreeMap::new(),
             cluster,
@@ -253,11 +256,7 @@ impl<'a> MockHolder<'a> {
         if request.needs_scores {
             replies.push(BatchReply::Scores(mask_values(
                 digest,
-                Vec::from_iter(
-                    sum_keys
-                        .iter()
-                        .map(|key| key.encode_value(FieldElement::ZERO)),
-                ),
+                Vec::from_iter(sum_keys.iter().map(|key| key.encode_value(self.value))),
             )));
         }
         for &StandbyRequest {

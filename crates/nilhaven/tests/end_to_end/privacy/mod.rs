@@ -2,6 +2,7 @@
 
 mod differencing;
 mod faulty_holder;
+mod faulty_member;
 mod independence;
 mod mock_holder;
 
