@@ -84,6 +84,23 @@ fn payload_opens_only_unaltered_and_for_holders_of_its_kind() {
 }
 
 #[test]
+fn payload_that_is_padded_with_macs_does_not_open() {
+    let (consortium, topology, mut payload) = seal_sample_payload();
+    payload.macs.resize(100_000, [0; 32]);
+    for (holder, _) in topology.list_holders(OWNER) {
+        let keys = &consortium.member_keys[usize::from(holder.0)];
+        let mut opener = Opener::new(holder, keys.encryption.clone());
+        let opened = opener.open_payload(
+            payload.clone(),
+            false,
+            &HashAuthenticator(holder),
+            &topology,
+        );
+        assert!(opened.is_none());
+    }
+}
+
+#[test]
 fn standby_frames_match_the_version_1_fixture() {
     let (_, topology, payload) = seal_sample_payload();
     let minimum = Minimum {
@@ -232,9 +249,12 @@ fn standby_frames_match_the_version_3_fixture() {
         highest_epochs: [(0, 5), (1, 7), (2, 300)].into(),
     };
     let lines = format!(
-        "{:x}\n{:x}\n",
+        "{:x}\n{:x}\n{:x}\n",
         encode_value(&RelayMessage::Epochs(announcement.clone())),
-        encode_value(&PeerMessage::Epochs(announcement))
+        encode_value(&PeerMessage::Epochs(announcement)),
+        encode_value(&RelayMessage::OutdatedVersions(
+            [(MemberId(1), PayloadId([7; 16]))].into()
+        ))
     );
     assert_eq!(WIRE_PROTOCOL_3, "nilhaven-standby/3");
     assert!(

@@ -1,6 +1,6 @@
 //! The wire format: one postcard-encoded message in each frame, whose type the two roles determine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use nilhaven_manifest::{MemberId, NodeId};
@@ -29,7 +29,7 @@ pub enum WireVersion {
     V1,
     /// Also chunks, links between siblings, and the variants that are marked as version 2.
     V2,
-    /// Also the relays' epochs, and minimums under a retired CA in reads.
+    /// Also the relays' epochs, outdated versions, and minimums under a retired CA in reads.
     V3,
 }
 
@@ -116,6 +116,9 @@ pub(crate) enum MemberMessage {
     InventoryChanges(InventoryChanges),
 }
 
+/// Versions, each with its owner.
+pub(crate) type VersionSet = BTreeSet<(MemberId, PayloadId)>;
+
 /// From a relay to a member node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
@@ -156,6 +159,8 @@ pub(crate) enum RelayMessage {
     Assessment(Assessment),
     /// Version 3. The first message of a connection, repeated after a change and before each reply.
     Epochs(EpochAnnouncement),
+    /// Version 3. The receiver's versions that their owners' minimums do not allow. It replaces the previous list.
+    OutdatedVersions(VersionSet),
 }
 
 /// Between the nodes of one member, in version 2.

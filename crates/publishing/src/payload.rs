@@ -73,9 +73,13 @@ impl Header {
 pub(crate) struct SealedPayload {
     pub header: Header,
     /// In the order of the envelopes.
-    macs: Vec<[u8; 32]>,
+    pub macs: Vec<[u8; 32]>,
     ciphertext: Bytes,
 }
+
+/// The most bytes of a payload's header and MACs, which need under 2 KiB. A holder keeps them with each of up to
+/// 4,096 shards of an owner, outside its memory limit.
+const MAX_HEADER_BYTES: usize = 16 << 10;
 
 type MacKey = [u8; 32];
 
@@ -264,6 +268,9 @@ impl Opener {
             macs,
             ciphertext,
         } = payload;
+        if postcard::serialized_size(&(&header, &macs)).ok()? > MAX_HEADER_BYTES {
+            return None;
+        }
         if (self.key_blocks.get(&header.owner)).is_none_or(|keys| keys.block != header.keys) {
             let keys = self.open_key_block(&header, authenticator, topology)?;
             self.key_blocks.insert(header.owner, keys);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::assessment::{Assessment, Maintenance};
 use crate::coverage::{Coverage, HolderCounts, Uncovered};
-use crate::message::Status;
+use crate::message::{Status, VersionSet};
 use crate::timing::{Micros, STATUS_TIMEOUT};
 
 struct RelayState {
@@ -16,6 +16,8 @@ struct RelayState {
 pub(crate) struct Relays {
     states: BTreeMap<u8, RelayState>,
     assessments: BTreeMap<u8, Assessment>,
+    /// Each relay's last list of outdated versions, with the time at which it expires.
+    outdated_lists: BTreeMap<u8, (VersionSet, Micros)>,
     /// Whether, at some time since the start, a majority of the relays has known the minimums, and
     /// no relay has said that this node is catching up.
     pub has_caught_up: bool,
@@ -30,6 +32,7 @@ impl Relays {
         Self {
             states: BTreeMap::new(),
             assessments: BTreeMap::new(),
+            outdated_lists: BTreeMap::new(),
             has_caught_up: false,
             preferred,
             next_for_shard: preferred,
@@ -54,6 +57,30 @@ impl Relays {
         self.assessments.insert(relay, assessment);
     }
 
+    pub fn handle_outdated_versions(&mut self, relay: u8, versions: VersionSet, now: Micros) {
+        self.outdated_lists
+            .insert(relay, (versions, now + STATUS_TIMEOUT));
+    }
+
+    /// Returns the versions that `majority` relays call outdated, so that no single relay can uncover an owner.
+    pub fn list_outdated_versions(&self, majority: u32, now: Micros) -> VersionSet {
+        let lists = (self.outdated_lists.values())
+            .filter_map(|(versions, expires_at)| (now < *expires_at).then_some(versions));
+        let has_majority = |version: &_| {
+            lists
+                .clone()
+                .filter(|versions| versions.contains(version))
+                .count()
+                >= majority as usize
+        };
+        lists
+            .clone()
+            .flatten()
+            .copied()
+            .filter(has_majority)
+            .collect()
+    }
+
     /// Returns the best effect of a stop that `majority` relays predict, if as many predict any.
     pub fn get_maintenance(&self, majority: u32, now: Micros) -> Option<Maintenance> {
         let assessments =
@@ -66,6 +93,7 @@ impl Relays {
     pub fn handle_disconnect(&mut self, relay: u8) {
         self.states.remove(&relay);
         self.assessments.remove(&relay);
+        self.outdated_lists.remove(&relay);
     }
 
     fn list_current(&self, now: Micros) -> impl Iterator<Item = (u8, &RelayState)> {

@@ -30,6 +30,13 @@ impl StandbyAggregator {
         self.assessments.maintenance = effects;
     }
 
+    /// The nodes of a store that has no quorum or is behind are connected, but cannot publish.
+    pub(super) fn is_publishing(&self, owner: MemberId, now: Micros) -> bool {
+        let published_at = self.assessments.published_at.get(&owner);
+        self.inventories.has_member(owner)
+            && published_at.is_some_and(|&time| now < time + PUBLISHER_TIMEOUT)
+    }
+
     /// Precedes `status`, so that the receiver never has one without the other.
     pub(super) fn send_assessment(&mut self, receiver: MemberNodeId, status: &Status, now: Micros) {
         if !self.is_relay() || !self.accepts_version_2(receiver) {
@@ -39,16 +46,10 @@ impl StandbyAggregator {
             let holders = self.choices.get(&owner).map(|choice| &choice.cover);
             holders.is_some_and(|cover| cover.get_kind(receiver.member).is_some())
         };
-        // The nodes of a store that has no quorum or is behind are connected, but cannot publish.
-        let is_publishing = |owner| {
-            let published_at = self.assessments.published_at.get(&owner);
-            self.inventories.has_member(owner)
-                && published_at.is_some_and(|&time| now < time + PUBLISHER_TIMEOUT)
-        };
         let assessment = Assessment {
             maintenance: self.assessments.maintenance.get(&receiver.member).copied(),
             is_catching_up: (status.offers.iter())
-                .any(|&(owner, _)| is_on_sibling(owner) && !is_publishing(owner)),
+                .any(|&(owner, _)| is_on_sibling(owner) && !self.is_publishing(owner, now)),
         };
         self.assessments.sent.insert(receiver, assessment);
         (self.outbox).push_message(receiver, &RelayMessage::Assessment(assessment));

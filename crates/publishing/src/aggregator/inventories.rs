@@ -95,6 +95,17 @@ impl Inventories {
             .is_some()
     }
 
+    /// Returns the owner, stamp and ID of each version that `node` has.
+    pub fn list_versions(
+        &self,
+        node: MemberNodeId,
+    ) -> impl Iterator<Item = (MemberId, Stamp, PayloadId)> {
+        let lists = (self.0.get(&node).into_iter()).flat_map(|listing| &listing.inventory);
+        lists.flat_map(|(&owner, list)| {
+            (list.versions.iter()).map(move |&(stamp, id)| (owner, stamp, id))
+        })
+    }
+
     pub fn remove_node(&mut self, node: MemberNodeId) {
         self.0.remove(&node);
     }

@@ -6,6 +6,7 @@ mod choice;
 mod epochs;
 mod inventories;
 mod minimums;
+mod outdated_versions;
 mod reads;
 mod recovery;
 mod relay;
@@ -35,6 +36,7 @@ use assessments::Assessments;
 use choice::{Choice, choose_version};
 use inventories::{Inventories, Listing, count_holders};
 use minimums::MinimumTable;
+use outdated_versions::SentLists;
 use reads::Reads;
 use recovery::Recovery;
 pub use recovery::{DiskEvidence, Readiness};
@@ -51,6 +53,7 @@ pub struct StandbyAggregator {
     inventories: Inventories,
     sent_statuses: BTreeMap<MemberNodeId, (Status, Micros)>,
     assessments: Assessments,
+    outdated_lists: SentLists,
     /// The connected relays that run release 0.3.0.
     version_1_relays: BTreeSet<u8>,
     minimums: MinimumTable,
@@ -81,6 +84,7 @@ impl StandbyAggregator {
             inventories: Inventories::default(),
             sent_statuses: BTreeMap::new(),
             assessments: Assessments::default(),
+            outdated_lists: SentLists::new(),
             version_1_relays: BTreeSet::new(),
             minimums: MinimumTable::default(),
             reads: Reads::default(),
@@ -161,6 +165,7 @@ impl StandbyAggregator {
         (self.version_1_relays).retain(|&relay| get_relay_id(relay) != peer);
         if let NodeId::Member { member, node } = peer {
             self.assessments.sent.remove(&MemberNodeId { member, node });
+            self.outdated_lists.remove(&MemberNodeId { member, node });
             self.sent_statuses.remove(&MemberNodeId { member, node });
             self.inventories.remove_node(MemberNodeId { member, node });
             self.choose_versions(now);
@@ -232,6 +237,7 @@ impl StandbyAggregator {
                 }
                 self.assessments.published_at.insert(sender.member, now);
                 self.announce_withdrawal(sender.member);
+                self.release_allowed_versions(sender.member, now);
             }
             MemberMessage::Publish(_) | MemberMessage::StoreMinimum { .. } => {
                 return Err(FrameError::Invalid("sender is not the owner"));
@@ -431,6 +437,7 @@ impl StandbyAggregator {
         self.report_queued_shards(now);
         self.inventories.remove_expired(now);
         self.relay_epochs.remove_expired(now);
+        self.send_outdated_versions(self.sent_statuses.keys().copied().collect(), now);
         self.choose_versions(now);
     }
 

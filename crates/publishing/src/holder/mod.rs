@@ -11,7 +11,7 @@ use nilhaven_standby::{HolderKind, Holdings};
 
 use crate::inventory::{Inventory, VersionList};
 use crate::member::Context;
-use crate::message::Receipt;
+use crate::message::{Receipt, VersionSet};
 use crate::minimum::Session;
 use crate::payload::{Metadata, Opener, PayloadId, SealedPayload};
 use crate::timing::{DECLINE_DURATION, MAX_DECLINE_DURATION, Micros};
@@ -52,6 +52,8 @@ impl OwnerState {
 pub(crate) struct Holder {
     opener: Opener,
     owners: BTreeMap<MemberId, OwnerState>,
+    /// The versions that no batch is answered from. They stay in the inventory, since a later minimum may allow them.
+    outdated_versions: VersionSet,
     memory_limit_bytes: usize,
     /// Set when a table is declined, whose memory the previous holdings may still keep.
     pub has_discarded: bool,
@@ -63,6 +65,7 @@ impl Holder {
         let mut holder = Self {
             opener: Opener::new(context.member, secret_key),
             owners: BTreeMap::new(),
+            outdated_versions: VersionSet::new(),
             memory_limit_bytes: usize::MAX,
             has_discarded: false,
             has_changed: false,
@@ -273,11 +276,23 @@ impl Holder {
             .collect()
     }
 
+    /// Returns whether `versions` differ from the previous ones.
+    pub fn set_outdated_versions(&mut self, versions: VersionSet) -> bool {
+        let is_new = self.outdated_versions != versions;
+        self.outdated_versions = versions;
+        self.has_changed |= is_new;
+        is_new
+    }
+
     pub fn poll_holdings(&mut self) -> Option<Holdings> {
         std::mem::take(&mut self.has_changed).then(|| {
             let mut holdings = Holdings::default();
             for (&owner, state) in &self.owners {
-                let versions = state.replica.list_complete();
+                let versions = state.replica.list_complete().filter(|(_, held)| {
+                    !self
+                        .outdated_versions
+                        .contains(&(owner, PayloadId(held.id().0)))
+                });
                 holdings.set_versions(owner, versions.map(|(_, held)| held.clone()).collect());
             }
             holdings

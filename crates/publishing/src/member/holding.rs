@@ -29,10 +29,16 @@ impl StandbyMember {
         self.context.siblings.get_linkable_bitmap(now)
     }
 
-    /// Returns true once after each inventory and each discarded table. Coordinators ask only for listed
+    /// Returns true once after each inventory, discarded table and change of the outdated versions. Coordinators ask only for listed
     /// versions, so a driver need not wake the query path for [`Self::poll_holdings`] at other times.
     pub fn take_holdings_due(&mut self) -> bool {
         std::mem::take(&mut self.are_holdings_due) | std::mem::take(&mut self.holder.has_discarded)
+    }
+
+    pub(super) fn update_outdated_versions(&mut self, now: Micros) {
+        let majority = self.context.topology.majority;
+        let versions = self.context.relays.list_outdated_versions(majority, now);
+        self.are_holdings_due |= self.holder.set_outdated_versions(versions);
     }
 
     pub(super) fn send_whole_inventory(&mut self, aggregator: NodeId) {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nilhaven_crypto::envelope::EncryptionSecretKey;
-use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId, NodeId};
+use nilhaven_manifest::{MAX_MEMBER_NODES, MAX_MEMBERS, MemberId, NodeId};
 use nilhaven_standby::Holdings;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +26,7 @@ use crate::relays::Relays;
 use crate::siblings::Siblings;
 use crate::sizing::Sizing;
 use crate::store::{LeaderTerm, LogPosition, StoreReply, StoreRequest};
-use crate::timing::{INVENTORY_INTERVAL, Micros};
+use crate::timing::{HELD_VERSION_COUNT, INVENTORY_INTERVAL, Micros};
 use crate::topology::{Assignment, Topology, get_relay_id, get_relay_index};
 use crate::witness::{Witness, WitnessKey};
 use crate::witness_reader::WitnessReader;
@@ -269,6 +269,15 @@ impl StandbyMember {
             RelayMessage::Assessment(assessment) => {
                 self.context.relays.handle_assessment(relay, assessment);
             }
+            RelayMessage::OutdatedVersions(versions) => {
+                if versions.len() > MAX_MEMBERS * HELD_VERSION_COUNT {
+                    return Err(FrameError::Invalid("too many outdated versions"));
+                }
+                self.context
+                    .relays
+                    .handle_outdated_versions(relay, versions, now);
+                self.update_outdated_versions(now);
+            }
             RelayMessage::Epochs(announcement) => {
                 (self.context.relay_epochs).handle_announcement(relay, announcement);
             }
@@ -394,6 +403,7 @@ impl StandbyMember {
 
     fn run_periodic_work(&mut self, now: Micros) {
         self.context.relay_epochs.remove_expired(now);
+        self.update_outdated_versions(now);
         self.witness_reader.send_checks(&mut self.context);
         (self.context.siblings).send_batches(&mut self.context.outbox, now);
         self.send_inventory(None);

@@ -9,6 +9,7 @@ mod gateway;
 mod handover;
 mod known_issues;
 mod lost_values;
+mod outdated_tables;
 mod recovery;
 mod voting;
 
