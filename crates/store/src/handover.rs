@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
+use crate::link_report::LinkReport;
 use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft_types::RaftId;
-use crate::replica::Replica;
+use crate::raft_types::{LogId, RaftId};
+use crate::replica::{HEARTBEAT_INTERVAL_MS, MAX_QUORUM_ROUND_TRIP_MS, Replica};
 use crate::store::Store;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,39 +23,64 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// begins and ends at slightly different times for each. A stalled disk needs only one.
 const REQUIRED_CHECK_COUNT: u32 = 4;
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// While most disks are slow, an election outlasts the leases, and no successor commits faster. A
+/// leader's disk then counts as working until a write has taken this long.
+const SLOW_MAJORITY_STALL_DURATION: Duration = Duration::from_secs(8);
+/// A leader measures its links once its last acknowledged heartbeat is older than this.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS + 20);
 
 /// Returns whether the node reaches a majority of the relays, fast enough to publish.
 pub type RelayCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// What a node could do as leader. The fields are in descending order of importance, which the
-/// derived order follows.
+/// derived order follows. Those that are not sent derive from a [`LinkReport`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Fitness {
     pub has_working_disk: bool,
     /// Without this, no write is acknowledged.
     pub can_publish: bool,
+    /// Without this, no write is acknowledged either.
+    #[serde(skip)]
+    pub reaches_required_copies: bool,
     /// Without this, no report expires.
     pub knows_time: bool,
     /// False if the member uses a scoring service and the node has none, so it requests no sweep.
     pub can_sweep: bool,
+    /// Without this, Raft refuses writes for a part of each heartbeat interval.
+    #[serde(skip)]
+    pub has_fast_quorum: bool,
 }
 
 impl Fitness {
     const FULL: Self = Self {
         has_working_disk: true,
         can_publish: true,
+        reaches_required_copies: true,
         knows_time: true,
         can_sweep: true,
+        has_fast_quorum: true,
     };
 
     fn measure(node: &Node, replica: &Replica) -> Self {
         let machine = &replica.storage.machine;
+        let acknowledged_at = replica.raft.metrics().borrow_watched().last_quorum_acked;
         Self {
             has_working_disk: !replica.storage.disk.writes.is_stalled(),
             can_publish: node.can_give_levels() && node.has_relay_majority(),
+            reaches_required_copies: node.reaches_required_copies(),
             knows_time: node.get_unix_time_ms().is_some(),
             can_sweep: node.scoring_service.is_some()
                 || !machine.inspect_progress(|progress| progress.uses_service()),
+            has_fast_quorum: acknowledged_at
+                .is_some_and(|time| time.elapsed() <= MAX_HEARTBEAT_AGE),
+        }
+    }
+
+    fn with_links(self, links: LinkReport, max_round_trip_ms: u64) -> Self {
+        Self {
+            reaches_required_copies: links.reaches_required_copies,
+            has_fast_quorum: links.quorum_round_trip_ms <= max_round_trip_ms,
+            ..self
         }
     }
 
@@ -84,8 +111,9 @@ pub(crate) async fn run_fitness_checks(node: &Node, replica: &Replica) {
                 return;
             }
         }
+        let applied = replica.raft.metrics().borrow_watched().last_applied;
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let Some((successor, fitness)) = find_fitter_voter(node, replica).await else {
+        let Some((successor, fitness)) = find_fitter_voter(node, replica, applied).await else {
             failed_check_count = 0;
             continue;
         };
@@ -102,33 +130,64 @@ pub(crate) async fn run_fitness_checks(node: &Node, replica: &Replica) {
     }
 }
 
-/// Returns the fittest voter and this node's fitness, if that is lower.
-async fn find_fitter_voter(node: &Node, replica: &Replica) -> Option<(RaftId, Fitness)> {
+/// Returns the fittest voter that has `min_log_id`, and this node's fitness, if that is lower. A voter
+/// that lags would refuse the handover, and each attempt would cost an election.
+async fn find_fitter_voter(
+    node: &Node,
+    replica: &Replica,
+    min_log_id: Option<LogId>,
+) -> Option<(RaftId, Fitness)> {
     if Fitness::measure(node, replica) == Fitness::FULL {
         return None;
     }
-    let polls = list_successors(node, replica)
-        .into_iter()
-        .map(|voter| async move {
-            if !node.links.has_protocol_4(voter.get_node()) {
-                // An earlier release is preferred only to a leader whose disk has stalled.
-                let assumed = Fitness {
-                    has_working_disk: true,
-                    ..Fitness::default()
-                };
-                return Some((assumed, voter));
-            }
-            let call = (node.links).call(voter.get_node(), Request::Fitness, CHECK_INTERVAL);
-            Some((call.await.ok()?, voter))
-        });
-    let replies = join_all(polls).await.into_iter().flatten();
-    let (best_fitness, successor) = replies.max_by_key(|&(fitness, _)| fitness)?;
-    let fitness = Fitness::measure(node, replica);
-    (best_fitness > fitness).then_some((successor, fitness))
+    let links = LinkReport::measure(node).await;
+    let polls =
+        list_successors(node, replica, None)
+            .into_iter()
+            .map(|voter| async move {
+                Some((fetch_fitness(node, voter.get_node(), links).await?, voter))
+            });
+    let replies = Vec::from_iter(join_all(polls).await.into_iter().flatten());
+    let writes = &replica.storage.disk.writes;
+    let fast_disk_count = usize::from(!writes.is_slow())
+        + (replies
+            .iter()
+            .filter(|(fitness, _)| fitness.has_working_disk))
+        .count();
+    let mut fitness = Fitness::measure(node, replica).with_links(links, MAX_QUORUM_ROUND_TRIP_MS);
+    if fast_disk_count * 2 <= node.group.len() {
+        fitness.has_working_disk = !writes.has_write_older_than(SLOW_MAJORITY_STALL_DURATION);
+    }
+    let successors = list_successors(node, replica, min_log_id);
+    let candidates = (replies.into_iter()).filter(|(_, voter)| successors.contains(voter));
+    let (best_fitness, successor) = candidates.max_by_key(|&(fitness, _)| fitness)?;
+    (best_fitness.has_working_disk && best_fitness > fitness).then_some((successor, fitness))
 }
 
-/// If this node leads, returns the connected voters in ascending order of their replicated logs.
-fn list_successors(node: &Node, replica: &Replica) -> Vec<RaftId> {
+/// A `peer` that cannot report its links is assumed to have the same as the leader.
+async fn fetch_fitness(node: &Node, peer: u8, leader_links: LinkReport) -> Option<Fitness> {
+    let (fitness, links) = if node.links.has_protocol_4(peer) {
+        let timeout = CHECK_INTERVAL + Duration::from_millis(leader_links.quorum_round_trip_ms);
+        let (fitness, links) = tokio::join!(
+            node.links.call::<Fitness>(peer, Request::Fitness, timeout),
+            node.links.call(peer, Request::LinkReport, timeout)
+        );
+        (fitness.ok()?, links.unwrap_or(leader_links))
+    } else {
+        // An earlier release is preferred only to a leader whose disk has stalled.
+        let assumed = Fitness {
+            has_working_disk: true,
+            ..Fitness::default()
+        };
+        (assumed, leader_links)
+    };
+    // The margin keeps leadership in place while all round trips are near the limit.
+    Some(fitness.with_links(links, MAX_QUORUM_ROUND_TRIP_MS / 2))
+}
+
+/// If this node leads, returns the connected voters that have `min_log_id`, in ascending order of
+/// their replicated logs.
+fn list_successors(node: &Node, replica: &Replica, min_log_id: Option<LogId>) -> Vec<RaftId> {
     let connected = node.links.list_connected_peers();
     let metrics = replica.raft.metrics();
     let metrics = metrics.borrow_watched();
@@ -137,13 +196,14 @@ fn list_successors(node: &Node, replica: &Replica) -> Vec<RaftId> {
     };
     let voters = metrics.membership_config.voter_ids();
     let mut voters = Vec::from_iter(voters.filter(|voter| connected.contains(&voter.get_node())));
+    voters.retain(|voter| matched.get(voter) >= Some(&min_log_id));
     voters.sort_by_key(|voter| matched.get(voter));
     voters
 }
 
 /// If this node leads, passes leadership to the most up-to-date connected voter.
 pub(crate) async fn hand_over_leadership(node: &Node, replica: &Replica) {
-    if let Some(&successor) = list_successors(node, replica).last() {
+    if let Some(&successor) = list_successors(node, replica, None).last() {
         transfer_leadership(replica, successor).await;
     }
 }
@@ -157,13 +217,98 @@ async fn transfer_leadership(replica: &Replica, successor: RaftId) {
 }
 
 #[cfg(test)]
-#[allow(dead_code)]
-#[path = "../tests/group/harness.rs"]
-mod harness;
-
-#[cfg(test)]
 mod tests {
-    use super::harness::{Group, create_reports, save_with_retries, wait_until};
+    use super::*;
+    use crate::harness::{Group, create_reports, save_with_retries, wait_until};
+
+    const SLOW_SYNC_DURATION: Duration = Duration::from_millis(2_300);
+
+    fn get_replica(group: &Group, node: usize) -> Arc<Replica> {
+        group.get_store(node).inner.node.get_replica().unwrap()
+    }
+
+    async fn find_successor(group: &Group, leader: usize) -> Option<u8> {
+        let (node, replica) = (
+            &group.get_store(leader).inner.node,
+            get_replica(group, leader),
+        );
+        let applied = replica.storage.machine.get_current().progress.applied;
+        let found = find_fitter_voter(node, &replica, applied).await;
+        found.map(|(successor, _)| successor.get_node())
+    }
+
+    #[tokio::test]
+    async fn leader_with_a_slow_disk_stays_while_most_disks_are_slow() {
+        let group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        let monitors = [leader, (leader + 1) % 3]
+            .map(|node| get_replica(&group, node).storage.disk.writes.clone());
+        let _timers = monitors.each_ref().map(|monitor| monitor.start_write());
+        wait_until("the leader's write has stalled", || {
+            monitors[0].is_stalled()
+        })
+        .await;
+        assert_eq!(find_successor(&group, leader).await, None);
+        assert!(get_replica(&group, leader).raft.is_leader());
+
+        wait_until("a write that never ends causes a handover", || {
+            get_replica(&group, (leader + 2) % 3).raft.is_leader()
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn leader_stays_while_all_links_are_slow() {
+        let group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        // Both ends delay both directions, so a round trip takes 400 ms.
+        (0..3).for_each(|node| group.set_link_delay(node, Duration::from_millis(100)));
+        for _ in 0..2 * REQUIRED_CHECK_COUNT {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            assert_eq!(find_successor(&group, leader).await, None);
+        }
+    }
+
+    #[tokio::test]
+    async fn voter_that_lacks_a_committed_entry_is_no_successor() {
+        let group = Group::start(5).await;
+        let leader = group.find_leader().await;
+        let lagging_node = (leader + 1) % 5;
+        let stall_lock = (get_replica(&group, lagging_node)
+            .storage
+            .disk
+            .log_stall_lock)
+            .clone();
+        let _stall_guard = stall_lock.lock().await;
+        save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+        for (_, store) in group
+            .list_running()
+            .filter(|&(node, _)| node != lagging_node)
+        {
+            store.set_relay_check(Arc::new(|| false));
+        }
+        assert_eq!(find_successor(&group, leader).await, None);
+    }
+
+    #[tokio::test]
+    async fn election_that_needs_a_slow_disk_succeeds_without_a_new_generation() {
+        let mut group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        let (slow_node, fast_node) = ((leader + 1) % 3, (leader + 2) % 3);
+        save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+        let generation = group.get_store(leader).get_status().generation;
+        *get_replica(&group, slow_node)
+            .storage
+            .disk
+            .log_write_delay
+            .lock() = Some(SLOW_SYNC_DURATION);
+        group.kill_node(leader);
+
+        let store = group.get_store(fast_node);
+        wait_until("the lease has expired", || !store.is_ready()).await;
+        wait_until("a new leader grants a lease", || store.is_ready()).await;
+        assert_eq!(store.get_status().generation, generation);
+    }
 
     #[tokio::test]
     async fn leader_with_a_stalled_disk_hands_over() {

@@ -25,7 +25,7 @@ const MAX_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
 /// A younger lease can wait for the leader's periodic heartbeat round instead of causing one.
 const URGENT_LEASE_AGE_MS: u64 = 1_100;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `state` includes everything that was committed at `requested_at_ms`, in boot time.
 struct Grant {

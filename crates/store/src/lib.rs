@@ -19,9 +19,14 @@ mod error;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod handover;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../tests/group/harness.rs"]
+mod harness;
 mod history;
 mod import_volume;
 mod lease;
+mod link_report;
 mod maintenance;
 mod network;
 mod node;

@@ -83,6 +83,12 @@ impl Node {
         self.relay_check.read()()
     }
 
+    /// Returns whether as many nodes are connected, this one included, as an acknowledgement needs.
+    pub(crate) fn reaches_required_copies(&self) -> bool {
+        self.links.list_connected_peers().len() + 1
+            >= rules::get_required_copy_count(self.group.len())
+    }
+
     pub(crate) fn has_lease(&self) -> bool {
         self.lease.read_state(|_| ()).is_ok()
     }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
-use crate::lease::LEASE_DURATION;
+use crate::lease::{LEASE_DURATION, READ_INDEX_TIMEOUT};
 use crate::network::raft_client::RaftClient;
 use crate::network::transfer::SnapshotReceiver;
 use crate::node::Node;
@@ -24,13 +24,16 @@ use crate::recovery::history::HistoryError;
 use crate::recovery::rules;
 use crate::storage::Storage;
 use crate::storage::expiry::split_by_due_reports;
+use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 
-const HEARTBEAT_INTERVAL_MS: u64 = 300;
+pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 300;
 /// A follower campaigns after `ELECTION_TIMEOUT_MAX_MS` of silence plus a random timeout.
 const ELECTION_TIMEOUT_MIN_MS: u64 = 320;
 const ELECTION_TIMEOUT_MAX_MS: u64 = 600;
 /// The longest silence of a leader before a follower campaigns.
 pub(crate) const MAX_ELECTION_DELAY_MS: u64 = 2 * ELECTION_TIMEOUT_MAX_MS;
+/// `openraft` refuses writes while its last acknowledged heartbeat is older than the election timeout.
+pub(crate) const MAX_QUORUM_ROUND_TRIP_MS: u64 = ELECTION_TIMEOUT_MAX_MS - HEARTBEAT_INTERVAL_MS;
 
 /// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
 /// The random part separates the next candidates by more than one sync.
@@ -130,7 +133,7 @@ impl Replica {
                 Ok(()) = vote_syncs.changed() => {
                     self.raft.runtime_config().elect(false);
                     resume_at = vote_syncs.borrow_and_update().map(|duration| {
-                        Instant::now() + duration.mul_f64(rand::random_range(DEFERRAL_IN_SYNCS))
+                        Instant::now() + duration.min(MAX_EXPECTED_WRITE_DURATION).mul_f64(rand::random_range(DEFERRAL_IN_SYNCS))
                     });
                 }
                 () = tokio::time::sleep_until(resume_at.unwrap_or_else(Instant::now)), if resume_at.is_some() => {
@@ -139,6 +142,11 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Returns how much longer an election may take because this node's disk is slow.
+    pub(crate) fn get_election_sync_delay(&self) -> Duration {
+        (self.storage.disk.writes.get_expected_duration()).mul_f64(DEFERRAL_IN_SYNCS.end)
     }
 
     pub(crate) fn get_leader(&self) -> Option<u8> {
@@ -206,7 +214,8 @@ impl Replica {
         &self,
         is_urgent: bool,
     ) -> Result<LogId, Unavailability> {
-        let option = LinearizerOption::new(Some(Duration::ZERO), is_urgent);
+        let option = LinearizerOption::new(Some(Duration::ZERO), is_urgent)
+            .with_wait_timeout(READ_INDEX_TIMEOUT);
         let linearizer = self
             .raft
             .get_read_linearizer(option)
@@ -262,7 +271,7 @@ impl Replica {
         if !self.raft.is_leader() {
             return Err(Unavailability::NoLeader);
         }
-        if node.links.list_connected_peers().len() + 1 < required {
+        if !node.reaches_required_copies() {
             return Err(too_few_copies);
         }
         let write = async {

@@ -17,7 +17,7 @@ use crate::maintenance::run_maintenance;
 use crate::node::Node;
 use crate::raft_types::{Entry, Membership, RaftId, Vote, create_log_id};
 use crate::recovery::admission::join_group;
-use crate::recovery::coordinator::{STEP_TIMEOUT, create_log_report, probe_nodes};
+use crate::recovery::coordinator::{FREEZE_TIMEOUT, create_log_report, probe_nodes};
 use crate::recovery::history::run_history_checks;
 use crate::recovery::rules::{self, FrozenReport};
 use crate::refusals::track_finished_sweeps;
@@ -137,11 +137,12 @@ async fn run_on_storage(
 /// recovery, and not after the others have prepared a generation, which would need every node.
 async fn prepare_storage(storage: &mut Storage) -> io::Result<()> {
     storage.prepare_for_run().await?;
-    let vote = storage
-        .log
-        .get_vote()
-        .unwrap_or_else(|| Vote::new(0, RaftId::default()));
+    let vote = get_vote(storage);
     storage.log.save_vote(&vote).await
+}
+
+fn get_vote(storage: &Storage) -> Vote {
+    (storage.log.get_vote()).unwrap_or_else(|| Vote::new(0, RaftId::default()))
 }
 
 async fn run_until_freeze(
@@ -197,14 +198,15 @@ async fn stay_frozen(
     reporter: oneshot::Sender<FrozenReport>,
     controls: &mut mpsc::Receiver<Control>,
 ) -> io::Result<RaftId> {
-    let mut frozen_id = RaftId::default();
+    let (mut frozen_id, mut frozen_vote) = (RaftId::default(), get_vote(storage));
     let mut control = Control::Freeze(reporter);
     loop {
-        let term = storage.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        let vote = get_vote(storage);
+        let term = vote.leader_id.term;
         // A send fails only if the request's task has gone, and then the coordinator starts over.
         match control {
             Control::Freeze(reporter) => {
-                frozen_id = RaftId::generate(node.number);
+                (frozen_id, frozen_vote) = (RaftId::generate(node.number), vote);
                 let mut helper = StorageHelper::new(&mut storage.log, &mut storage.machine);
                 let memberships = helper.get_membership().await.map_err(io::Error::other)?;
                 let _ = reporter.send(FrozenReport {
@@ -233,13 +235,18 @@ async fn stay_frozen(
             } if raft_id == frozen_id => {
                 if founder == frozen_id {
                     found_generation(storage, frozen_id, term).await?;
+                } else if founder == RaftId::default() && vote != frozen_vote {
+                    // Nobody founds the prepared generation, and only its coordinator has seen the
+                    // vote. The marker comes first, because the disk must never be behind it.
+                    node.directory.attestor.record_vote(frozen_vote)?;
+                    storage.log.save_vote(&frozen_vote).await?;
                 }
                 let _ = done.send(());
                 return Ok(frozen_id);
             }
             Control::Prepare { .. } | Control::Resume { .. } => {}
         }
-        match tokio::time::timeout(STEP_TIMEOUT, controls.recv()).await {
+        match tokio::time::timeout(FREEZE_TIMEOUT, controls.recv()).await {
             Ok(Some(next)) => control = next,
             _ => return Ok(frozen_id),
         }

@@ -83,6 +83,8 @@ pub(crate) enum Request {
     /// Since [`PROTOCOL_4`]. Asks the receiver to score the identifiers with these search hashes again.
     /// The response is empty.
     Recheck(BTreeSet<u64>),
+    /// Since [`PROTOCOL_4`]. The response is the receiver's `LinkReport`.
+    LinkReport,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use crate::api_tokens::cache::get_known_tokens;
 use crate::codec::encode;
 use crate::error::Unavailability;
 use crate::handover::Fitness;
+use crate::link_report::LinkReport;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
@@ -91,6 +92,7 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             }
             encode_reply(Ok(()))
         }
+        Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,
@@ -123,6 +125,10 @@ async fn handle_raft_message(node: &Node, replica: &Replica, message: RaftMessag
             encode_raft_reply(response.map(AppendResponse::from))
         }
         RaftMessage::Vote(request) => encode_raft_reply(raft.vote(request).await),
+        // A grant would overtake the vote that is being synced, and make its candidate start over.
+        RaftMessage::PreVote(_) if replica.storage.log.watch_vote_syncs().borrow().is_none() => {
+            Err(Unavailability::Recovering)
+        }
         RaftMessage::PreVote(request) => encode_raft_reply(raft.pre_vote(request).await),
         RaftMessage::TransferLeader(request) => {
             encode_raft_reply(raft.handle_transfer_leader(request).await)

@@ -188,8 +188,14 @@ fn messages_of_version_4_keep_their_bytes() {
         can_publish: false,
         knows_time: true,
         can_sweep: true,
+        ..Default::default()
     };
     assert_eq!(encode(&(Request::Fitness, fitness)), [13, 1, 0, 1, 1]);
+    let links = crate::link_report::LinkReport {
+        reaches_required_copies: true,
+        quorum_round_trip_ms: 5,
+    };
+    assert_eq!(encode(&(Request::LinkReport, links)), [16, 1, 5]);
     let refusals = crate::refusals::SweepRefusals {
         hash_count: 7,
         count: 2,

@@ -9,7 +9,7 @@ use nilhaven_attestation::{AttestationError, RecoveryWait};
 
 use tokio::time::Instant;
 
-use super::rules::{self, FrozenReport, LogReport, NodeReport};
+use super::rules::{self, FrozenReport, GenerationPlan, LogReport, NodeReport};
 use crate::error::Unavailability;
 use crate::lease::LEASE_DURATION;
 use crate::network::messages::Request;
@@ -17,10 +17,14 @@ use crate::node::Node;
 use crate::raft_types::{Membership, RaftId};
 use crate::replica::Replica;
 use crate::storage::Storage;
+use crate::storage::write_monitor::MAX_EXPECTED_WRITE_DURATION;
 
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Covers a sync on a slow disk.
-pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the three syncs of a freeze on a slow disk, and two that precede them.
+const STEP_TIMEOUT: Duration = MAX_EXPECTED_WRITE_DURATION.saturating_mul(5);
+/// A frozen node starts its next run after this long without a message from a coordinator.
+pub(crate) const FREEZE_TIMEOUT: Duration = Duration::from_secs(5);
+const FREEZE_EXTENSION_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader that has not confirmed its quorum for this long is probably deposed.
 const MAX_UNCONFIRMED_LEADER_MS: u64 = 1_500;
@@ -61,7 +65,7 @@ pub(crate) async fn create_node_report(
     node: &Node,
     replica: &Replica,
 ) -> Result<NodeReport, Unavailability> {
-    if replica.storage.disk.writes.is_stalled() {
+    if replica.storage.disk.writes.is_write_overdue() {
         return Err(Unavailability::StorageFailure);
     }
     let membership = replica.read_latest_membership().await?;
@@ -72,7 +76,8 @@ pub(crate) async fn create_node_report(
         group: node.group.iter().copied().chain(member_nodes).collect(),
         log: create_log_report(node, &replica.storage, &membership),
         is_leader: replica.raft.is_leader() && leaderless_ms < MAX_UNCONFIRMED_LEADER_MS,
-        leaderless_ms,
+        leaderless_ms: leaderless_ms
+            .saturating_sub(replica.get_election_sync_delay().as_millis() as u64),
         is_damaged: node.directory.is_damaged(),
         is_empty: replica
             .storage
@@ -255,11 +260,7 @@ async fn start_generation(
     participants: &BTreeSet<u8>,
     log_leader: Option<RaftId>,
 ) -> Result<(), Unavailability> {
-    let freezes = participants.iter().map(|&peer| {
-        node.links
-            .call::<FrozenReport>(peer, Request::Freeze, STEP_TIMEOUT)
-    });
-    let frozen = try_join_all(freezes).await?;
+    let frozen = freeze_nodes(node, participants).await?;
     let mut plan =
         rules::plan_generation(&node.group, &frozen).ok_or(Unavailability::InvalidMessage)?;
     if let Some(log_leader) = log_leader {
@@ -268,29 +269,7 @@ async fn start_generation(
         });
         plan.founder = rules::select_founder(candidates).ok_or(Unavailability::Recovering)?;
     }
-    try_join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
-        node.links.call::<()>(
-            raft_id.get_node(),
-            Request::Prepare {
-                raft_id,
-                generation: plan.generation,
-            },
-            STEP_TIMEOUT,
-        )
-    }))
-    .await?;
-    // A node that misses this step ends its freeze after a timeout, and joins like any other.
-    join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
-        node.links.call::<()>(
-            raft_id.get_node(),
-            Request::Resume {
-                raft_id,
-                founder: plan.founder,
-            },
-            STEP_TIMEOUT,
-        )
-    }))
-    .await;
+    execute_plan(node, &frozen, plan).await?;
     tracing::info!(
         generation = plan.generation,
         founder = plan.founder.get_node(),
@@ -300,3 +279,75 @@ async fn start_generation(
     metrics::counter!("nilhaven_store_generations_total").increment(1);
     Ok(())
 }
+
+async fn freeze_nodes(
+    node: &Node,
+    participants: &BTreeSet<u8>,
+) -> Result<Vec<FrozenReport>, Unavailability> {
+    let freeze = |&peer| node.links.call(peer, Request::Freeze, STEP_TIMEOUT);
+    let freezes = try_join_all(participants.iter().map(freeze));
+    extend_freezes_during(node, participants.iter().copied(), freezes).await
+}
+
+/// Prepares and founds the generation. If a node fails to prepare it, the others discard it, because
+/// their next recovery would otherwise need every node.
+async fn execute_plan(
+    node: &Node,
+    frozen: &[FrozenReport],
+    plan: GenerationPlan,
+) -> Result<(), Unavailability> {
+    let GenerationPlan {
+        generation,
+        founder,
+    } = plan;
+    let prepares = try_join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
+        let request = Request::Prepare {
+            raft_id,
+            generation,
+        };
+        (node.links).call::<()>(raft_id.get_node(), request, STEP_TIMEOUT)
+    }));
+    let participants = Vec::from_iter(frozen.iter().map(|report| report.log.node));
+    let result = extend_freezes_during(node, participants, prepares).await;
+    let (founder, timeout) = match result {
+        Ok(_) => (founder, FREEZE_TIMEOUT),
+        Err(_) => (RaftId::default(), PROBE_TIMEOUT),
+    };
+    // A node that misses this step ends its freeze after a timeout, and joins like any other.
+    join_all(frozen.iter().map(|&FrozenReport { raft_id, .. }| {
+        let request = Request::Resume { raft_id, founder };
+        node.links.call::<()>(raft_id.get_node(), request, timeout)
+    }))
+    .await;
+    result.map(drop)
+}
+
+/// Keeps `participants` frozen while `step` waits for the slowest. Any step restarts a frozen node's
+/// timeout, including one that it refuses, in every release.
+async fn extend_freezes_during<T>(
+    node: &Node,
+    participants: impl IntoIterator<Item = u8>,
+    step: impl Future<Output = T>,
+) -> T {
+    let extend_freeze = |peer| async move {
+        loop {
+            tokio::time::sleep(FREEZE_EXTENSION_INTERVAL).await;
+            let request = Request::Prepare {
+                raft_id: RaftId::default(),
+                generation: 0,
+            };
+            // The refusal comes only with the next step.
+            let _ = (node.links)
+                .call::<()>(peer, request, FREEZE_EXTENSION_INTERVAL)
+                .await;
+        }
+    };
+    let mut step = std::pin::pin!(step);
+    tokio::select! {
+        result = &mut step => result,
+        _ = join_all(participants.into_iter().map(extend_freeze)) => step.await,
+    }
+}
+
+#[cfg(test)]
+mod tests;

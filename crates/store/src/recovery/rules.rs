@@ -103,7 +103,8 @@ pub(crate) struct NodeReport {
     pub group: BTreeSet<u8>,
     pub log: LogReport,
     pub is_leader: bool,
-    /// Time since this run last heard from a working leader, or since it started.
+    /// Time since this run last heard from a working leader, or since it started, less the time
+    /// that its slow disk can add to an election.
     pub leaderless_ms: u64,
     /// Whether it quarantined its data and has not caught up since.
     pub is_damaged: bool,

@@ -185,7 +185,7 @@ async fn run_group_commit(
         let database = database.clone();
         let _timer = disk.writes.start_write();
         #[cfg(test)]
-        drop(disk.log_stall_lock.lock().await);
+        disk.inject_log_faults().await;
         let result = disk
             .run(move || database.write_and_sync(groups))
             .await

@@ -78,6 +78,9 @@ pub(crate) struct DiskExecutor {
     /// Log writes wait while a test holds this lock.
     #[cfg(test)]
     pub log_stall_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Added to each log write.
+    #[cfg(test)]
+    pub log_write_delay: Arc<parking_lot::Mutex<Option<std::time::Duration>>>,
 }
 
 impl DiskExecutor {
@@ -89,6 +92,15 @@ impl DiskExecutor {
             .await
             .unwrap_or_else(|error| Err(io::Error::other(error)));
         result.inspect_err(|error| self.record_failure(error))
+    }
+
+    #[cfg(test)]
+    async fn inject_log_faults(&self) {
+        drop(self.log_stall_lock.lock().await);
+        let delay = *self.log_write_delay.lock();
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
     }
 
     pub(crate) fn record_failure(&self, error: &io::Error) {

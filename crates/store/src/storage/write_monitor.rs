@@ -12,18 +12,15 @@ const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(10);
 /// A write in progress for this long has stalled.
 const STALL_DURATION: Duration = Duration::from_secs(2);
+/// A longer write was a stall, and does not predict the next one.
+pub(crate) const MAX_EXPECTED_WRITE_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct Writes {
     /// Of the writes in progress, in ascending order.
     start_times: Vec<Instant>,
-    slow_write_ended_at: Option<Instant>,
-}
-
-impl Writes {
-    fn has_write_older_than(&self, age: Duration) -> bool {
-        (self.start_times.first()).is_some_and(|started_at| started_at.elapsed() >= age)
-    }
+    /// Its end and its duration.
+    last_slow_write: Option<(Instant, Duration)>,
 }
 
 #[derive(Clone, Default)]
@@ -39,15 +36,32 @@ impl WriteMonitor {
         WriteTimer(self, started_at)
     }
 
+    pub(crate) fn has_write_older_than(&self, age: Duration) -> bool {
+        (self.0.lock().start_times.first()).is_some_and(|started_at| started_at.elapsed() >= age)
+    }
+
     pub(crate) fn is_stalled(&self) -> bool {
-        self.0.lock().has_write_older_than(STALL_DURATION)
+        self.has_write_older_than(STALL_DURATION)
+    }
+
+    /// Like [`Self::is_stalled`], but false for a disk that keeps finishing slow writes.
+    pub(crate) fn is_write_overdue(&self) -> bool {
+        self.has_write_older_than(STALL_DURATION + self.get_expected_duration())
     }
 
     /// A stalled disk is always slow.
     pub(crate) fn is_slow(&self) -> bool {
-        let writes = self.0.lock();
-        writes.has_write_older_than(SLOW_WRITE_DURATION)
-            || (writes.slow_write_ended_at).is_some_and(|time| time.elapsed() < SLOW_DISK_DURATION)
+        self.has_write_older_than(SLOW_WRITE_DURATION) || !self.get_expected_duration().is_zero()
+    }
+
+    /// Returns the duration of a recent slow write, up to [`MAX_EXPECTED_WRITE_DURATION`], or else zero.
+    pub(crate) fn get_expected_duration(&self) -> Duration {
+        match self.0.lock().last_slow_write {
+            Some((ended_at, duration)) if ended_at.elapsed() < SLOW_DISK_DURATION => {
+                duration.min(MAX_EXPECTED_WRITE_DURATION)
+            }
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -58,7 +72,7 @@ impl Drop for WriteTimer<'_> {
             writes.start_times.remove(index);
         }
         if self.1.elapsed() >= SLOW_WRITE_DURATION {
-            writes.slow_write_ended_at = Some(Instant::now());
+            writes.last_slow_write = Some((Instant::now(), self.1.elapsed()));
         }
     }
 }
@@ -66,6 +80,18 @@ impl Drop for WriteTimer<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn write_that_is_as_slow_as_the_previous_one_is_not_overdue() {
+        let monitor = WriteMonitor::default();
+        for (duration_ms, expected) in
+            [(2_300, true), (2_300, false), (60_000, true), (5_000, true)]
+        {
+            let _timer = monitor.start_write();
+            tokio::time::advance(Duration::from_millis(duration_ms)).await;
+            assert_eq!(monitor.is_write_overdue(), expected, "{duration_ms}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn disk_is_stalled_during_a_long_write_and_slow_for_a_while_after_it() {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use nilhaven_store::{Role, Store};
 
-use crate::harness::{Group, create_report, save_with_retries, wait_until};
+use crate::harness::{Group, create_report, create_reports, save_with_retries, wait_until};
 
 async fn wait_for_leader(group: &Group, node: usize) {
     let is_leader = || group.get_store(node).get_status().role == Role::Leader;
@@ -56,4 +57,33 @@ async fn leader_stays_while_every_node_has_the_same_fault() {
     .await;
     // An election on a busy machine may add one, and a handover after every four checks adds five.
     assert!(applied_indexes.len() <= 3, "{applied_indexes:?}");
+}
+
+#[tokio::test]
+async fn leader_with_slow_links_to_its_siblings_hands_over() {
+    let group = Group::start(3).await;
+    let slow_node = group.find_leader().await;
+    group.set_link_delay(slow_node, Duration::from_millis(250));
+    let store = group.get_store((slow_node + 1) % 3);
+    wait_until("another node leads", || {
+        (store.get_status().leader).is_some_and(|leader| usize::from(leader) != slow_node)
+    })
+    .await;
+    save_with_retries(store, create_reports(0..1)).await;
+    group.wait_for_report_count(0, 1).await;
+}
+
+#[tokio::test]
+async fn leader_without_a_link_to_one_of_two_siblings_hands_over() {
+    let mut group = Group::start(3).await;
+    // Node 2 dials both others, and gets an address of the leader at which nothing responds.
+    group.kill_node(2);
+    let leader = group.find_leader().await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = group.create_config(2);
+    config.peers[leader].1 = silent_listener.local_addr().unwrap().to_string();
+    let _store = group.start_store(config);
+
+    save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+    wait_for_leader(&group, 1 - leader).await;
 }

@@ -254,6 +254,11 @@ impl Group {
             .set_partition(inbound, outbound);
     }
 
+    /// Delays each frame that `node` sends or receives.
+    pub fn set_link_delay(&self, node: usize, delay: Duration) {
+        self.nodes[node].as_ref().unwrap().1.set_extra_delay(delay);
+    }
+
     pub fn get_store(&self, node: usize) -> &Store {
         &self.nodes[node].as_ref().unwrap().0
     }

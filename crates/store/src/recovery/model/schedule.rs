@@ -1,6 +1,6 @@
 //! Random schedules of faults, Raft steps and recovery steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -33,7 +33,10 @@ struct Attempt {
     missing: BTreeSet<usize>,
     frozen: Vec<FrozenReport>,
     plan: Option<GenerationPlan>,
-    prepared: BTreeSet<usize>,
+    /// The nodes that have prepared the generation, each with its previous vote.
+    prepared: BTreeMap<usize, (u64, RaftId)>,
+    /// Whether the coordinator has given up, because a node did not prepare.
+    is_aborted: bool,
     resumed: BTreeSet<usize>,
 }
 
@@ -498,11 +501,18 @@ impl World {
                 .iter()
                 .any(|report| report.raft_id == machine.raft_id)
         {
+            attempt.is_aborted |= !attempt.missing.contains(&node) && attempt.resumed.is_empty();
             return;
         }
         let first_term = rules::get_first_term(plan.generation);
-        if attempt.prepared.len() < attempt.frozen.len() {
-            if attempt.prepared.insert(node) && !skips_prepare {
+        let previous_vote = attempt.prepared.get(&node).copied();
+        if let Some(vote) = previous_vote.filter(|_| attempt.is_aborted) {
+            if matches!(machine.role, Role::Frozen) {
+                (machine.disk.vote, machine.role) = (vote, Role::Follower);
+            }
+        } else if attempt.prepared.len() < attempt.frozen.len() {
+            attempt.prepared.entry(node).or_insert(machine.disk.vote);
+            if previous_vote.is_none() && !skips_prepare {
                 machine.disk.vote = (first_term, RaftId::default());
                 if skips_freeze {
                     machine.role = Role::Follower;
