@@ -32,9 +32,11 @@ An independent tester, a model, found no check weaker than before, but several t
 - Refusals were counted without a bound, so a consistency phase with only refusals had no violation. Over 5% is one now.
 - A pause of 5 ms just before a response turned any delay into a known issue. Only the paused time is subtracted now.
 
+`export_pages_through_imports_and_retractions` has the default request timeout again. The failure that led to 30 s was not recorded. With 28 copies of the test on one core, its import
+timed out in 34 of 56 runs, which is the documented response to overload. With 6 copies, all 48 runs passed.
+
 These are open:
 
 - `rolling_upgrade_omits_members` is not strict, and ignores refusals. The control of the power loss test shows that lost reports are detected, but not lost votes.
-- `export_pages_through_imports_and_retractions` has a request timeout of 30 s instead of 3 s, and no recorded reason.
 - In the end-to-end test of the scoring service, a recheck can deliver the new level even if `rescore` does nothing.
 - The simulator's costs of token verification come from the fastest AVX-512 samples, and were chosen after eight tests had failed.

@@ -138,9 +138,7 @@ async fn expiry_follows_the_clock_in_both_directions() {
 
 #[tokio::test]
 async fn export_pages_through_imports_and_retractions() {
-    let mut group = Group::new(3);
-    group.options.request_timeout_ms = 30_000;
-    group.start_all().await;
+    let group = Group::start(3).await;
     let store = group.get_store(2);
     assert_eq!(
         store
