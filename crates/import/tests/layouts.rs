@@ -795,3 +795,11 @@ fn a_field_of_the_report_is_rejected_inside_identifiers() {
     assert_eq!(rejections, None);
     assert!((reader.column_summary().unwrap()).contains("identifiers[].report_id"));
 }
+
+#[test]
+fn a_value_that_is_joined_to_the_next_files_header_is_rejected() {
+    let content = "email\na@example.email\nb@example.comemail\nc@example.com\n";
+    assert_lines(content, &["a@example.email", "c@example.com"], &[3], &[]);
+    let content = "Device\n7-Device\nd-2\u{feff}Device\nd-3Device\n";
+    assert_lines(content, &["7-Device"], &[3, 4], &[]);
+}

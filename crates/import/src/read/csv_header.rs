@@ -270,6 +270,17 @@ impl CsvLayout {
             })
     }
 
+    /// Returns whether the only cell of `record` is a value and then the header. In a file with more
+    /// columns, such a row has too many cells.
+    pub fn ends_with_header(&self, record: &Record) -> bool {
+        // A random ID can end with a shorter name.
+        const MIN_NAME_BYTES: usize = 4;
+        matches!(&self.header[..], [name] if name.len() >= MIN_NAME_BYTES
+            && !record.is_quoted(0)
+            && (record.get_text(0).strip_suffix(name.as_str()))
+                .is_some_and(|value| value.ends_with(|c: char| c.is_alphanumeric() || c == '\u{feff}')))
+    }
+
     /// Returns whether the header `record` has this layout's fields in the same columns.
     pub fn has_same_fields(&self, record: &Record) -> bool {
         (0..self.fields.len().max(record.cells.len())).all(|index| {

@@ -269,6 +269,9 @@ impl CsvLayout {
         if self.has_text_as_device(record) || self.has_split_name(record) {
             return Some("the row has an ID in an ignored column, and other text as its device; check for an unquoted delimiter and a second header, or quote the device if it is right".to_owned());
         }
+        if self.ends_with_header(record) {
+            return Some("the row ends with the column's name, as when files are joined without a line break; quote the value if it is right".to_owned());
+        }
         if self.has_misplaced_cell(record) {
             return Some(
                 "the row may have a cell in the wrong column; check for an unquoted or different delimiter, and for a missing header".to_owned(),
