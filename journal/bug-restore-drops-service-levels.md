@@ -28,3 +28,10 @@ made a restore fail after 120 s although the sweep advanced; only the sweep's pr
 | A restore retracted as many reports as it added, and reused an earlier sweep. | The sweep must follow the last entry that created or retracted a report. | none |
 
 The tests are `restore_passes_only_identifiers_that_the_service_calls_invalid` and `restored_reports_are_readable_for_the_service_and_each_restore_needs_a_new_sweep`.
+
+**Fourth pass.** A service that polls the export learns the reports only after the new history has started, and so after the sweep that follows it.
+Sweeps now repeat at doubling delays from that start (`sweeps_follow_a_new_history_but_not_another_epoch`). Until its first poll, such a service's fallback level counts, as it does for a new report.
+
+**What stays open.** A service that always fails on one identifier blocks the restore. The node cannot tell that from a failure that will end, and a backup has no levels.
+Passing the identifier was the behaviour before the third pass, and passing it after a timeout gives the same wrong answer later: a provisional level replaces the holders' right one in
+complete verdicts. The wait ends as soon as the service returns a level or `INVALID_ARGUMENT`. The test is `known_issue_a_service_that_always_fails_on_one_identifier_blocks_a_restore`.

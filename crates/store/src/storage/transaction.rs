@@ -6,6 +6,7 @@ use std::collections::hash_map;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use nilhaven_api::{ScopeSet, TokenError};
@@ -29,6 +30,7 @@ use super::tally::Tally;
 use crate::api_tokens::table::{TokenChange, TokenTable};
 use crate::codec::{create_corruption_error, decode, encode};
 use crate::raft_types::{Command, Entry, Operation, Outcome, StoredMembership};
+use crate::recovery::history::get_history_number;
 use crate::report::{ReportState, RetractOutcome, SaveOutcome, StoredReport};
 
 pub(super) struct PendingTally {
@@ -150,6 +152,10 @@ impl<'a> Transaction<'a> {
                 Ok(Outcome::Applied(true))
             }
             Operation::RaiseEpoch(epoch) => {
+                // A polling service could not export the reports of a store that was behind.
+                if get_history_number(*epoch) > get_history_number(self.progress.epoch) {
+                    self.state.rechecks.lock().record_loss(Instant::now());
+                }
                 self.progress.epoch = self.progress.epoch.max(*epoch);
                 Ok(Outcome::Applied(true))
             }

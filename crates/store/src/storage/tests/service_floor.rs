@@ -148,3 +148,21 @@ async fn sweeps_replace_the_rechecks_that_a_restart_has_lost() {
         assert!(!schedule.is_sweep_due(time));
     }
 }
+
+#[tokio::test]
+async fn sweeps_follow_a_new_history_but_not_another_epoch() {
+    let directory = TempDir::new().unwrap();
+    let mut storage = open_storage(directory.path(), &StoreOptions::default())
+        .await
+        .unwrap();
+    for (index, epoch, expected) in [(0, 1, false), (1, u64::MAX, true)] {
+        let operations = vec![Operation::RaiseEpoch(epoch), Operation::RequestSweep];
+        let entry = create_entry(index, Some(7), operations);
+        apply_entries(&mut storage.machine, vec![entry])
+            .await
+            .unwrap();
+        let state = storage.machine.get_current().state;
+        let time = Instant::now() + Duration::from_secs(60);
+        assert_eq!(state.rechecks.lock().is_sweep_due(time), expected);
+    }
+}
