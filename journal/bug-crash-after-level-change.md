@@ -11,6 +11,8 @@ A status shows a sweep's index only after a later entry has passed the write gat
 
 **What remains.** A single level from the service is live up to a second before it is in the cover, like a report that is not acknowledged yet. Withdrawing before each reply
 would uncover a member at every report, and publishing at once would show the relays when levels change.
+Delaying the live level until it is published only reverses the order: a slow member's cover would give the new level, and its next live answer the old one.
+Declining live answers in that second would keep a member with one report a second from ever being live.
 
 **Cost.** A change of scorer needs what a write needs: three nodes and a majority of the relays. Its rebuild starts 2 s later. `rescore` takes a second longer, and each node logs one entry for each sweep.
 
