@@ -4,15 +4,18 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use nilhaven_scoring::{ScorerSettings, convert_to_unix_day};
 use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
 
 use crate::clock::get_boot_time_ms;
 use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::replica::Replica;
+use crate::report::{ReportRecord, ReportState};
 use crate::storage::schema::Progress;
 use crate::store::Store;
 
@@ -27,6 +30,7 @@ const MAX_INITIAL_EXPIRY_LAG_MS: i64 = 1_500;
 const DISCARD_DELAY_MS: u64 = 5_000;
 /// Commands in flight while more reports are due than one command expires.
 const MAX_PIPELINED_COMMANDS: usize = 16;
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the Unix times in milliseconds that the present may have, or `None` if the store's
 /// clock is beyond doubt.
@@ -43,6 +47,11 @@ pub(crate) struct ExpiryCheck {
 }
 
 impl ExpiryCheck {
+    fn read_time_range(&self) -> Option<RangeInclusive<i64>> {
+        let source = self.time_range_source.read().clone();
+        source.and_then(|read| read())
+    }
+
     pub(crate) fn is_failing(&self) -> bool {
         self.failing_since_ms.load(Ordering::Acquire) != 0
     }
@@ -51,6 +60,12 @@ impl ExpiryCheck {
     pub(crate) fn is_failure_lasting(&self) -> bool {
         let since_ms = self.failing_since_ms.load(Ordering::Acquire);
         since_ms != 0 && get_boot_time_ms().saturating_sub(since_ms) >= DISCARD_DELAY_MS
+    }
+
+    /// Makes a current failure count as lasting.
+    fn skip_discard_delay(&self) {
+        let since_ms = get_boot_time_ms().saturating_sub(DISCARD_DELAY_MS).max(1);
+        self.failing_since_ms.fetch_min(since_ms, Ordering::AcqRel);
     }
 }
 
@@ -72,13 +87,43 @@ impl Store {
     pub fn is_expiry_uncertain(&self) -> bool {
         self.inner.node.expiry_check.is_failing()
     }
+
+    /// Marks the `records` whose expiry is overdue as expired, since reads are also served before the
+    /// leader has caught up. One whose expiry is in doubt keeps its state, after a wait for the time
+    /// to become known, as it does just after a start. The caller's runtime needs a timer.
+    pub async fn mark_overdue_records(&self, records: &mut [ReportRecord]) {
+        let (node, check) = (&self.inner.node, &self.inner.node.expiry_check);
+        let deadline = Instant::now() + node.get_request_timeout();
+        let is_overdue = |record: &ReportRecord, time_ms: i64| {
+            let expires_at_ms =
+                (record.report.as_ref()).and_then(|report| report.content.expires_at_ms);
+            record.state == ReportState::Live
+                && expires_at_ms
+                    .is_some_and(|expiry_ms| expiry_ms <= time_ms - MAX_INITIAL_EXPIRY_LAG_MS)
+        };
+        let read_exact_time = || node.get_unix_time_ms().map(|time_ms| time_ms..=time_ms);
+        while let Some(time_range) = check.read_time_range().or_else(read_exact_time) {
+            for record in records
+                .iter_mut()
+                .filter(|record| is_overdue(record, *time_range.start()))
+            {
+                record.state = ReportState::Expired;
+            }
+            let is_in_doubt = records
+                .iter()
+                .any(|record| is_overdue(record, *time_range.end()));
+            if !is_in_doubt || check.is_failure_lasting() || Instant::now() >= deadline {
+                return;
+            }
+            sleep(TIME_POLL_INTERVAL).await;
+        }
+    }
 }
 
 /// Updates the node's [`ExpiryCheck`]. It runs before each lease, because a lookup cannot read the clock.
 pub(crate) fn check_expiry(node: &Node, replica: &Replica) {
     let check = &node.expiry_check;
-    let source = check.time_range_source.read().clone();
-    let (time_range, time_ms) = (source.and_then(|read| read()), node.get_unix_time_ms());
+    let (time_range, time_ms) = (check.read_time_range(), node.get_unix_time_ms());
     let mut lag_ms = match node.is_ready() {
         true => MAX_EXPIRY_LAG_MS,
         false => MAX_INITIAL_EXPIRY_LAG_MS,
@@ -163,9 +208,14 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
         if try_join_all(writes).await.is_err() {
             return;
         }
+        command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
+        // A backlog that fills the pipeline may last, and holders answer as soon as the check fails.
+        if command_count == MAX_PIPELINED_COMMANDS {
+            check_expiry(node, replica);
+            node.expiry_check.skip_discard_delay();
+        }
         // A backlog can outlast every pass of the maintenance, and the shards still have its reports.
         discard_uncertain_shards(node, replica).await;
-        command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
     }
 }
 

@@ -337,3 +337,16 @@ fn confirmation_survives_the_node_that_took_it() {
             .ok_or(response)
     });
 }
+
+#[test]
+fn read_shows_an_overdue_report_as_expired_before_the_leader_can_expire_it() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    let lifetime = SignedDuration::from_secs(5);
+    save_dated_report(&cluster, "expires-soon", "expires_at", lifetime);
+    cluster.processes.kill_node(NODE).unwrap();
+    // The partition prolongs the moment after a start in which the agreed time is unknown.
+    set_partition(&cluster, true);
+    std::thread::sleep(lifetime.unsigned_abs() + OBSERVATION_TIME);
+    start_with_clock_error(&cluster, NODE, SignedDuration::ZERO);
+    assert_eq!(get_report_state(&cluster, "expires-soon"), "expired");
+}

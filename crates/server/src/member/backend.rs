@@ -288,7 +288,8 @@ impl MemberBackend for Node {
         }
         self.check_history_for_read(allows_unverified).await?;
         let record = self.store.get_report(report_id).await;
-        Ok(record.map_err(convert_read_error)?.map(convert_record))
+        let records = Vec::from_iter(record.map_err(convert_read_error)?);
+        Ok(self.convert_records(records).await.pop())
     }
 
     async fn get_report_for_restore(
@@ -319,7 +320,7 @@ impl MemberBackend for Node {
         self.check_history_for_read(allows_unverified).await?;
         let records = self.store.export_reports(after, limit).await;
         let records = records.map_err(convert_read_error)?;
-        Ok(records.into_iter().map(convert_record).collect())
+        Ok(self.convert_records(records).await)
     }
 
     async fn search_reports(
@@ -332,7 +333,7 @@ impl MemberBackend for Node {
         self.check_history_for_read(allows_unverified).await?;
         let records = self.store.search_reports(identifier, after, limit).await;
         let records = records.map_err(convert_read_error)?;
-        Ok(records.into_iter().map(convert_record).collect())
+        Ok(self.convert_records(records).await)
     }
 
     async fn purge_reports(

@@ -50,6 +50,12 @@ impl Node {
         };
         outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))
     }
+
+    /// Converts `records` to their API form, with their states at the present time.
+    pub async fn convert_records(&self, mut records: Vec<ReportRecord>) -> Vec<SavedReport> {
+        self.store.mark_overdue_records(&mut records).await;
+        records.into_iter().map(convert_record).collect()
+    }
 }
 
 /// Converts a stored record to its API form, which has each identifier in one form.

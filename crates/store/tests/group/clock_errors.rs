@@ -238,3 +238,48 @@ async fn follower_answers_no_lookup_while_the_expiry_or_the_day_is_not_that_of_i
         set_time(follower, noon_ms);
     }
 }
+
+#[tokio::test]
+async fn shards_are_discarded_without_delay_only_for_a_large_overdue_backlog() {
+    let mut group = Group::new(1);
+    group.options.request_timeout_ms = 30_000;
+    group.start_all().await;
+    let store = group.get_store(0);
+    set_time(store, 0);
+    let mut reports = create_reports(0..20_000);
+    for (index, report) in reports.iter_mut().enumerate() {
+        report.content.expires_at_ms = Some(if index < 1_100 { DAY_MS } else { 3 * DAY_MS });
+    }
+    save_with_retries(store, reports).await;
+    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
+    for (day, live_count, label) in [(2, 18_900, Some(vec![7])), (4, 0, None)] {
+        set_time(store, day * DAY_MS);
+        wait_until("the due reports have expired", || {
+            store.get_status().live_report_count == live_count
+        })
+        .await;
+        let shards = store.read_changes(0).await.unwrap().shards;
+        assert_eq!(shards, [(0..BUCKET_COUNT, label)]);
+    }
+}
+
+#[tokio::test]
+async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_time() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    store.set_unix_clock(Arc::new(|| None));
+    let mut reports = create_reports(0..3);
+    for (day, report) in [1, 3, 5].into_iter().zip(&mut reports) {
+        report.content.expires_at_ms = Some(day * DAY_MS);
+    }
+    save_with_retries(store, reports).await;
+    store.set_time_range_source(Arc::new(|| Some(2 * DAY_MS..=4 * DAY_MS)));
+    let mut records = store.export_reports(None, 3).await.unwrap();
+    store.mark_overdue_records(&mut records).await;
+    let states = Vec::from_iter(records.iter().map(|record| record.state));
+    assert_eq!(
+        states,
+        [ReportState::Expired, ReportState::Live, ReportState::Live]
+    );
+}
