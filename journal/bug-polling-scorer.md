@@ -13,6 +13,8 @@ A replicated schedule needs a new log operation, which release 0.4.0 cannot deco
 
 **First attempt.** It ended after 512 s, swept once after an overflow, and ignored restarts. One sweep follows a restart of all nodes after about 10 s, for [another reason](bug-rescore-hides-refusals.md), which hid that case from a service that polls every few seconds.
 
+**Second attempt.** An idle node rechecked only 1,000 identifiers a second, so with the larger schedule an import's levels came minutes late. The independent tester of this fix, a model, found that. Rechecks now run at the rate of a sweep.
+
 **Cost.** The service gets each changed identifier up to 17 more times, and the schedule takes up to 6 MB. A leader that has restarted causes up to 11 more sweeps in its first day.
 
-**Tests.** `new_report_is_scored_again_without_a_sweep_also_by_the_next_leader`, `sweeps_replace_the_rechecks_that_a_restart_has_lost`, and the unit tests of `rechecks.rs`.
+**Tests.** `new_report_is_scored_again_without_a_sweep_also_by_the_next_leader`, `rechecks_are_not_limited_to_one_batch_per_second`, `sweeps_replace_the_rechecks_that_a_restart_has_lost`, and the unit tests of `rechecks.rs`.

@@ -17,4 +17,7 @@ Rechecks are bisected like other calls, and an excess waits for the next batch.
 
 **Cost.** One more request in `nilhaven-store/4`, which no release has yet. Peers of 0.4.0 are not asked.
 
-**Tests.** `follower_takes_over_rechecks_while_the_service_of_the_leader_is_unavailable` and `identifier_that_a_recheck_refuses_does_not_block_the_others`.
+**Second pass.** The independent tester of this fix, a model, found that an instance that hangs delayed the takeover by 90 s, because the bisection first tried eight controls.
+A recheck now fails at its first timeout, and only halves its batch. The controls also had device forms that no report names.
+
+**Tests.** `recheck_fails_at_its_first_timeout`, `follower_takes_over_rechecks_while_the_service_of_the_leader_is_unavailable` and `identifier_that_a_recheck_refuses_does_not_block_the_others`.

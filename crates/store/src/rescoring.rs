@@ -152,13 +152,16 @@ pub(crate) async fn run_rescoring(node: &Node, replica: &Replica) {
         if service.request_sweep_if_due(node, replica).await {
             request_index = get_request_index();
         }
-        rechecker.run_batch(service, node, replica).await;
+        let idle_timeout = match rechecker.run_batch(service, node, replica).await {
+            true => BATCH_INTERVAL,
+            false => POLL_INTERVAL,
+        };
         if !machine.inspect_progress(has_work) {
             (*service.error.lock(), wrote_last_reply) = (rechecker.get_error(), false);
             *service.retries.lock() = RetrySchedule::default();
             cursors.iter_mut().for_each(|cursor| cursor.error = None);
             let _ = timeout(
-                POLL_INTERVAL,
+                idle_timeout,
                 machine.wait_for_state(|current| has_work(&current.progress)),
             )
             .await;
@@ -305,6 +308,7 @@ impl ScoringService {
     }
 
     /// Returns a level for each of `items`, or `None` if the service refuses it and scores others.
+    /// Only with `isolates_timeout` does it test whether a timeout is such a refusal, which takes more timeouts.
     async fn score_items(
         &self,
         node: &Node,
@@ -312,17 +316,24 @@ impl ScoringService {
         state: Arc<State>,
         items: Vec<Item>,
         forms: &[Vec<ReportedForm>],
+        isolates_timeout: bool,
     ) -> Result<Vec<Option<Level>>, BatchError> {
         let request = create_request(node, items)?;
         let client = &self.client;
         let error = match client.score_reported_forms(&request, forms).await {
             Ok(levels) => return Ok(levels.into_iter().map(Some).collect()),
+            Err(error @ ScoringError::Timeout { .. }) if !isolates_timeout => {
+                return Err(error.into());
+            }
             Err(error) if error.may_be_refusal(request.items.len()) => error,
             Err(error) => return Err(error.into()),
         };
         let sample = replica.storage.disk.run(move || read_sample(&state)).await;
         let sample = sample.map_err(Unavailability::from)?;
-        let candidates = sample.into_iter().map(|(item, _)| item).collect();
+        let candidates = sample
+            .into_iter()
+            .map(|(item, forms)| forms[0].convert_item(&item))
+            .collect();
         // A first sweep must end, whereas a later one can wait for a node whose service works.
         let needs_control = !replica
             .storage
@@ -369,7 +380,9 @@ impl ScoringService {
         let copy_item = |&index: &usize| (batch.items[index].clone(), batch.forms[index].clone());
         let (items, forms): (_, Vec<_>) = due_indexes.iter().map(copy_item).unzip();
         let (started_at, batch_size) = (Instant::now(), cursor.batch_size);
-        let result = self.score_items(node, replica, state, items, &forms).await;
+        let result = self
+            .score_items(node, replica, state, items, &forms, true)
+            .await;
         cursor.batch_size = match result {
             Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
             Err(BatchError::Service(ScoringError::Timeout { .. })) => {

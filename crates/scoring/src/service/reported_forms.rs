@@ -21,6 +21,17 @@ pub struct ReportedForm {
     pub former_tokens: Vec<Token>,
 }
 
+impl ReportedForm {
+    /// Returns `item` with the token and value of this form.
+    pub fn convert_item(&self, item: &Item) -> Item {
+        Item {
+            token: self.token.0.to_vec(),
+            identifier_value: self.identifier_value.clone(),
+            ..item.clone()
+        }
+    }
+}
+
 impl ServiceClient {
     /// Like [`Self::score_batch`], where item `i` gets the highest level of `forms[i]`, which must
     /// not be empty.
@@ -38,11 +49,7 @@ impl ServiceClient {
                 let Some(form) = forms[index].get(scored_counts[index]) else {
                     continue;
                 };
-                let item = Item {
-                    token: form.token.0.to_vec(),
-                    identifier_value: form.identifier_value.clone(),
-                    ..item.clone()
-                };
+                let item = form.convert_item(item);
                 let call_index = *call_indexes.entry(form.token).or_insert_with(|| {
                     items.push(item.clone());
                     former_tokens.push(form.former_tokens.clone());

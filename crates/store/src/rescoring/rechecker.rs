@@ -54,16 +54,17 @@ impl Rechecker {
     }
 
     /// Scores a batch of the identifiers that are due, or else probes a service that has failed.
+    /// Returns whether it has scored a batch, so that more may be due.
     pub(super) async fn run_batch(
         &mut self,
         service: &ScoringService,
         node: &Node,
         replica: &Replica,
-    ) {
+    ) -> bool {
         let machine = &replica.storage.machine;
         if !node.is_up_to_date() || !machine.inspect_progress(Progress::uses_service) {
             self.failure = None;
-            return;
+            return false;
         }
         let queued = std::iter::from_fn(|| service.queued_rechecks.lock().pop_front());
         let mut hashes = BTreeSet::from_iter(queued.take(self.batch_size));
@@ -77,12 +78,13 @@ impl Rechecker {
             Some((failed_at, _)) if failed_at.elapsed() >= POLL_INTERVAL => {
                 service.probe_service(node, replica).await
             }
-            _ => return,
+            _ => return false,
         };
         match result {
             Ok(()) => {
                 self.failure = None;
                 self.batch_size = MAX_BATCH_SIZE.min(2 * self.batch_size);
+                return !hashes.is_empty();
             }
             Err(BatchError::Service(error)) => {
                 let failure = (Instant::now(), error.to_string());
@@ -103,6 +105,7 @@ impl Rechecker {
                 service.queue_rechecks(hashes);
             }
         }
+        false
     }
 }
 
@@ -146,7 +149,7 @@ impl ScoringService {
         let (mut batch, excess_hashes) = read.await.map_err(Unavailability::from)?;
         self.queue_rechecks(excess_hashes);
         let items = batch.items.clone();
-        let levels = (self.score_items(node, replica, state, items, &batch.forms)).await?;
+        let levels = (self.score_items(node, replica, state, items, &batch.forms, false)).await?;
         let answers = record_answers(&mut batch, levels);
         batch.levels.retain(|(_, levels)| !levels.is_empty());
         commit_answers(node, replica, &progress, batch, &answers, None).await?;
@@ -160,7 +163,7 @@ impl ScoringService {
         let read = (replica.storage.disk).run(move || read_sample(&read_state));
         let sample = read.await.map_err(Unavailability::from)?;
         let (items, forms): (_, Vec<_>) = sample.into_iter().take(1).unzip();
-        (self.score_items(node, replica, state, items, &forms)).await?;
+        (self.score_items(node, replica, state, items, &forms, false)).await?;
         Ok(())
     }
 }

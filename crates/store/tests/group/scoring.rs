@@ -769,3 +769,62 @@ async fn identifier_that_a_recheck_refuses_does_not_block_the_others() {
         group.wait_for_level(1, 4).await;
     }
 }
+
+#[tokio::test]
+async fn recheck_fails_at_its_first_timeout() {
+    let (is_hanging, hanging_call_count) = (
+        Arc::new(AtomicBool::new(false)),
+        Arc::new(AtomicU32::new(0)),
+    );
+    let (flag, counter) = (is_hanging.clone(), hanging_call_count.clone());
+    let service = TestService::start(move |request| {
+        let is_hanging = flag.load(Ordering::Relaxed);
+        counter.fetch_add(is_hanging.into(), Ordering::Relaxed);
+        async move {
+            if is_hanging {
+                std::future::pending::<()>().await;
+            }
+            Ok(vec![2; request.items.len()])
+        }
+    });
+    let config = ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 4_000,
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    });
+    let group = start_group_with_service(1, config).await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, 2).await;
+    is_hanging.store(true, Ordering::Relaxed);
+    wait_until("a second call", || {
+        hanging_call_count.load(Ordering::Relaxed) >= 2
+    })
+    .await;
+    assert!(group.get_store(0).get_status().scoring_error.is_some());
+}
+
+#[tokio::test]
+async fn rechecks_are_not_limited_to_one_batch_per_second() {
+    // At that rate, a round would outlast the timeout of `wait_until`.
+    const IDENTIFIER_COUNT: u64 = 80_000;
+    let service_level = Arc::new(AtomicU32::new(2));
+    let service = start_constant_service(&service_level);
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let store = group.get_store(0);
+    wait_for_first_sweep(&group).await;
+    for start in (0..IDENTIFIER_COUNT).step_by(2_000) {
+        save_with_retries(store, create_reports(start..start + 2_000)).await;
+    }
+    wait_until("all are scored", || store.get_status().unscored_count == 0).await;
+    service_level.store(4, Ordering::Relaxed);
+    let mut remaining = (0..IDENTIFIER_COUNT).peekable();
+    wait_until("all are rechecked", || {
+        while remaining
+            .next_if(|&number| look_up_level(store, number) == Some(4))
+            .is_some()
+        {}
+        remaining.peek().is_none()
+    })
+    .await;
+}
