@@ -1,5 +1,6 @@
 //! The `nilhaven` executable.
 
+mod arguments;
 mod commands;
 mod connection;
 mod logging;
@@ -66,7 +67,7 @@ fn main() -> ExitCode {
 
 fn run_cli(log_guard: &mut Option<WorkerGuard>, is_node: &mut bool) -> anyhow::Result<()> {
     nilhaven_crypto::oprf::Backend::from_environment()?;
-    let cli = Cli::parse();
+    let cli: Cli = arguments::parse_arguments();
     *is_node = matches!(
         cli.command,
         commands::Command::Member(_) | commands::Command::Aggregator(_)

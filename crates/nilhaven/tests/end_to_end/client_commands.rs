@@ -301,3 +301,25 @@ fn options_override_variables_and_output_files_are_protected() {
         assert_eq!(member.run_for_json("backup reports.backup")["reports"], 1);
     }
 }
+
+#[test]
+fn an_argument_that_a_subcommand_would_ignore_is_a_usage_error() {
+    // Without a URL, a command whose arguments are valid exits with 1.
+    for (arguments, expected_code) in [
+        ("report --category=card_fraud purge --expired-before=now", 2),
+        ("report device:d-17 --json purge --expired-before=now", 2),
+        ("report --id=case-1 retract case-2", 2),
+        ("report --country=GB search phone:02079460123", 2),
+        ("token --token=secret list --token-file=missing", 2),
+        ("report --json --token=secret purge --expired-before=now", 1),
+        ("token --token=secret list --json", 1),
+    ] {
+        let mut command = build_command(&Vec::from_iter(arguments.split(' ')));
+        let output = command.env_remove("NILHAVEN_URL").output().unwrap();
+        assert_eq!(
+            output.status.code(),
+            Some(expected_code),
+            "{arguments}: {output:?}"
+        );
+    }
+}
