@@ -173,10 +173,7 @@ pub(crate) fn check_single_us_account(
     const MIN_LISTED_LENGTH: usize = 4;
     /// A statement shows at most this many last digits.
     const MAX_UNMASKED_DIGITS: usize = 6;
-    let mut digits = spelling.match_indices(|c: char| c.is_ascii_digit());
-    let account_start = digits
-        .nth(ROUTING_DIGITS - 1)
-        .map_or(0, |(index, _)| index + 1);
+    let account_start = find_account_start(spelling, ROUTING_DIGITS);
     let has_mask_letter = (canonical[ROUTING_DIGITS + 1..].strip_prefix('X'))
         .is_some_and(|digits| digits.len() <= MAX_UNMASKED_DIGITS && is_digits(digits));
     // A hyphen is part of the account if it touches it, and another separator precedes it.
@@ -196,6 +193,35 @@ pub(crate) fn check_single_us_account(
     if count_parts(&['/', ','], MIN_LISTED_LENGTH) > 1 || count_parts(&[' '], MIN_SPACED_LENGTH) > 1
     {
         return Err(InvalidIdentifier::SeveralValues);
+    }
+    check_no_decimal_places(spelling, ROUTING_DIGITS)
+}
+
+/// Rejects a `spelling` of a UK account that ends with its sort code, or with decimal places.
+pub(crate) fn check_unaltered_uk_account(spelling: &str) -> Result<(), InvalidIdentifier> {
+    let group_lengths = spelling.split(|c: char| !c.is_ascii_digit()).map(str::len);
+    if group_lengths.filter(|&length| length > 0).eq([6, 2, 2, 2]) {
+        return Err(InvalidIdentifier::UkAccountLayout);
+    }
+    check_no_decimal_places(spelling, SORT_CODE_DIGITS)
+}
+
+/// Returns the index after the first `bank_code_digits` digits of `spelling`.
+fn find_account_start(spelling: &str, bank_code_digits: usize) -> usize {
+    let mut digits = spelling.match_indices(|c: char| c.is_ascii_digit());
+    (digits.nth(bank_code_digits - 1)).map_or(0, |(index, _)| index + 1)
+}
+
+/// Rejects an account number such as `654,321.00`. A separator that repeats is no decimal mark.
+fn check_no_decimal_places(
+    spelling: &str,
+    bank_code_digits: usize,
+) -> Result<(), InvalidIdentifier> {
+    let account = spelling[find_account_start(spelling, bank_code_digits)..]
+        .trim_matches(|c: char| !c.is_ascii_alphanumeric());
+    let is_decimal_mark = |mark| matches!(account.split_once(mark), Some((_, "0" | "00")));
+    if is_decimal_mark('.') || is_decimal_mark(',') {
+        return Err(InvalidIdentifier::SpreadsheetNumber);
     }
     Ok(())
 }

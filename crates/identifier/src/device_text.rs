@@ -66,11 +66,63 @@ static PATTERNS: LazyLock<[(Regex, InvalidIdentifier); 4]> = LazyLock::new(|| {
         (MASK_PATTERN, InvalidIdentifier::Masked),
         (REMARK_PATTERN, InvalidIdentifier::SeveralValues),
     ]
-    .map(|(pattern, cause)| (Regex::new(pattern).expect("the pattern is valid"), cause))
+    .map(compile_rule)
 });
+
+/// The name of a standard ID, then its digits. Any other prefix may be part of a composite key, as
+/// may the platform `mac` before anything but a MAC address.
+const LABEL_PATTERN: &str = r"(?xi-u)^(?:
+      mac (?:[_\ -]?addr(?:ess)?)? \ ?[:=]\ ? (?:[[:xdigit:]]{2}[:.\ -]?){6}
+    | (?:[ug]uid | udid | idf[av] | [ag]aid | imei[12] | (?:android|device)[_\ -]?id)
+      \ ?[:=]\ ? [[:xdigit:]:-]{14,}
+)$";
+
+/// How Python, SQL, Java, Swift, Scala and Rust print a string, or a container of one.
+const WRAPPER_PATTERN: &str = r"(?x)^(?:
+      [buN] (?:'.+' | \x22.+\x22)
+    | (?:Optional|Some|bytearray) \(.+\) | Optional \[.+\]
+    | [\[(] ['\x22] [^'\x22]+ ['\x22] ,? [\])]
+)$";
+
+/// An ellipsis at the end of any ID, or anywhere in a hexadecimal one.
+const ELLIPSIS_PATTERN: &str = r"(?x)
+    (?:\.{3}|…)$ | ^[[:xdigit:]:\ -]* (?:\.{3}|…) [[:xdigit:]:\ -]*$";
+
+/// The rules that release 0.4.0 does not have.
+static ALTERATION_PATTERNS: LazyLock<[(Regex, InvalidIdentifier); 3]> = LazyLock::new(|| {
+    [
+        (LABEL_PATTERN, InvalidIdentifier::SeveralValues),
+        (WRAPPER_PATTERN, InvalidIdentifier::SeveralValues),
+        (ELLIPSIS_PATTERN, InvalidIdentifier::Masked),
+    ]
+    .map(compile_rule)
+});
+
+fn compile_rule((pattern, cause): (&str, InvalidIdentifier)) -> (Regex, InvalidIdentifier) {
+    (Regex::new(pattern).expect("the pattern is valid"), cause)
+}
 
 pub(crate) fn compile_patterns() {
     LazyLock::force(&PATTERNS);
+    LazyLock::force(&ALTERATION_PATTERNS);
+}
+
+fn check_patterns(
+    rules: &[(Regex, InvalidIdentifier)],
+    canonical: &str,
+) -> Result<(), InvalidIdentifier> {
+    let matched_rule = rules
+        .iter()
+        .find(|(pattern, _)| pattern.is_match(canonical));
+    matched_rule.map_or(Ok(()), |(_, cause)| Err(*cause))
+}
+
+/// Rejects a `canonical` ID that has a label, a programming language's wrapper or an ellipsis.
+pub(crate) fn check_unaltered_id(canonical: &str) -> Result<(), InvalidIdentifier> {
+    if (canonical.bytes()).all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+        return Ok(());
+    }
+    check_patterns(&*ALTERATION_PATTERNS, canonical)
 }
 
 /// Checks `canonical`, the preferred form of the unfolded text `spelling`.
@@ -80,9 +132,7 @@ pub(crate) fn check_single_id(spelling: &str, canonical: &str) -> Result<(), Inv
     if is_hexadecimal && !has_imei_and_other_digits(canonical) {
         return Ok(());
     }
-    if let Some((_, cause)) = (PATTERNS.iter()).find(|(pattern, _)| pattern.is_match(canonical)) {
-        return Err(*cause);
-    }
+    check_patterns(&*PATTERNS, canonical)?;
     if !ComposingNormalizerBorrowed::new_nfc().is_normalized(canonical) {
         return Err(InvalidIdentifier::DecomposedText);
     }

@@ -131,6 +131,8 @@ pub enum InvalidIdentifier {
         "expected an IPv6 address, or an IPv4 address of four decimal octets without leading zeros"
     )]
     IpFormat,
+    #[error("the last group of the IPv6 address may be a port; enclose the address in brackets")]
+    IpAmbiguousPort,
     #[error("the prefix length must be 32 for IPv4, or 64 to 128 for IPv6")]
     IpPrefixLength,
     #[error(

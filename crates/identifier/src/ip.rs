@@ -61,6 +61,22 @@ pub(crate) fn check_single_host(spelling: &str, canonical: &str) -> Result<(), I
     Ok(())
 }
 
+/// Rejects a `spelling` of the IPv6 network `parsed` that is in another network if its last group
+/// is a port, because `::` then stands for one more group.
+pub(crate) fn check_no_ambiguous_port(
+    spelling: &str,
+    parsed: &NormalizedIdentifier,
+) -> Result<(), InvalidIdentifier> {
+    let is_port = |text: &str| text.len() > 1 && is_digits(text) && !text.starts_with('0');
+    if let Some((host, last_group)) = strip_text_marker(strip_quotes(spelling)).rsplit_once(':')
+        && is_port(last_group)
+        && normalize_ip(host).is_ok_and(|other| other != *parsed)
+    {
+        return Err(InvalidIdentifier::IpAmbiguousPort);
+    }
+    Ok(())
+}
+
 /// Returns the address of `/192.0.2.1` or `host.example/192.0.2.1:443`, as Java prints them.
 pub(crate) fn strip_host_name(value: &str) -> &str {
     let Some((name, host)) = strip_text_marker(strip_quotes(value)).split_once('/') else {

@@ -114,6 +114,7 @@ impl Rules {
                     phone::check_leading_zeros(&folded, parsed.value())?;
                     phone::check_not_truncated(preferred.value())?;
                 }
+                IdentifierType::UkAccount => account::check_unaltered_uk_account(&folded)?,
                 IdentifierType::UsAccount => {
                     account::check_single_us_account(&folded, preferred.value())?
                 }
@@ -121,8 +122,12 @@ impl Rules {
                 IdentifierType::Device => {
                     equivalents::check_accepted_form(preferred.value())?;
                     device_text::check_single_serial_number(preferred.value())?;
+                    device_text::check_unaltered_id(preferred.value())?;
                 }
-                IdentifierType::Ip => ip::check_single_host(spelling, preferred.value())?,
+                IdentifierType::Ip => {
+                    ip::check_single_host(spelling, preferred.value())?;
+                    ip::check_no_ambiguous_port(spelling, &parsed)?;
+                }
                 _ => {}
             }
         }

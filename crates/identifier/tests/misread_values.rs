@@ -231,3 +231,100 @@ fn an_error_that_is_part_of_earlier_answers_keeps_its_text() {
     let expected = "the digits may be a national number, or another number that lost its + or 0; write + and the calling code";
     assert_eq!(error.to_string(), expected);
 }
+
+#[test]
+fn a_six_digit_account_before_its_sort_code_is_rejected() {
+    for value in ["654321 12-34-56", "654321/12 34 56"] {
+        assert_rejected(UkAccount, value, None, UkAccountLayout);
+    }
+    let values = [
+        "123456 654321",
+        "123456 654 321",
+        "12-34-56 65-43-21",
+        "123456 87 65 43 21",
+    ];
+    assert_unchanged(UkAccount, None, &values);
+}
+
+#[test]
+fn decimal_places_are_not_digits_of_an_account_number() {
+    for (identifier_type, value) in [
+        (UkAccount, "123456-7654321.0"),
+        (UkAccount, "\"12.34.56.7654321.0\""),
+        (UkAccount, "12-34-56 654,321.00"),
+        (UkAccount, "12-34-56 654.321,00"),
+        (UsAccount, "021000021-7654321,0"),
+    ] {
+        assert_rejected(identifier_type, value, None, SpreadsheetNumber);
+    }
+    let values = [
+        "12.34.56.87.65.43.00",
+        "123456 876.543.00",
+        "123456,8765.0000",
+        "123456 654,000",
+        "123456 7654321-0",
+    ];
+    assert_unchanged(UkAccount, None, &values);
+    assert_unchanged(UsAccount, None, &["021000021,7654321-00"]);
+}
+
+#[test]
+fn a_labeled_wrapped_or_truncated_device_id_is_rejected() {
+    for value in [
+        "MAC:00:1b:63:04:45:e6",
+        "mac_address=001b630445e6",
+        "UUID:6b1d40e2-1111-4222-8333-444455556666",
+        "UDID: 00008030-001A2B3C4D5E802E",
+        "android_id=ab12cd34ef56ab78",
+        "b'ab12cd34ef56ab78'",
+        "bytearray(b'd-17')",
+        "Optional[ab12cd34ef56ab78]",
+        "Optional(\"d-17\")",
+        "Some(d-17)",
+        "['d-17']",
+        "('d-17',)",
+    ] {
+        assert_rejected(Device, value, None, SeveralValues);
+    }
+    for value in [
+        "6b1d40e2-1111-422...",
+        "fp_8Kq2…",
+        "...55556666",
+        "6b1d40e2...6666",
+    ] {
+        assert_rejected(Device, value, None, Masked);
+    }
+    let values = [
+        "IMEI:356938035643809",
+        "urn:uuid:6b1d40e2-1111-4222-8333-444455556666",
+        "tenant:6b1d40e2-1111-4222-8333-444455556666",
+        "mac:6b1d40e2-1111-4222-8333-444455556666",
+        "mac:C02XK1ABJG5H",
+        "eyJhbGciOiJkaXIifQ..48V1_ALb6US04U3b",
+        "Something(17)",
+        "[\"en-GB\",\"Win32\"]",
+    ];
+    assert_unchanged(Device, None, &values);
+}
+
+#[test]
+fn an_ipv6_address_is_rejected_if_a_possible_port_changes_its_network() {
+    for value in ["2a00:1450::1:2:3:4:443", "/2a00:1450::1:2:3:4:8080"] {
+        assert_rejected(Ip, value, None, IpAmbiguousPort);
+    }
+    let values = [
+        "[2a00:1450::1:2:3:4]:443",
+        "[2a00:1450::1:2:3:4:443]",
+        "2a00:1450:0:1:2:3:4:443",
+        "2a00:1450::1:2:3:4:44a",
+        "2a00:1450::1:2:3:4:443/64",
+        "2a00:1450::1:0:0:0:1",
+        "2a00:1450::1:443",
+        "2001:4860:4860::8888",
+        "64:ff9b::c000:201",
+        "64:ff9b::808:808",
+        "::ffff:c000:201",
+        "192.0.2.1:443",
+    ];
+    assert_unchanged(Ip, None, &values);
+}
