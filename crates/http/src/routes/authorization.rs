@@ -10,7 +10,7 @@ use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, 
 use subtle::ConstantTimeEq;
 use tokio::time::timeout_at;
 
-use super::Request;
+use super::{Request, parse_parameters};
 use crate::body::RequestBody;
 use crate::response::Rejection;
 use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
@@ -96,14 +96,20 @@ impl<B: NodeBackend> Authorizer<B> {
 
     /// Lets a token that the node's own table accepts send a body. That check does not wait for the
     /// store, because an unread body holds the flow-control window of its HTTP/2 connection.
+    /// Rejects any query parameter, unless `access` only reads.
     pub(super) async fn guard_body(
         &self,
         request: Request,
         access: Access,
     ) -> Result<(Caller, GuardedBody<'_, B>), Rejection> {
+        let parameters = match access {
+            Access::Status | Access::Read(_) => Ok([]),
+            _ => parse_parameters(request.uri(), []),
+        };
         let (token, body) = split_request(request)?;
         let caller = (self.check_token(&token, access, TokenFreshness::Local)).await?;
         body.connection.mark_authenticated();
+        parameters?;
         let body = GuardedBody {
             authorizer: self,
             token,

@@ -13,8 +13,8 @@ use super::normalizations::normalize_request;
 use super::reports::{ReportRoutes, decode_report_id};
 use super::verdicts::VerdictRoutes;
 use super::{
-    Request, Router, erasure, explanations, history, manifest_approval, reject_method, rescoring,
-    tokens,
+    Request, Router, erasure, explanations, history, manifest_approval, parse_parameters,
+    reject_method, rescoring, tokens,
 };
 use crate::request_metrics::RequestMetrics;
 use crate::response::{Rejection, Response, create_json_response};
@@ -48,6 +48,7 @@ impl<B: MemberBackend> MemberRouter<B> {
                 return Ok(reject_method("DELETE"));
             }
             let caller = authorize(Access::Write(Scope::Admin)).await?;
+            parse_parameters(request.uri(), [])?;
             return tokens::revoke_token(&*self.backend, caller, name).await;
         }
         if let Some(query_id) = path.strip_prefix("/v1/queries/") {
@@ -83,6 +84,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::DELETE, _, Some(segment)) => {
                 let caller = authorize(Access::Write(Scope::Report)).await?;
+                parse_parameters(request.uri(), ["restore"])?;
                 self.reports
                     .retract_report(caller, decode_report_id(segment)?, request.uri())
                     .await

@@ -100,7 +100,10 @@ fn parse_parameters<const N: usize>(
     let mut values = [const { None }; N];
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         let Some(index) = names.iter().position(|known| *known == name) else {
-            let cause = format!("unknown parameter, expected one of {}", names.join(", "));
+            let cause = match N {
+                0 => "unknown parameter, expected none".to_owned(),
+                _ => format!("unknown parameter, expected one of {}", names.join(", ")),
+            };
             return Err(FieldError::new(redact_name(&name), cause));
         };
         if values[index].replace(value.into_owned()).is_some() {

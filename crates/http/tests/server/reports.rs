@@ -247,3 +247,34 @@ async fn a_node_that_knows_only_its_own_clock_rejects_no_report_for_its_date() {
     let reply = node.send_request(SAVE, &report).await;
     reply.assert_problem(503, "not_saved", None);
 }
+
+#[tokio::test]
+async fn a_write_with_an_unknown_parameter_is_rejected() {
+    let node = TestNode::start_member().await;
+    let saved = node.send_request(SAVE, create_report("case-1", "d-1"));
+    assert_eq!(saved.await.status, 201);
+    let document = node
+        .send_request("GET /openapi.json", "")
+        .await
+        .parse_json();
+    let mut route_count = 0;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        if ["/v1/verdicts", "/v1/normalizations", "/v1/report-searches"].contains(&&**path) {
+            continue;
+        }
+        let path = path
+            .replace("{report_id}", "case-1")
+            .replace(['{', '}'], "");
+        for method in ["delete", "post", "put"] {
+            if operations.get(method).is_some() {
+                let route = format!("{} {path}?dry_run=true", method.to_uppercase());
+                let reply = node.send_request(&route, "{}").await;
+                reply.assert_problem(422, "invalid_request", Some("dry_run"));
+                route_count += 1;
+            }
+        }
+    }
+    assert!(route_count > 10, "{route_count}");
+    let record = node.send_request("GET /v1/reports/case-1", "").await;
+    assert_eq!(record.status, 200);
+}
