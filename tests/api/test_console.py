@@ -155,6 +155,41 @@ def test_long_country_code_is_not_truncated(cluster, page):
     expect(form.locator(".badge")).to_have_count(0)
 
 
+@pytest.mark.parametrize("form_id", ["query-form", "report-form", "search-form"])
+def test_pasted_lines_are_not_joined(cluster, page, form_id):
+    def paste_text(text):
+        page.evaluate("text => navigator.clipboard.writeText(text)", text)
+        value_input.press("Control+V")
+
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    sign_in(page, cluster.members[0][0])
+    form = page.locator(f"#{form_id}")
+    value_input = form.get_by_label("Identifier value")
+    fill_identifier(form, "device", "")
+    paste_text("d-17\r\nfp_8Kq2")
+    expect(value_input).to_have_value("")
+    expect(form.locator(".error")).to_contain_text("several lines")
+    paste_text("d-17\r\n")
+    expect(value_input).to_have_value("d-17")
+    expect(form.locator(".result")).to_be_empty()
+
+
+def test_dropped_lines_are_not_joined(cluster, page):
+    sign_in(page, cluster.members[0][0])
+    form = page.locator("#query-form")
+    value_input, source = form.get_by_label("Identifier value"), form.locator("h2")
+    source.evaluate(
+        """(element, text) => {
+            element.draggable = true;
+            element.ondragstart = (event) => event.dataTransfer.setData("text/plain", text);
+        }""",
+        "d-17\nfp_8Kq2",
+    )
+    source.drag_to(value_input)
+    expect(value_input).to_have_value("")
+    expect(form.locator(".error")).to_contain_text("several lines")
+
+
 def test_clear_that_omits_an_identifier_is_incomplete(cluster, page):
     sign_in(page, cluster.members[0][0])
     form = page.locator("#query-form")
@@ -237,7 +272,26 @@ def test_resubmission_after_a_reload_is_a_duplicate(cluster, page):
     assert submit_report("d-5", "^Report ID: .*other content") == saved
 
 
+def test_resubmission_without_the_read_scope_is_a_duplicate(cluster, page):
+    node, form = cluster.members[1][0], page.locator("#report-form")
+    save_report(node, "case-repeat", "repeat@mail.net")
+    created = node.send_request("POST", "/v1/tokens", {"name": "repeat", "scopes": ["submit"]})
+    sign_in(page, node, token=created.json()["token"])
+    fill_identifier(form, "email", "other@mail.net")
+    form.get_by_label("Report ID").fill("case-repeat")
+    submit_until(form, "^Report ID: ")
+    fill_identifier(form, "email", "repeat@mail.net")
+    submit_until(form, "^Already saved")
+    expect(form.locator(".result")).not_to_contain_text("confirmed")
+
+
 def test_resubmission_without_the_read_scope_suggests_no_new_id(cluster, page):
+    def omit_comparison(route):
+        """Responds like a node that cannot read the saved report."""
+        response = route.fetch()
+        route.fulfill(response=response, body=response.text().replace("confirmed_at", "report_id"))
+
+    page.route("**/v1/reports", omit_comparison)
     node, form = cluster.members[1][0], page.locator("#report-form")
     save_report(node, "case-submit", "submit@mail.net")
     created = node.send_request("POST", "/v1/tokens", {"name": "intake", "scopes": ["submit"]})

@@ -57,7 +57,17 @@ export function clearResult(form) {
   form.querySelector(".result").replaceChildren();
 }
 
+/** Cancels a paste or drop `event` with several lines, which the browser would join into one value. */
+function rejectMultilineText(form, event) {
+  const text = (event.clipboardData ?? event.dataTransfer).getData("text/plain");
+  if (!/[\r\n]/.test(text.trim())) return;
+  event.preventDefault();
+  const message = "Not inserted: the text has several lines. Enter one value in each field.";
+  form.querySelector(".result").replaceChildren(createElement("p", "error", message));
+}
+
 export function initializeForm(form, progressText, sendRequest) {
+  for (const type of ["paste", "drop"]) form.addEventListener(type, (event) => rejectMultilineText(form, event));
   form.addEventListener("input", (event) => {
     event.target.removeAttribute("aria-invalid");
     clearResult(form);

@@ -1,0 +1,11 @@
+# The console showed an error for a repeated report with a `submit` token
+
+**Found by** the independent tester of the clients, a model, as a lead.
+
+**Cause.** Each submission has its own default `confirmed_at`, so the second conflicts. The console then read the saved report, which the token may not do,
+although the conflict's `field` already said that only the time differs.
+
+**Fix.** It shows "Already saved" for that conflict, without the time.
+
+**Tests.** `test_resubmission_without_the_read_scope_is_a_duplicate`. `test_resubmission_without_the_read_scope_suggests_no_new_id` expected the error
+for this case, and now expects it from a node that cannot compare the reports.
