@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use nilhaven_api::limits::{MAX_DEADLINE_MS, MAX_QUERY_IDENTIFIERS};
 use nilhaven_api::{
     FieldError, IdentifierEntry, NormalizedIdentifier, ProblemCode, QueryRequest, QueryResponse,
@@ -20,6 +21,8 @@ use crate::{MemberBackend, QueryError, QueryOutcome, ValidQuery};
 
 /// How far the timestamp of a decided query ID can have been ahead of the committee's clock.
 const MAX_ID_LEAD_MS: u128 = 120_000;
+/// The other combinations of the forms of three UDIDs. Each costs one lookup after a conflict.
+const MAX_FORM_LOOKUPS: usize = 26;
 
 struct PreparedQuery {
     query_id: Uuid,
@@ -55,10 +58,12 @@ impl<B: MemberBackend> VerdictRoutes<B> {
     ) -> Result<Response, Rejection> {
         let (query_id, outcome, skipped) = match self.run_query(body, received_at).await {
             Ok(answer) => answer,
-            Err(rejection) => {
-                let answer = Box::pin(self.find_earlier_answer(body, received_at)).await;
-                answer.ok_or(rejection)?
-            }
+            Err(rejection) => match Box::pin(self.find_earlier_answer(body, received_at)).await {
+                None if rejection.get_code() == ProblemCode::QueryIdConflict => {
+                    Box::pin(self.find_equivalent_answer(body, received_at)).await?
+                }
+                answer => answer.ok_or(rejection)?,
+            },
         };
         self.record_outcome(&outcome, received_at);
         let response = build_response(query_id, outcome, skipped);
@@ -154,6 +159,44 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         None
     }
 
+    /// Returns the answer that a conflicting request got with other forms of its devices. The
+    /// conflict stands only if every lookup confirms it.
+    async fn find_equivalent_answer(
+        &self,
+        body: &[u8],
+        received_at: Instant,
+    ) -> Result<(Uuid, QueryOutcome, SkippedIdentifiers), Rejection> {
+        let request: QueryRequest<&RawValue> = parse_json(body)?;
+        let deadline = validate_deadline(request.deadline_ms)?;
+        let query_id = (self.resolver).resolve_query_id(&request, || self.backend.get_unix_ms())?;
+        let mut skipped = Vec::new();
+        let identifiers = normalize_query(&request, Rules::Current, &mut skipped)?;
+        let mut lookups: FuturesUnordered<_> = (list_other_combinations(&identifiers).into_iter())
+            .map(|identifiers| {
+                self.backend.query(ValidQuery {
+                    query_id,
+                    identifiers,
+                    deadline,
+                    received_at,
+                    is_retry_only: true,
+                })
+            })
+            .collect();
+        let mut result = Err(QueryError::Conflict);
+        while let Some(lookup) = lookups.next().await {
+            match lookup {
+                Err(QueryError::Conflict) => {}
+                Err(_)
+                | Ok(QueryOutcome::Refusal {
+                    is_final: false, ..
+                }) => result = lookup,
+                Ok(outcome) => return Ok((query_id, outcome, skipped)),
+            }
+        }
+        let outcome = result.map_err(|error| reject_query(error, get_timestamp_field(&request)))?;
+        Ok((query_id, outcome, skipped))
+    }
+
     fn prepare_query(&self, body: &[u8], received_at: Instant) -> Result<PreparedQuery, Rejection> {
         let request: QueryRequest<&RawValue> = parse_json(body)?;
         let deadline = validate_deadline(request.deadline_ms)?;
@@ -171,17 +214,37 @@ impl<B: MemberBackend> VerdictRoutes<B> {
                 received_at,
             }),
         };
-        let timestamp_field = match request.payment_id {
-            Some(_) => "created_at",
-            None => "query_id",
-        };
         Ok(PreparedQuery {
             query_id,
-            timestamp_field,
+            timestamp_field: get_timestamp_field(&request),
             skipped,
             admission,
         })
     }
+}
+
+fn get_timestamp_field(request: &QueryRequest<&RawValue>) -> &'static str {
+    match request.payment_id {
+        Some(_) => "created_at",
+        None => "query_id",
+    }
+}
+
+/// Returns up to [`MAX_FORM_LOOKUPS`] lists that differ from `identifiers` only in forms of devices.
+fn list_other_combinations(identifiers: &[NormalizedIdentifier]) -> Vec<Vec<NormalizedIdentifier>> {
+    let mut combinations = vec![identifiers.to_vec()];
+    for (index, identifier) in identifiers.iter().enumerate() {
+        let previous_count = combinations.len();
+        for form in identifier.list_equivalents() {
+            for previous_index in 0..previous_count {
+                let mut combination = combinations[previous_index].clone();
+                combination[index] = form.clone();
+                combinations.push(combination);
+            }
+        }
+        combinations.truncate(1 + MAX_FORM_LOOKUPS);
+    }
+    combinations.split_off(1)
 }
 
 fn validate_deadline(deadline_ms: Option<u32>) -> Result<Option<Duration>, FieldError> {

@@ -35,6 +35,8 @@ pub struct MockBackend {
     pub query_result: Mutex<Option<Result<QueryOutcome, QueryError>>>,
     /// If set, a query with another number of identifiers conflicts.
     pub decided_identifier_count: Mutex<Option<usize>>,
+    /// If set, a query with other identifiers conflicts.
+    pub decided_identifiers: Mutex<Option<Vec<nilhaven_api::NormalizedIdentifier>>>,
     /// Queries do not complete while a test holds the write lock.
     pub query_lock: RwLock<()>,
     pub admission_refusal: Mutex<Option<QueryOutcome>>,
@@ -135,6 +137,8 @@ impl MemberBackend for MockBackend {
     async fn query(&self, query: ValidQuery) -> Result<QueryOutcome, QueryError> {
         if (self.decided_identifier_count.lock())
             .is_some_and(|count| count != query.identifiers.len())
+            || (self.decided_identifiers.lock().as_ref())
+                .is_some_and(|decided| *decided != query.identifiers)
         {
             return Err(QueryError::Conflict);
         }

@@ -112,3 +112,52 @@ async fn known_issue_a_corrected_java_address_is_skipped_under_a_used_query_id()
         "a changed query gets the first query's verdict"
     );
 }
+
+const UDID: &str = "00008030-001A2B3C4D5E802E";
+
+/// Returns the status and the body of the response to a query of `devices` under a fixed ID.
+async fn query_devices(node: &TestNode, devices: &[&str]) -> (u16, Value) {
+    let mut query = create_device_query("", COMMITTEE_UNIX_MS);
+    let create_identifier = |device| json!({"type": "device", "value": device});
+    query["identifiers"] = devices.iter().map(create_identifier).collect();
+    let reply = node.send_request(ROUTE, query).await;
+    (reply.status, reply.parse_json())
+}
+
+/// Like `query_devices`, and makes later queries of other identifiers conflict.
+async fn decide_query(node: &TestNode, devices: &[&str]) -> (u16, Value) {
+    let response = query_devices(node, devices).await;
+    let query = node.backend.queries.lock().pop().unwrap();
+    *node.backend.decided_identifiers.lock() = Some(query.identifiers);
+    response
+}
+
+#[tokio::test]
+async fn a_retry_may_have_other_forms_of_its_devices() {
+    let node = TestNode::start_member().await;
+    let (lower_case, compact) = (UDID.to_lowercase(), UDID.replace('-', ""));
+    let expected = decide_query(&node, &[UDID, "d-17", &compact, "1A2B-3C4D"]).await;
+    for devices in [
+        [&lower_case, "d-17", &compact, "1A2B-3C4D"],
+        [&compact, "d-17", UDID, "1a2b-3c4d"],
+    ] {
+        assert_eq!(query_devices(&node, &devices).await, expected);
+        assert_eq!(take_queries(&node), [(UDID.into(), true)]);
+    }
+    let other_devices = [UDID, "d-17", &compact, "1A2B-3C4E"];
+    assert_eq!(query_devices(&node, &other_devices).await.0, 409);
+
+    // A lookup that fails does not show a conflict.
+    *node.backend.query_result.lock() = Some(Err(QueryError::QuotaExceeded));
+    let devices = [UDID, "d-17", UDID, "1A2B-3C4D"];
+    assert_eq!(query_devices(&node, &devices).await.0, 429);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a retry in another spelling conflicts")]
+async fn known_issue_a_retry_with_other_forms_of_four_udids_conflicts() {
+    let node = TestNode::start_member().await;
+    let expected = decide_query(&node, &[UDID; 4]).await;
+    let response = query_devices(&node, &[&*UDID.to_lowercase(); 4]).await;
+    assert_eq!(response, expected, "a retry in another spelling conflicts");
+}
