@@ -5,7 +5,11 @@ use futures::{StreamExt, TryStreamExt};
 use nilhaven_api::{NormalizedIdentifier, ProblemCode, Rules, ValidReport};
 use nilhaven_client::ClientError;
 
-use crate::{ParsedReport, Rejection, read::RowGroup, upload::Uploader};
+use crate::{
+    ParsedReport, Rejection,
+    read::{OMITTED_ID_CAUSE, RowGroup},
+    upload::Uploader,
+};
 
 /// Lookups in flight per batch. The API has no batch route for them.
 const LOOKUP_CONCURRENCY: usize = 8;
@@ -23,7 +27,9 @@ pub(crate) async fn reconcile_reports(
 ) -> Result<(), ClientError> {
     if uploader.is_restore {
         // A member that is rebuilt from its export gets back whatever it had saved.
-        (conversions.iter_mut().flatten()).for_each(|parsed| parsed.cause_if_new = None);
+        for parsed in conversions.iter_mut().flatten() {
+            take_export_cause(parsed);
+        }
     }
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
@@ -43,6 +49,13 @@ pub(crate) async fn reconcile_reports(
         });
     let lookups = futures::stream::iter(Vec::from_iter(lookups));
     (lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_collect()).await
+}
+
+/// Removes and returns why an exported report is invalid today.
+fn take_export_cause(parsed: &mut ParsedReport) -> Option<String> {
+    parsed
+        .cause_if_new
+        .take_if(|cause| cause != OMITTED_ID_CAUSE)
 }
 
 /// Returns the cause if the report is rejected.
@@ -81,7 +94,7 @@ async fn reconcile_report(
     match lookup.await {
         Ok(cause) => Ok(cause),
         Err(error) if error.get_problem_code() == Some(ProblemCode::Forbidden) => Ok(Some(
-            (parsed.cause_if_new.take()).unwrap_or_else(|| FORBIDDEN_CAUSE.to_owned()),
+            take_export_cause(parsed).unwrap_or_else(|| FORBIDDEN_CAUSE.to_owned()),
         )),
         Err(error) => Err(error),
     }

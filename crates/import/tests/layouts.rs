@@ -757,13 +757,47 @@ fn the_row_that_ends_the_sample_of_a_large_file_sets_no_convention() {
 
 #[test]
 fn a_report_whose_other_cells_are_names_of_fields_is_not_the_header() {
-    for (name, first, second) in [
-        ("email", "a@example.com", "b@example.com"),
-        ("device", "fp_8Kq2Wd41", "fp_9Lr3Xe52"),
-    ] {
-        let content = format!("{name},channel,signal\n{first},Phone,Card\n{second},Web,Velocity\n");
-        assert_lines(&content, &[first, second], &[], &[]);
+    let content = "email,channel,signal\na@example.com,Phone,Card\nb@example.com,Web,Velocity\n";
+    let indexed = format!(",{}", content.trim().replace('\n', "\n0,"));
+    for content in [content, &indexed] {
+        assert_lines(content, &["a@example.com", "b@example.com"], &[], &[]);
     }
+    assert_lines(
+        &content.replace("a@example.com", ""),
+        &["b@example.com"],
+        &[2],
+        &[],
+    );
+    // Any text may be a device, so either row may be the header.
+    let content = "device,channel,signal\nfp_8Kq2Wd41,Phone,Card\nfp_9Lr3Xe52,Web,Velocity\n";
+    assert_refusal(content, &[], "header");
+}
+
+#[test]
+fn a_header_with_a_digit_below_a_title_is_not_a_report() {
+    let content =
+        "Case,Device,Network,Contact\nref,fingerprint_v2,ip,email\nc1,fp_8Kq2Wd41,,a@example.com\n";
+    assert_lines(content, &["a@example.com"], &[], &[1]);
+    // Now the title has as many known names.
+    assert_refusal(&content.replace(",ip,", ",net,"), &[], "header");
+}
+
+#[test]
+fn a_row_with_a_phone_number_or_a_padded_number_is_not_a_total() {
+    let content = "analyst,device,phone\nAnn,12345678,\nBo,1234567,+44 20 7946 0958\n";
+    let reader = open_reader(content, create_options(&[])).unwrap();
+    assert_eq!(
+        reader
+            .filter(|result| result.as_ref().unwrap().is_ok())
+            .count(),
+        2
+    );
+    assert_lines(
+        "device\nPOS-1001\nATM 0042\n",
+        &["POS-1001", "ATM 0042"],
+        &[],
+        &[],
+    );
 }
 
 #[test]

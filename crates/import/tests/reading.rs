@@ -334,6 +334,9 @@ fn only_a_zone_may_stand_beside_an_offset() {
     for suffix in [
         "+0700 +07",
         "+0700 WIB",
+        "+0700 GMT+7",
+        "+07:00 [Asia/Bangkok]",
+        "Uhr +07:00",
         "ICT +07:00",
         "+07:00 Asia/Bangkok",
     ] {

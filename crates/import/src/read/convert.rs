@@ -16,7 +16,7 @@ use super::{
 
 /// The markers of a missing value in columns of free text, where `unknown` may be a label.
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
-const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
+pub(crate) const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
 pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
@@ -62,10 +62,9 @@ impl RowValues {
             // Namibia's code.
             Field::Country if text.eq_ignore_ascii_case("NA") => false,
             // An identifier's other markers are skipped later: a derived report ID may depend on them.
-            Field::Category | Field::Value | Field::Identifier(_) => {
+            Field::ReportId | Field::Category | Field::Value | Field::Identifier(_) => {
                 (NULL_MARKERS.iter()).any(|marker| marker.eq_ignore_ascii_case(trimmed))
             }
-            Field::ReportId => is_missing_value(trimmed) || is_spreadsheet_error(trimmed),
             Field::ExpiresAt => is_missing_value(text) || is_no_expiry_text(text),
             _ => is_missing_value(text),
         };
@@ -122,6 +121,7 @@ impl RowValues {
             None if self.has_report_id_column => Err("the value is missing".to_owned()),
             None => Ok("derived"),
             Some(cell) if self.is_exact && cell.is_quoted => Ok(&*cell.text),
+            Some(cell) if !self.has_export_header && is_marker(cell.text.trim()) => Err("the value marks a missing ID; retract a report that an earlier import saved under it, and give the row its ID".to_owned()),
             Some(cell) => check_report_id(cell),
         }
         .map_err(|cause| format!("report_id: {cause}"))?;
@@ -353,9 +353,11 @@ impl RowGroup {
     }
 }
 
-/// Returns whether `text` is an error such as `#REF!`, or the `####` of a narrow column.
-fn is_spreadsheet_error(text: &str) -> bool {
-    text.starts_with('#') && (text.ends_with(['!', '?']) || text.bytes().all(|byte| byte == b'#'))
+/// Returns whether `text` is a missing value, an error such as `#REF!`, or the `####` of a narrow column.
+fn is_marker(text: &str) -> bool {
+    is_missing_value(text)
+        || text.starts_with('#')
+            && (text.ends_with(['!', '?']) || text.bytes().all(|byte| byte == b'#'))
 }
 
 /// A damaged ID would make the report count again when the undamaged file is imported.

@@ -46,7 +46,7 @@ pub(super) struct Header {
 impl Header {
     /// Returns the header in `prefix`, the first bytes of the file. No row above it holds a report.
     pub fn find(prefix: &[u8], options: &Arc<ReadOptions>) -> Result<Self, ImportError> {
-        let mut candidates = list_candidates(prefix, options);
+        let mut candidates = list_candidates(prefix, options)?;
         candidates.sort_by_cached_key(|header| header.compute_rank(options));
         let Some((header, others)) = candidates.split_first() else {
             return infer_list_header(prefix, options).ok_or(ImportError::HeaderNotFound {
@@ -120,16 +120,45 @@ impl Header {
         self.record.cells.iter().filter(is_known).count()
     }
 
-    /// Returns whether `later` is a report under this header, with values such as `Phone` in its other columns.
-    fn has_data_row(&self, later: &Self, options: &Arc<ReadOptions>) -> bool {
+    /// Returns whether `later` is a row under this header, with values such as `Phone` in its other
+    /// columns. Fails if either may be the header, as when the rows have only devices.
+    fn has_data_row(
+        &self,
+        later: &Self,
+        prefix: &[u8],
+        options: &Arc<ReadOptions>,
+    ) -> Result<bool, ImportError> {
         let count_cells = |header: &Self| header.record.list_filled_cells().count();
-        if self.delimiter != later.delimiter || count_cells(self) < count_cells(later) {
-            return false;
+        // An index column has no name.
+        if self.delimiter != later.delimiter || count_cells(self) + 1 < count_cells(later) {
+            return Ok(false);
         }
+        let fits_rows = |layout: &CsvLayout| {
+            (RecordReader::new(prefix, self.delimiter).into_records())
+                .skip_while(|record| record.line < later.record.line)
+                .take(HEADER_SEARCH_ROWS)
+                .any(|record| layout.has_checked_identifier(&record))
+        };
         let layout = CsvLayout::new(self, options.clone());
-        let has_numbered_name = (layout.device_columns.iter())
-            .any(|&index| NUMBERED_NAME.is_match(later.record.get_text(index)));
-        !has_numbered_name && !layout.is_header(&later.record) && layout.has_report(&later.record)
+        let fits_later = || fits_rows(&CsvLayout::new(later, options.clone()));
+        let is_ambiguous = if layout.is_header(&later.record) {
+            false
+        } else if self.compute_rank(options) < later.compute_rank(options) {
+            later.record.line == self.record.line + 1 && !fits_rows(&layout) && fits_later()
+        } else if fits_later() {
+            false
+        } else if fits_rows(&layout) {
+            return Ok(true);
+        } else {
+            layout.has_report(&later.record)
+        };
+        match is_ambiguous {
+            true => Err(ImportError::HeadersDiffer {
+                first_line: self.record.line,
+                second_line: later.record.line,
+            }),
+            false => Ok(false),
+        }
     }
 
     fn is_valid(&self, options: &Arc<ReadOptions>) -> bool {
@@ -310,21 +339,24 @@ fn list_delimiters(options: &ReadOptions) -> &[u8] {
 }
 
 /// Returns the records that have a recognized column name, under each delimiter, and are not data.
-fn list_candidates(prefix: &[u8], options: &Arc<ReadOptions>) -> Vec<Header> {
+fn list_candidates(prefix: &[u8], options: &Arc<ReadOptions>) -> Result<Vec<Header>, ImportError> {
     let headers = list_delimiters(options).iter().flat_map(|&delimiter| {
         (RecordReader::new(prefix, delimiter).into_records())
             .take(HEADER_SEARCH_ROWS)
             .map(move |record| Header { delimiter, record })
     });
     let mut candidates = Vec::<Header>::new();
-    for header in headers {
-        if (header.has_json_rows() || header.count_known_names(options) > 0)
-            && !(candidates.iter()).any(|earlier| earlier.has_data_row(&header, options))
-        {
+    'headers: for header in headers {
+        if header.has_json_rows() || header.count_known_names(options) > 0 {
+            for earlier in &candidates {
+                if earlier.has_data_row(&header, prefix, options)? {
+                    continue 'headers;
+                }
+            }
             candidates.push(header);
         }
     }
-    candidates
+    Ok(candidates)
 }
 
 /// Returns the implied header of a list with one identifier of the default type per line.

@@ -222,6 +222,13 @@ impl CsvLayout {
             && identifiers.valid.iter().any(is_plausible_identifier)
     }
 
+    /// Returns whether `record` has a valid identifier other than a device, which any text may be.
+    pub fn has_checked_identifier(&self, record: &Record) -> bool {
+        let mut identifiers = RowIdentifiers::default();
+        (self.map_cells(record, |_| true)).collect_identifiers(&self.options, &mut identifiers);
+        (identifiers.valid.iter()).any(|valid| valid.identifier_type() != IdentifierType::Device)
+    }
+
     /// The start of each cause must be in `rejected_rows::DEFECT_PREFIXES`.
     pub fn find_defect(&self, record: &Record) -> Option<Defect> {
         if !self.has_marked_ids && record.strip_comment_marker().is_some() {

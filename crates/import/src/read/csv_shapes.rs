@@ -20,7 +20,7 @@ static LABEL_WORD: LazyLock<Regex> = LazyLock::new(|| {
 
 /// A count or a sum: a number that is too short for an ID, or has thousands separators.
 static QUANTITY: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"^(?:[0-9]{1,7}|[0-9]{1,3}(?:[.,'’][0-9]{3}){1,2})(?:[.,][0-9]{1,2})?$";
+    let pattern = r"^(?:0|[1-9][0-9]{0,6}|[0-9]{1,3}(?:[.,'’][0-9]{3}){1,2})(?:[.,][0-9]{1,2})?$";
     Regex::new(pattern).expect("the pattern is valid")
 });
 
@@ -136,6 +136,7 @@ impl CsvLayout {
             && (list_cells().take(1).flatten()).any(|term| LABEL_WORD.is_match(term))
             && list_cells().flatten().any(|term| QUANTITY.is_match(term))
             && !self.has_valid_category(record)
+            && !self.has_checked_identifier(record)
     }
 
     fn has_valid_category(&self, record: &Record) -> bool {

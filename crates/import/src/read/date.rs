@@ -171,7 +171,9 @@ fn parse_zone_words(words: &[&str]) -> Result<TimeZone, DateError> {
             let zone = parse_zone(offset)?;
             let is_same_zone = match name.starts_with(['+', '-']) {
                 true => parse_zone(name)? == zone,
-                false => is_zone_abbreviation(name) || parse_zone(name).is_ok(),
+                false => {
+                    is_zone_abbreviation(name) || parse_zone(name.trim_matches(['[', ']'])).is_ok()
+                }
             };
             is_same_zone.then_some(zone).ok_or(DateError::UnknownZone)
         }
@@ -179,10 +181,14 @@ fn parse_zone_words(words: &[&str]) -> Result<TimeZone, DateError> {
     }
 }
 
-/// Tells `PT` and `WIB` from the words for a half of the day, such as `PM`, `CH` and `nachm.`.
+/// Tells `PT`, `WIB`, `GMT+1` and the German "o'clock" from the words for a half of the day, such
+/// as `PM`, `CH` and `nachm.`.
 fn is_zone_abbreviation(word: &str) -> bool {
-    word.bytes().all(|byte| byte.is_ascii_alphabetic())
-        && (word.ends_with(['T', 't']) || word.len() >= 3 && !word.contains(char::is_lowercase))
+    word == "Uhr"
+        || word.starts_with("GMT")
+        || word.starts_with("UTC")
+        || word.ends_with(['T', 't'])
+        || word.chars().count() >= 3 && word.chars().all(char::is_uppercase)
 }
 
 /// Reads Unix time, whose unit follows from the digit count for any date from 1973 to 2286.

@@ -206,7 +206,10 @@ impl ObjectMapper<'_> {
             let field = resolve_column(key, mappings);
             let result = if !is_nested && is_same_name(key, IDENTIFIERS_KEY) {
                 check_first_occurrence().and(self.map_identifiers(value, &mut values))
-            } else if is_nested && field == Some(Field::ExpiresAt) && value.get() != "null" {
+            } else if is_nested
+                && field == Some(Field::ExpiresAt)
+                && !matches!(value.get(), "null" | "\"\"")
+            {
                 Err(format!(
                     "expires_at: the value cannot apply to one element of {IDENTIFIERS_KEY}; put it in the row"
                 ))

@@ -34,6 +34,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use nilhaven_api::{ValidReport, limits::MAX_REPORT_IDENTIFIERS};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::convert::OMITTED_ID_CAUSE;
 pub use self::{
     category::{CategoryLabel, parse_category},
     columns::{ColumnMapping, Field},

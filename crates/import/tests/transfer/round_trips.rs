@@ -430,6 +430,11 @@ async fn a_java_address_that_release_0_4_saved_alone_counts_once() {
     let (summary, _) = import_text(&client, &content).await;
     assert_eq!((summary.reports.duplicates, summary.rejected_rows), (1, 0));
     assert_eq!(member.lock().reports, reports);
+    let has_device = |id: &&String| reports[*id].as_ref().unwrap().identifiers[0].value == "d-1";
+    let former_id = reports.keys().find(has_device).unwrap();
+    client.retract_report(former_id).await.unwrap();
+    let (summary, _) = import_text(&client, &content).await;
+    assert_eq!((summary.reports.created, summary.reports.retracted), (0, 1));
 }
 
 #[tokio::test]
@@ -476,4 +481,25 @@ async fn known_issue_markers_of_a_missing_device_in_two_files_count_separately()
         .await;
     }
     assert_ne!(member.lock().reports.len(), 2, "the row counts twice");
+}
+
+#[tokio::test]
+async fn a_rebuild_keeps_a_marker_as_an_exported_id_but_rejects_an_omitted_id() {
+    let export = "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at
+<NA>,device,d-1,other,2024-01-05T00:00:00Z,,,
+";
+    let json_lines = r#"{"device":"d-1","category":"other","confirmed_at":"2024-01-05"}
+{"report_id":"c2","device":"d-2","category":"other","confirmed_at":"2024-01-05"}"#;
+    for (content, expected_id) in [(json_lines, "c2"), (export, "<NA>")] {
+        let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+        let job = ImportJob {
+            is_rebuild: true,
+            ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
+        };
+        fs::write(&job.input_path, content).unwrap();
+        run_job(&client, &job).await.unwrap();
+        assert_eq!(Vec::from_iter(member.lock().reports.keys()), [expected_id]);
+    }
+    let (_, rejected) = import_text(&start_member().await.0, export.replace("type", "Type")).await;
+    assert!(rejected.contains("retract a report"), "{rejected}");
 }
