@@ -1,13 +1,15 @@
 # A corrected Java-form address under a used query ID gets the first verdict
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model. It stays open in a consortium founded before release 0.5.0.
 
 **How it shows.** A query with `skip_invalid` has a device and `/10.0.0.1`, which is skipped. The same ID with `/192.0.2.1` gets the first verdict instead of 409.
 The address is listed as invalid, and has no verdict of its own.
 
 **Cause.** Release 0.3.0 skipped every Java-form address, so a conflict is checked against that release's reading of the request. Only the queried identifiers reach the committee.
 
-**Rejected designs.** None was built.
+**Fix.** No earlier release can read a chain whose first manifest authenticates sums. In such a consortium, a node tries no earlier release's reading.
+
+**Rejected designs for older consortia.** None was built.
 
 | Design | Why |
 |---|---|
@@ -17,4 +19,4 @@ The address is listed as invalid, and has no verdict of its own.
 
 The bug ends when retries of 0.3.0's queries are no longer supported.
 
-**Test.** `known_issue_a_corrected_java_address_is_skipped_under_a_used_query_id`.
+**Tests.** `a_corrected_java_address_conflicts_in_a_new_consortium`, `known_issue_a_corrected_java_address_is_skipped_under_a_used_query_id`.

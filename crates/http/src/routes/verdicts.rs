@@ -127,7 +127,7 @@ impl<B: MemberBackend> VerdictRoutes<B> {
         // A sibling may have run an earlier release for any time after this node's upgrade.
         let may_be_retry = (request.query_id.is_some() || request.payment_id.is_some())
             && query_id.as_u128() >> 80 <= u128::from(now_unix_ms) + MAX_ID_LEAD_MS;
-        if !may_be_retry {
+        if !may_be_retry || !self.backend.may_have_earlier_answers() {
             return None;
         }
         let may_be_version_1 =

@@ -146,3 +146,20 @@ fn invalid_peers_are_logged_and_refused() {
     }
     cluster.wait_for_responders("m00-0", &["device"], 6);
 }
+
+#[test]
+fn a_corrected_java_address_conflicts_in_a_new_consortium() {
+    let cluster = TestCluster::start();
+    let mut query = build_query(&["d-17", "d-17"]);
+    query["query_id"] = json!(Uuid::now_v7());
+    query["skip_invalid"] = true.into();
+    query["identifiers"][1] = json!({"type": "ip", "value": "/10.0.0.1"});
+    assert_eq!(
+        cluster.query_until_final("m00-0", &query).json["final"],
+        true
+    );
+    query["identifiers"][1]["value"] = "/192.0.2.1".into();
+    cluster
+        .query_until_final("m00-0", &query)
+        .assert_problem(409, "query_id_conflict");
+}
