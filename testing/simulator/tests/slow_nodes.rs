@@ -48,6 +48,11 @@ fn is_complete(query: &QueryRecord) -> bool {
 /// Runs each delay on each network, with the fault that `add_fault` makes of it.
 #[track_caller]
 fn check_fault(queriers: Queriers, add_fault: impl Fn(&mut Load, Micros)) {
+    check_delays(&DELAYS_MS, queriers, add_fault);
+}
+
+#[track_caller]
+fn check_delays(delays_ms: &[Micros], queriers: Queriers, add_fault: impl Fn(&mut Load, Micros)) {
     let mut failures = Vec::new();
     for (round_trips_ms, delay_ms) in itertools::iproduct!(ROUND_TRIPS_MS, DELAYS_MS) {
         let mut load = create_load(round_trips_ms);
@@ -140,6 +145,21 @@ fn an_aggregator_with_slow_links_to_its_peers_is_avoided() {
 #[test]
 fn an_aggregator_with_slow_links_to_the_members_is_avoided() {
     check_slow_links(Queriers::All, SlowLinks::AggregatorToMembers);
+}
+
+#[test]
+fn two_aggregators_with_slow_links_to_the_majority_are_avoided() {
+    check_delays(&[110, 220], Queriers::All, |load, delay| {
+        load.failure = Failure::DelayRoundTrips(SlowLinks::MinorityToMajority, delay);
+    });
+}
+
+/// The other members are fewer than k.
+#[test]
+fn an_aggregator_with_slow_links_to_most_members_is_avoided() {
+    check_delays(&[110, 220], Queriers::All, |load, delay| {
+        load.failure = Failure::DelayRoundTrips(SlowLinks::AggregatorToOtherMembers(7), delay);
+    });
 }
 
 #[test]

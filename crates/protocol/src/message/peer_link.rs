@@ -92,7 +92,7 @@ pub struct Reach {
     pub linked_count: u16,
     /// Those among them that answer batches as promptly as the others.
     pub responsive_count: u16,
-    /// The members that are linked, or whose holders can answer for them.
+    /// The members with a near node that is ready, or whose holders can answer for them.
     pub countable_count: u16,
 }
 

@@ -61,6 +61,10 @@ pub enum SlowLinks {
     AggregatorToPeers,
     /// Between the aggregator and the members.
     AggregatorToMembers,
+    /// Between the aggregator and this many members, from member 1.
+    AggregatorToOtherMembers(u16),
+    /// Between aggregators 0 and 1, and the other three.
+    MinorityToMajority,
 }
 
 impl SlowLinks {
@@ -80,6 +84,14 @@ impl SlowLinks {
             Self::Aggregator => is_aggregator,
             Self::AggregatorToPeers => is_aggregator && is_to_aggregator,
             Self::AggregatorToMembers => is_aggregator && !is_to_aggregator,
+            Self::AggregatorToOtherMembers(count) => {
+                is_aggregator
+                    && matches!(second, NodeId::Member { member, .. } if (1..=count).contains(&member.0))
+            }
+            Self::MinorityToMajority => {
+                matches!(first, NodeId::Aggregator { aggregator, .. } if aggregator < 2)
+                    && matches!(second, NodeId::Aggregator { aggregator, .. } if aggregator >= 2)
+            }
         }
     }
 }

@@ -110,6 +110,37 @@ fn a_write_that_is_acknowledged_just_before_an_outage_counts() {
     }
 }
 
+/// The restarted node votes over a second before it counts in reads of the minimums.
+#[test]
+fn no_verdict_omits_a_covered_member_after_a_restart_with_one_aggregator_missing() {
+    for downtime in [0, 3 * SECOND, 10 * SECOND] {
+        let mut cluster = start_system(1);
+        kill_member(&mut cluster, OWNER);
+        cluster.kill_node(A[2]);
+        cluster.run_for(3 * SECOND);
+        cluster.kill_node(A[0]);
+        cluster.run_for(downtime);
+        cluster.start_node(A[0]);
+        for _ in 0..20 {
+            if let Outcome::Verdict { counts, .. } = run_query(&mut cluster, 3) {
+                assert_eq!(counts, COVERED, "downtime = {downtime}");
+            }
+        }
+        assert_eq!(get_sums(run_query(&mut cluster, 3)).0, COVERED);
+    }
+}
+
+#[test]
+fn incomplete_verdicts_resume_if_no_read_of_the_minimums_completes() {
+    let mut cluster = start_system(1);
+    kill_member(&mut cluster, OWNER);
+    cluster.hold_packets(|sender, receiver| A.contains(&sender) && A.contains(&receiver));
+    cluster.run_for(4 * SECOND);
+    assert!(matches!(run_query(&mut cluster, 3), Outcome::Rejected(_)));
+    cluster.run_for(3 * SECOND);
+    assert!(get_sums(run_query(&mut cluster, 3)).0.counted < 7);
+}
+
 /// The owner withdraws through a0 and a1 alone, while its holders keep the versions before the write.
 fn withdraw_owner(cluster: &mut Cluster, is_held: impl Fn(NodeId, NodeId) -> bool + 'static) {
     let table_holders = get_holders(cluster).table;

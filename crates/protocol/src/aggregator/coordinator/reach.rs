@@ -10,12 +10,12 @@ impl Coordinator {
         let manifest = &self.versions.get_newest().manifest;
         let (mut near_count, mut connected_count) = (0, 0);
         for member in &manifest.members {
-            let is_linked = self.responders.get_round_trip(member.id, now).is_some();
-            near_count += u16::from(self.responders.is_within_reach(member.id, now));
+            let is_near = self.responders.is_within_reach(member.id, now);
+            near_count += u16::from(is_near);
             connected_count += u16::from(self.responders.get_linked(member.id, now) != 0);
             reach.responsive_count += u16::from(self.responders.is_responsive(member.id, now));
             let is_coverable = self.cover_plan.find_cover(member.id, now).is_some();
-            reach.countable_count += u16::from(is_linked || is_coverable);
+            reach.countable_count += u16::from(is_near || is_coverable);
         }
         // Members that are too far or not ready count only up to k, so that neither makes a refusal final.
         reach.linked_count = near_count.max(connected_count.min(manifest.min_responders));
