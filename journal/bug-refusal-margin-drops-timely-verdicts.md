@@ -17,3 +17,4 @@ round trip, which the baseline follows only after 8 to 16 s. With a wait of 8 ms
 The alternative is to refuse every query of that member. All other refusals keep their margin.
 
 **Test.** `a_querier_with_slow_links_gets_the_verdicts_that_can_arrive_in_time` in the simulator. It lost 368 of 420 queries before the fix.
+`known_issue_a_querier_with_slow_links_is_refused_with_a_margin` shows the cost, and is expected to fail.

@@ -54,7 +54,7 @@ fn check_fault(queriers: Queriers, add_fault: impl Fn(&mut Load, Micros)) {
 #[track_caller]
 fn check_delays(delays_ms: &[Micros], queriers: Queriers, add_fault: impl Fn(&mut Load, Micros)) {
     let mut failures = Vec::new();
-    for (round_trips_ms, delay_ms) in itertools::iproduct!(ROUND_TRIPS_MS, DELAYS_MS) {
+    for (round_trips_ms, delay_ms) in itertools::iproduct!(ROUND_TRIPS_MS, delays_ms) {
         let mut load = create_load(round_trips_ms);
         add_fault(&mut load, delay_ms * MILLISECOND);
         let results = run_seeds(&load, 0..SEED_COUNT).unwrap();
@@ -114,6 +114,23 @@ fn a_querier_with_slow_links_gets_the_verdicts_that_can_arrive_in_time() {
         4 * lost_count < queries.len(),
         "{lost_count} of {}",
         queries.len()
+    );
+}
+
+/// Two round trips take nearly all of the gateway's time.
+#[test]
+#[should_panic(expected = "a refusal leaves the client no margin")]
+fn known_issue_a_querier_with_slow_links_is_refused_with_a_margin() {
+    let mut load = create_load([1, 2]);
+    load.failure = Failure::DelayRoundTrips(SlowLinks::Member, 92 * MILLISECOND);
+    load.has_one_gateway = true;
+    load.measured.duration = 2 * DETECTION_TIME;
+    let result = run_seeds(&load, 0..1).unwrap().remove(0);
+    let latencies = (result.list_losses()).filter_map(|query| Some(query.response.as_ref()?.0));
+    let max_latency = latencies.max().expect("a query is refused");
+    assert!(
+        max_latency < 190 * MILLISECOND,
+        "a refusal leaves the client no margin: max_latency = {max_latency}"
     );
 }
 
