@@ -37,6 +37,8 @@ pub struct CoverPlan {
     pub owners: BTreeMap<MemberId, OwnerCover>,
     /// The approved cohort size of each member that has signed a minimum, covered or not.
     pub cohort_sizes: BTreeMap<MemberId, u16>,
+    /// Whether reads of the minimums do not complete, so that every cover has expired or soon will.
+    pub lacks_minimums: bool,
 }
 
 impl CoverPlan {

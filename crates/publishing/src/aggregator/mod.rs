@@ -489,6 +489,7 @@ impl StandbyAggregator {
             cohort_sizes: (self.minimums.list_minimums())
                 .map(|minimum| (minimum.owner, minimum.cohort_size))
                 .collect(),
+            lacks_minimums: !self.reads.has_lasting_result(),
         })
     }
 }

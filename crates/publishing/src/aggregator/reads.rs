@@ -12,7 +12,7 @@ use nilhaven_manifest::MemberId;
 use super::minimums::MinimumTable;
 use crate::minimum::{Minimum, Stamp};
 use crate::relay_epochs::{RelayEpochs, RelayProcess};
-use crate::timing::{MINIMUM_LEASE, Micros, QUORUM_TIMEOUT};
+use crate::timing::{MINIMUM_LEASE, Micros, QUORUM_TIMEOUT, READ_INTERVAL};
 use crate::topology::Topology;
 
 struct Read {
@@ -85,6 +85,15 @@ impl Reads {
     /// Returns whether a read that started in the last [`QUORUM_TIMEOUT`] is complete.
     pub fn has_recent_result(&self, now: Micros) -> bool {
         (self.0.iter()).any(|read| read.result.is_some() && now < read.started_at + QUORUM_TIMEOUT)
+    }
+
+    /// Returns whether a result's lease lasts beyond the start of the next read, even if that is late.
+    pub fn has_lasting_result(&self) -> bool {
+        let newest_start = self.0.back().map_or(0, |read| read.started_at);
+        self.0.iter().any(|read| {
+            read.result.is_some()
+                && newest_start + 2 * READ_INTERVAL < read.started_at + MINIMUM_LEASE
+        })
     }
 
     /// Returns the end of the lease of the latest read that allows `version` of `owner`.

@@ -81,6 +81,16 @@ impl Cluster {
         self.has_frozen_plans = true;
     }
 
+    /// Attests the disk of a running relay, as its marker does after a restart without a reboot.
+    pub fn attest_relay(&mut self, node: NodeId) {
+        if let Some(Publishing::Aggregator(state)) = &mut self.get_machine(node).publishing {
+            state.set_disk_evidence(nilhaven_publishing::DiskEvidence {
+                is_run_recorded: true,
+                is_attested: true,
+            });
+        }
+    }
+
     /// Returns whether every write of `member` has been acknowledged.
     pub fn is_acknowledged(&self, member: MemberId) -> bool {
         self.member_stores[usize::from(member.0)]

@@ -9,7 +9,7 @@ use nilhaven_protocol::message::{Accept, BatchReply, MemberMessage, StandbyReply
 use nilhaven_protocol::tally::{Tally, encode_level};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use nilhaven_protocol::value::{Ballot, Basis, Cover, Entry, MemberCounts, Proposal, Scoring};
-use nilhaven_simulator::DiskFault::Replaced;
+use nilhaven_simulator::DiskFault::{ProcessKilled, Replaced};
 
 use crate::*;
 
@@ -110,34 +110,52 @@ fn a_write_that_is_acknowledged_just_before_an_outage_counts() {
     }
 }
 
+/// Stops the owner and a2 for good, and a0 for `downtime`.
+fn restart_with_missing_aggregator(downtime: Micros) -> Cluster {
+    let mut cluster = start_system(1);
+    kill_member(&mut cluster, OWNER);
+    cluster.kill_node(A[2]);
+    cluster.run_for(3 * SECOND);
+    cluster.crash_node(A[0], ProcessKilled);
+    cluster.run_for(downtime);
+    cluster.start_node(A[0]);
+    cluster
+}
+
+/// Asserts that every verdict of the next 4 s covers the owner, and that no query is refused afterwards.
+#[track_caller]
+fn assert_owner_stays_covered(cluster: &mut Cluster) {
+    for _ in 0..4 * SECOND / QUERY_DEADLINE {
+        if let Outcome::Verdict { counts, .. } = run_query(cluster, 3) {
+            assert_eq!(counts, COVERED);
+        }
+    }
+    assert_eq!(get_sums(run_query(cluster, 3)).0, COVERED);
+}
+
 /// The restarted node votes over a second before it counts in reads of the minimums.
 #[test]
 fn no_verdict_omits_a_covered_member_after_a_restart_with_one_aggregator_missing() {
     for downtime in [0, 3 * SECOND, 10 * SECOND] {
-        let mut cluster = start_system(1);
-        kill_member(&mut cluster, OWNER);
-        cluster.kill_node(A[2]);
-        cluster.run_for(3 * SECOND);
-        cluster.kill_node(A[0]);
-        cluster.run_for(downtime);
-        cluster.start_node(A[0]);
-        for _ in 0..20 {
-            if let Outcome::Verdict { counts, .. } = run_query(&mut cluster, 3) {
-                assert_eq!(counts, COVERED, "downtime = {downtime}");
-            }
-        }
-        assert_eq!(get_sums(run_query(&mut cluster, 3)).0, COVERED);
+        let mut cluster = restart_with_missing_aggregator(downtime);
+        cluster.attest_relay(A[0]);
+        assert_owner_stays_covered(&mut cluster);
     }
 }
 
 #[test]
-fn incomplete_verdicts_resume_if_no_read_of_the_minimums_completes() {
+fn no_verdict_omits_a_covered_member_after_a_reboot_of_all_aggregators() {
     let mut cluster = start_system(1);
     kill_member(&mut cluster, OWNER);
-    cluster.hold_packets(|sender, receiver| A.contains(&sender) && A.contains(&receiver));
-    cluster.run_for(4 * SECOND);
-    assert!(matches!(run_query(&mut cluster, 3), Outcome::Rejected(_)));
-    cluster.run_for(3 * SECOND);
+    A[..3].iter().for_each(|&node| cluster.kill_node(node));
+    A[..3].iter().for_each(|&node| cluster.start_node(node));
+    assert_owner_stays_covered(&mut cluster);
+}
+
+#[test]
+fn incomplete_verdicts_resume_if_no_read_of_the_minimums_completes() {
+    let mut cluster = restart_with_missing_aggregator(0);
+    cluster.run_for(6 * SECOND);
     assert!(get_sums(run_query(&mut cluster, 3)).0.counted < 7);
 }
 

@@ -133,7 +133,8 @@ impl Collection {
         );
         let (version, now) = (self.batch.manifest_version, context.now);
         if !cohorts.are_all_whole()
-            && (context.transitions).requires_complete_sums(version, context.responders, now)
+            && (context.is_cover_pending
+                || (context.transitions).requires_complete_sums(version, context.responders, now))
         {
             return unanswered.extend(queries);
         }

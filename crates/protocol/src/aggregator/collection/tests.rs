@@ -188,7 +188,9 @@ fn poll_batch(scenario: &Scenario) -> Vec<Message> {
             cohort_sizes: (scenario.cohort_sizes.iter())
                 .map(|&(member, size)| (MemberId(member), size))
                 .collect(),
+            lacks_minimums: false,
         },
+        is_cover_pending: false,
         transitions: &mut transitions,
         proposer: &mut proposer,
         shortfall_version: scenario.shortfall_version,
