@@ -37,3 +37,8 @@ It ran again with the seeds 71 to 73, against the commit "Keep an overloaded nod
 
 In both quiet pairs, the fixes take 5 to 8% more CPU, and have more refusals and late answers. All of their late answers fall in the seconds 39, 40, 104 and 105,
 in which ten member nodes start at once. The tool counts a node as running from its spawn. Whether those answers were late at the starting nodes or at others is not known.
+
+A starting node was not late on a small cluster: 6 members of 3 nodes, with 20,000 and with 600,000 reports at one of them, and two clients at each of its nodes.
+In 18 starts from intact, empty and old disks, the node refused connections for 0.2 to 1.1 s, and then gave every query a verdict within 67 ms, even before it was ready.
+Its siblings and another member's node did too. Queries of the seconds 39 and 104 also precede the spawns at 40 and 105 s, so their nodes were not the starting ones.
+That fits the [contention for one machine's cores and disk](member-restarts.md), but does not explain the difference from 0.4.0.
