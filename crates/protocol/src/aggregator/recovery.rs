@@ -14,8 +14,8 @@ use std::io;
 
 use nilhaven_attestation::{AttestationError, RecoveryWait};
 use nilhaven_manifest::{AggregatorSecrets, Manifest};
-use rand::Rng as _;
 use rand::rngs::StdRng;
+use rand::{Rng as _, RngExt as _};
 
 use super::attestation::Attestor;
 use super::position::Position;
@@ -45,6 +45,8 @@ const ROUND_TIMEOUT: Micros = 4 * SECOND;
 /// The timeout of later rounds doubles up to this while a slow source has no substitute. A page of values
 /// can take 8 MiB.
 const MAX_ROUND_TIMEOUT: Micros = 8 * ROUND_TIMEOUT;
+/// The longest random wait after a source has refused an epoch, in round trips to that source.
+const MAX_BACKOFF_ROUND_TRIPS: Micros = 4;
 /// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
 /// empty stores would conceal the loss from the next attempt.
 const MIN_EPOCH_AFTER_LOSS: u32 = 1 << 16;
@@ -253,6 +255,14 @@ impl Recovery {
         self.start_attempt(self.position.committee, now);
     }
 
+    /// Two concurrent recoveries can each make a source refuse the other's epoch, and would repeat that in phase.
+    fn start_over_after_backoff(&mut self, now: Micros) {
+        let round_trip = (now + self.round_timeout).saturating_sub(self.round.expires_at);
+        let max_backoff = ROUND_TIMEOUT.min(MAX_BACKOFF_ROUND_TRIPS * round_trip);
+        let backoff = self.rng.random_range(0..=max_backoff);
+        self.start_over(now + backoff);
+    }
+
     fn start_attempt(&mut self, committee: u8, now: Micros) {
         self.committee = committee;
         self.sources.clear();
@@ -311,7 +321,7 @@ impl Recovery {
             (Request::SyncEpoch(_), Reply::Synced)
             | (Request::Confirm | Request::RevokeMarker, Reply::Confirmed) => {}
             (Request::SyncEpoch(_), Reply::Epoch(_)) => {
-                self.start_over(now);
+                self.start_over_after_backoff(now);
                 return Ok(());
             }
             (Request::Fence(_) | Request::ListBuckets | Request::ListBucketsFrom(_), reply) => {

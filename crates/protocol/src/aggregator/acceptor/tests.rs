@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nilhaven_manifest::MemberId;
@@ -58,6 +59,10 @@ struct Committee {
     partitioned: Vec<usize>,
     /// The nodes whose writes are not synced.
     stalled: Vec<usize>,
+    /// The one-way delay between node 0 and its peers.
+    link_delay: Micros,
+    /// The messages on those links, each with its time of arrival, its sender and its receiver.
+    delayed_messages: VecDeque<(Micros, usize, usize, AcceptorMessage)>,
     largest_frame_bytes: usize,
     /// The promises and shares that have been sent, each with its sender.
     votes: Vec<(usize, Message)>,
@@ -73,6 +78,8 @@ impl Committee {
             clock_error_ms: Some(0),
             partitioned: Vec::new(),
             stalled: Vec::new(),
+            link_delay: 0,
+            delayed_messages: VecDeque::new(),
             largest_frame_bytes: 0,
             votes: Vec::new(),
         };
@@ -136,6 +143,11 @@ impl Committee {
     fn run_for(&mut self, duration: Micros) {
         for _ in 0..duration / (10 * MILLISECOND) {
             self.now += 10 * MILLISECOND;
+            while let Some((_, sender, receiver, message)) =
+                (self.delayed_messages).pop_front_if(|delayed| delayed.0 <= self.now)
+            {
+                self.deliver_message(sender, receiver, message);
+            }
             (0..self.acceptors.len()).for_each(|index| self.run_step(index));
         }
     }
@@ -159,6 +171,12 @@ impl Committee {
                         .partitioned
                         .iter()
                         .any(|node| [sender, receiver].contains(node)) => {}
+                    Message::Acceptor(message)
+                        if self.link_delay > 0 && (sender == 0) != (receiver == 0) =>
+                    {
+                        let arrives_at = self.now + self.link_delay;
+                        (self.delayed_messages).push_back((arrives_at, sender, receiver, message));
+                    }
                     Message::Acceptor(message) => self.deliver_message(sender, receiver, message),
                     vote => self.votes.push((sender, vote)),
                 }
@@ -587,6 +605,19 @@ fn recovery_avoids_a_stalled_source_after_another_was_slow_once() {
     committee.stalled = vec![2];
     committee.run_for(15 * SECOND);
     assert!(committee.is_voting(0));
+}
+
+#[test]
+fn concurrent_recoveries_over_a_slow_link_finish() {
+    for delay_ms in [150, 340, 600] {
+        let mut committee = Committee::start(3);
+        committee.link_delay = delay_ms * MILLISECOND;
+        (0..2).for_each(|index| committee.restart_node(index));
+        while !(committee.is_voting(0) && committee.is_voting(1)) {
+            assert!(committee.now < 300 * SECOND, "no recovery at {delay_ms} ms");
+            committee.run_for(SECOND);
+        }
+    }
 }
 
 #[test]
