@@ -25,5 +25,5 @@ pub use keys::{AggregatorIdentity, AggregatorKeyFiles, MemberIdentity, MemberKey
 pub use manifest_directory::{ManifestDirectory, read_manifest};
 pub use member::{MemberConfig, StorePeer, StoreSection};
 pub use nilhaven_transport::certificates::TlsIdentity;
-pub use node::{CONFIG_FILE_NAME, MANIFEST_DIRECTORY_NAME, NodeConfig};
+pub use node::{CONFIG_FILE_NAME, MANIFEST_DIRECTORY_NAME, NodeConfig, OPENINGS_FILE_NAME};
 pub use sections::{ApiToken, HttpSection, InjectionSection, TlsFiles};

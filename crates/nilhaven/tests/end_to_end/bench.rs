@@ -119,6 +119,8 @@ fn reused_directory_starts_from_the_same_history_and_runs_several_rates() {
         ),
     );
     assert_eq!(get_build_time(), build_time);
+    let log = fs::read_to_string(directory.join("bench/cluster/logs/a0.log")).unwrap();
+    assert!(!log.contains("earlier query IDs expire"), "{log}");
     let summaries = read_json(&directory.join("rates.json"));
     for (index, rate) in [30.0, 90.0].into_iter().enumerate() {
         assert_checked_run(&summaries[index]);

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nilhaven_config::OPENINGS_FILE_NAME;
 use nilhaven_config::files::{Access, Document};
 use nilhaven_protocol::member::{MemberNode, SavedOpening};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ impl Document for OpeningFile {
 }
 
 fn get_file_path(manifest_directory: &Path) -> PathBuf {
-    manifest_directory.join("openings.json")
+    manifest_directory.join(OPENINGS_FILE_NAME)
 }
 
 /// An unreadable file counts as an empty one: every other member node is a witness too.

@@ -14,7 +14,7 @@ use nilhaven_cluster::{ClusterError, PreparedCluster, prepare};
 use nilhaven_store::copy_initial_state;
 use rayon::prelude::*;
 
-use super::disk::remove_directory;
+use super::disk::{remove_directory, reset_node};
 use crate::loader::build_stores;
 use crate::workload::Workload;
 use crate::{BenchError, HistoryParameters, create_cluster_spec};
@@ -84,7 +84,7 @@ impl BenchDirectory {
             .file
             .iter_nodes()
             .par_bridge()
-            .try_for_each(|node| remove_directory(&node.data_dir))?;
+            .try_for_each(reset_node)?;
 
         let member_paths: Vec<_> = cluster
             .file

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::{fs, io};
 
-use nilhaven_cluster::ClusterFile;
+use nilhaven_cluster::{ClusterFile, NodeInfo};
+use nilhaven_config::{MANIFEST_DIRECTORY_NAME, OPENINGS_FILE_NAME};
 use walkdir::WalkDir;
 
 use crate::deployment::convert_to_target;
@@ -12,7 +13,18 @@ use crate::workload::Interval;
 use crate::{BenchError, ResourceSample, RunClock};
 
 pub(super) fn remove_directory(path: &Path) -> Result<(), BenchError> {
-    match fs::remove_dir_all(path) {
+    check_removal(fs::remove_dir_all(path), path)
+}
+
+/// Deletes the data of `node`, and the openings by which it would show that the aggregators have lost theirs.
+pub(super) fn reset_node(node: &NodeInfo) -> Result<(), BenchError> {
+    let path = (node.config.with_file_name(MANIFEST_DIRECTORY_NAME)).join(OPENINGS_FILE_NAME);
+    check_removal(fs::remove_file(&path), &path)?;
+    remove_directory(&node.data_dir)
+}
+
+fn check_removal(result: io::Result<()>, path: &Path) -> Result<(), BenchError> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.map_err(BenchError::for_file("remove", path)),
     }
