@@ -15,3 +15,9 @@ sources are t of the same nodes. They share two, so a source other than the upgr
 A node that has missed an epoch still needs an attestation if it is itself needed as a source of the upgraded node: nothing then distinguishes it from a replaced one.
 
 **Tests.** `voter_that_has_missed_the_upgrades_of_its_peers_completes_a_quorum`, `upgraded_nodes_do_not_count_a_marker_that_was_left_on_another_machine`.
+
+## What stays open
+
+The upgraded node's disk and marker are the same whether the missed epoch came from the stopped peer's restart or from a replacement of the lagging node. Only the
+process of 0.4.0 and the stopped peer knew which. An attempt to assume nothing after an upgrade let a chosen value be overridden in
+`upgrading_nodes_do_not_recover_from_a_marker_that_was_left_on_another_machine`, so the refusal stays. The script `upgrade_stops_healthy_voter` is expected to fail.

@@ -199,3 +199,15 @@ fn upgraded_nodes_do_not_count_a_marker_that_was_left_on_another_machine() {
     cluster.start_node(A[0]);
     assert_a0_waits(&mut cluster, request);
 }
+
+#[test]
+fn upgrading_nodes_do_not_recover_from_a_marker_that_was_left_on_another_machine() {
+    let mut cluster = start_cluster(1, 3600);
+    let request = vote_on_second_machine(&mut cluster);
+    kill_nodes(&mut cluster, &A[1..3]);
+    A[3..].iter().for_each(|&node| cluster.upgrade_node(node));
+    cluster.start_node(A[0]);
+    cluster.run_for(2 * ATTESTED_RECOVERY_TIME);
+    run_ballot_on(&mut cluster, A[3], request, &[A[0], A[3], A[4]]);
+    assert_quorums(&cluster, request, 1);
+}
