@@ -28,3 +28,19 @@ Emptying the decision logs after a [long clock error](bug-long-clock-error-stops
 
 **Tests.** `earlier_ids_expire_after_disks_are_emptied_while_the_clocks_are_behind` in the simulator. In the acceptor's tests, `missed_value_is_no_loss_after_a_step_of_the_clock`
 and the five that follow it.
+
+## Second pass
+
+The independent tester of the fixes, a model, found two more cases.
+
+| symptom | fix | test |
+|---|---|---|
+| An opening that was saved while the clocks were a day ahead stayed a node's latest, and a loss then stopped the committee for a day. | Openings are ranked by their IDs alone. | `later_id_replaces_an_opening_that_was_saved_while_the_clock_was_ahead` |
+| The clocks were corrected after the watermark was stored, and an ID of a node that was down got a second answer. | While a witness shows the clock to be behind, its correction raises the watermark. | `late_correction_of_a_clock_that_a_witness_shows_to_be_behind_raises_the_watermark` |
+
+## What stays open
+
+- A lost ID above every witness's opens again if the clocks stay behind, no witness shows that they are, or the aggregators restart for their correction. Nothing then bounds it.
+  `known_issue_a_clock_that_stays_behind_reopens_lost_ids_above_every_witness` is expected to fail.
+- An acceptor cannot tell a lost ID of clocks that were ahead, or a false one, from a true one while its own clocks are behind. It refuses.
+  `known_issue_a_witness_of_a_future_id_stops_an_acceptor` is expected to fail.

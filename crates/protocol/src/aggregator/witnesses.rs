@@ -82,6 +82,8 @@ pub(super) struct Witnesses {
     highest: BTreeMap<MemberId, Opening>,
     /// Set once values are known to be lost: the watermark that has followed from that so far.
     pub loss_watermark_ms: Option<u64>,
+    /// The same, while it rests only on witnesses because the committee's clock is behind. A correction raises it.
+    pub provisional_watermark_ms: Option<u64>,
 }
 
 impl Witnesses {

@@ -24,7 +24,7 @@ pub struct SavedOpening {
 #[derive(Default)]
 pub(super) struct Openings {
     last: BTreeMap<u8, (Witness, Micros)>,
-    /// Those with the highest [`Witness::get_id_limit_ms`]. The last opening may be the retry of an old ID.
+    /// Those with the latest query ID. The last opening may be the retry of an old ID.
     highest: BTreeMap<u8, (Witness, Micros)>,
 }
 
@@ -53,7 +53,7 @@ impl Openings {
     fn insert_witness(&mut self, committee: u8, witness: Witness, now: Micros) {
         self.last.insert(committee, (witness, now));
         let highest = self.highest.entry(committee).or_insert((witness, now));
-        if witness.get_id_limit_ms() >= highest.0.get_id_limit_ms() {
+        if witness.query_id.get_timestamp_ms() >= highest.0.query_id.get_timestamp_ms() {
             *highest = (witness, now);
         }
     }
@@ -79,5 +79,31 @@ impl Openings {
             (committee, opening)
         };
         self.last.iter().map(convert).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::query::QueryKey;
+
+    #[test]
+    fn later_id_replaces_an_opening_that_was_saved_while_the_clock_was_ahead() {
+        let create_id = |bucket| QueryKey::create_first_in_bucket(bucket).query_id;
+        let saved = SavedOpening {
+            query_id: create_id(1),
+            ballot: Ballot::default(),
+            opened_at_ms: 86_400_000,
+        };
+        let expected = Witness {
+            query_id: create_id(2),
+            ballot: Ballot::default(),
+            age: 0,
+            opened_at_ms: None,
+        };
+        let mut openings = Openings::default();
+        openings.restore(0, saved, 0);
+        openings.insert_witness(0, expected, 0);
+        assert_eq!(Vec::from_iter(openings.list_witnesses(0, 0)), [expected]);
     }
 }

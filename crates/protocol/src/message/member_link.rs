@@ -56,7 +56,7 @@ pub enum MemberMessage {
 }
 
 /// A value that a member node has opened in the receiver's committee. The node names the one with the
-/// highest [`Self::get_id_limit_ms`], and then its last one if that is another.
+/// latest query ID, and then its last one if that is another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     /// The query ID, scoped to the sender's member.

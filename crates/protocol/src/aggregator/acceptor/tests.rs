@@ -587,6 +587,53 @@ fn false_witness_stores_no_watermark_and_ends_with_the_removal_of_its_member() {
     assert_eq!(committee.get_watermark_ms(0), 1);
 }
 
+/// Loses two values while the clock is 75 s behind, with a witness only of the earlier. Returns the later.
+fn lose_unwitnessed_value(committee: &mut Committee) -> Witness {
+    let witness = committee.create_saved_witness(&[0, 1, 2]);
+    committee.run_for(65 * SECOND);
+    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
+    committee.replace_all_nodes(-75_000);
+    committee.deliver_witness(0, witness);
+    committee.run_for(15 * SECOND);
+    unwitnessed
+}
+
+#[test]
+fn late_correction_of_a_clock_that_a_witness_shows_to_be_behind_raises_the_watermark() {
+    let mut committee = Committee::start(3);
+    let unwitnessed = lose_unwitnessed_value(&mut committee);
+    for error_ms in [0, DAY_MS, 0] {
+        committee.clock_error_ms = Some(error_ms);
+        committee.run_for(20 * SECOND);
+    }
+    assert!(committee.is_voting(0) && !committee.is_key_unused(0, unwitnessed));
+}
+
+#[test]
+#[should_panic(expected = "the query ID can open again")]
+fn known_issue_a_clock_that_stays_behind_reopens_lost_ids_above_every_witness() {
+    let mut committee = Committee::start(3);
+    let unwitnessed = lose_unwitnessed_value(&mut committee);
+    committee.run_for(60 * SECOND);
+    assert!(
+        !committee.is_key_unused(0, unwitnessed),
+        "the query ID can open again"
+    );
+}
+
+/// The member cheats, or the lost value is from a time when the clocks were ahead.
+#[test]
+#[should_panic(expected = "one member stops the acceptor")]
+fn known_issue_a_witness_of_a_future_id_stops_an_acceptor() {
+    let mut committee = Committee::start(3);
+    committee.clock_error_ms = Some(DAY_MS);
+    let witness = committee.create_saved_witness(&[]);
+    committee.clock_error_ms = Some(0);
+    committee.deliver_witness(0, witness);
+    committee.run_for(120 * SECOND);
+    assert!(committee.is_voting(0), "one member stops the acceptor");
+}
+
 #[test]
 fn recovery_replaces_a_source_whose_disk_has_stalled() {
     let mut committee = Committee::start(5);
