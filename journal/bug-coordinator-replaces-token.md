@@ -21,6 +21,8 @@ For 40 members and four identifiers, that adds up to at most 8 µs a query. The 
 
 ## Still open
 
+A consortium without `authenticates_sums` keeps the bug: `known_issue_a_coordinator_replaces_a_token_without_authenticated_sums`.
+
 An aggregator can fix a refusal, a conflict or an invalid sum as the value of a query ID that it has seen. The client then needs a new ID.
 `known_issue_a_coordinator_decides_a_query_id_for_another_request` is expected to fail. A design, on paper:
 

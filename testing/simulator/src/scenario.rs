@@ -64,18 +64,31 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    /// Returns the fixture of `scenario`. It is cached, because a key ceremony costs more than a
-    /// whole schedule.
+    /// Returns the fixture of `scenario`, with authenticated sums if it has member nodes.
     pub fn load(scenario: Scenario) -> Arc<Self> {
-        static FIXTURES: Mutex<BTreeMap<Scenario, Arc<Fixture>>> = Mutex::new(BTreeMap::new());
+        Self::load_cached(scenario, scenario.mode != Mode::Registers)
+    }
+
+    /// Like [`Self::load`] without `authenticates_sums`, as in a consortium founded before release 0.5.0.
+    pub fn load_unauthenticated(scenario: Scenario) -> Arc<Self> {
+        Self::load_cached(scenario, false)
+    }
+
+    /// A key ceremony costs more than a whole schedule.
+    fn load_cached(scenario: Scenario, authenticates_sums: bool) -> Arc<Self> {
+        static FIXTURES: Mutex<BTreeMap<(Scenario, bool), Arc<Fixture>>> =
+            Mutex::new(BTreeMap::new());
         let mut fixtures = FIXTURES
             .lock()
             .expect("generating a fixture does not panic");
-        let generate = || Arc::new(Self::generate(scenario));
-        fixtures.entry(scenario).or_insert_with(generate).clone()
+        let generate = || Arc::new(Self::generate(scenario, authenticates_sums));
+        fixtures
+            .entry((scenario, authenticates_sums))
+            .or_insert_with(generate)
+            .clone()
     }
 
-    fn generate(scenario: Scenario) -> Self {
+    fn generate(scenario: Scenario, authenticates_sums: bool) -> Self {
         // Seven members form cohorts of 2, 2 and 3, which covers every case of the cohort rule.
         let (member_count, cohort_size, min_responders) = match scenario.mode {
             Mode::Registers => (2, 1, 2),
@@ -92,8 +105,7 @@ impl Fixture {
         );
         let mut manifests = vec![Manifest {
             retention_s: scenario.retention_s,
-            // That mode has no member nodes.
-            authenticates_sums: scenario.mode != Mode::Registers,
+            authenticates_sums,
             ..consortium.manifest
         }];
         for committee in 1..scenario.committee_count {

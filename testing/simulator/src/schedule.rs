@@ -11,8 +11,8 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
 use crate::{
-    Answer, Cluster, Conditions, DiskFault, Mode, Request, Scenario, SimulationRng, Statistics,
-    Violation,
+    Answer, Cluster, Conditions, DiskFault, Fixture, Mode, Request, Scenario, SimulationRng,
+    Statistics, Violation,
 };
 
 /// How long each stage of the fault-free phase may take. A recovery round expires after 4 s, and a
@@ -97,7 +97,11 @@ fn run_schedule_with(
         committee_count: pick_one(committee_counts, &mut rng),
         retention_s: pick_one(&[1, 3600], &mut rng),
     };
-    let cluster = Cluster::new(scenario, rng.random());
+    let fixture = match seed % 4 {
+        3 => Fixture::load_unauthenticated(scenario),
+        _ => Fixture::load(scenario),
+    };
+    let cluster = Cluster::from_fixture(fixture, rng.random());
     let mut schedule = Schedule {
         nodes: cluster.list_nodes(),
         cluster,

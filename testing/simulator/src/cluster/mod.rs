@@ -108,12 +108,17 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node of `scenario`, with an empty disk and manifest version 1.
     pub fn new(scenario: Scenario, seed: u64) -> Self {
-        Self::start(scenario, seed, None)
+        Self::from_fixture(Fixture::load(scenario), seed)
+    }
+
+    /// Like [`Self::new`], with the scenario and the manifests of `fixture`.
+    pub fn from_fixture(fixture: Arc<Fixture>, seed: u64) -> Self {
+        Self::start(fixture, seed, None)
     }
 
     /// The same with the links, cores and tuning of `load`.
-    pub(crate) fn start(scenario: Scenario, seed: u64, load: Option<Load>) -> Self {
-        let fixture = Fixture::load(scenario);
+    pub(crate) fn start(fixture: Arc<Fixture>, seed: u64, load: Option<Load>) -> Self {
+        let scenario = fixture.scenario;
         let mut cluster = Self {
             checker: Checker::new(fixture.clone()),
             answers: Vec::new(),

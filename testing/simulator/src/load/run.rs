@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use super::{Failure, Load, LoadResult, Phase, QueryRecord};
 use crate::cluster::LOAD_NODES_PER_MEMBER;
-use crate::{Cluster, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
+use crate::{Cluster, Fixture, Mode, Request, Scenario, SimulationRng, Statistics, Violation};
 
 /// How long nodes take to recover, connect, measure their links and publish their tables.
 const START_TIME: Micros = 4 * SECOND;
@@ -85,7 +85,7 @@ impl<'a> Run<'a> {
         let mut rng = SimulationRng::seed_from_u64(seed);
         let mut seeded_load = load.clone();
         seeded_load.delays.scoring.seed = seed;
-        let mut cluster = Cluster::start(scenario, rng.random(), Some(seeded_load));
+        let mut cluster = Cluster::start(Fixture::load(scenario), rng.random(), Some(seeded_load));
         let mut aggregators = cluster.list_nodes();
         aggregators.retain(|node| matches!(node, NodeId::Aggregator { .. }));
         aggregators.shuffle(&mut rng);

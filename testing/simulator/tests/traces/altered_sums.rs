@@ -8,9 +8,10 @@ use nilhaven_crypto::sharing::{FieldElement, reconstruct};
 use nilhaven_protocol::member::Outcome;
 use nilhaven_protocol::message::{AggregatorMessage, MemberMessage};
 use nilhaven_protocol::tally::encode_level;
+use nilhaven_simulator::Fixture;
 
 use crate::covering::*;
-use crate::known_issues::{encode_tally, query_tally, run_query};
+use crate::known_issues::{assert_no_wrong_verdict, encode_tally, query_tally, run_query};
 use crate::*;
 
 fn add_to_masked_sums(cluster: &mut Cluster, offset: FieldElement) {
@@ -21,17 +22,32 @@ fn add_to_masked_sums(cluster: &mut Cluster, offset: FieldElement) {
     });
 }
 
-#[test]
-fn a_corrupted_token_gives_no_verdict() {
-    let mut cluster = start_system(1);
-    query_tally(&mut cluster);
+fn corrupt_tokens(cluster: &mut Cluster) {
     // The receiver is the coordinator, so this is the same as a change after its receipt.
     cluster.alter_frames(|frame| {
         if let Message::Member(MemberMessage::Submit(submit)) = &mut frame.message {
             submit.sealed_tokens[0].0[0] ^= 1;
         }
     });
+}
+
+#[test]
+fn a_corrupted_token_gives_no_verdict() {
+    let mut cluster = start_system(1);
+    query_tally(&mut cluster);
+    corrupt_tokens(&mut cluster);
     assert_eq!(run_query(&mut cluster), Outcome::InvalidValue);
+}
+
+#[test]
+#[should_panic(expected = "a complete verdict has [Tally { score_sum: 0, flagged_by: 0 }]")]
+fn known_issue_a_coordinator_replaces_a_token_without_authenticated_sums() {
+    let fixture = Fixture::load_unauthenticated(start_system(1).fixture.scenario);
+    let mut cluster = Cluster::from_fixture(fixture, 1);
+    cluster.run_for(5 * SECOND);
+    let expected = query_tally(&mut cluster);
+    corrupt_tokens(&mut cluster);
+    assert_no_wrong_verdict(run_query(&mut cluster), expected);
 }
 
 #[test]

@@ -53,9 +53,6 @@ fn enabling_authenticated_sums_keeps_earlier_answers_and_flags() {
     });
     assert_eq!(later.1.json["identifiers"], earlier.1.json["identifiers"]);
     for (query, answer) in [earlier, later] {
-        wait_until("the first answer", || {
-            let retry = api.query_once("m00-0", &query);
-            (retry.text == answer.text).then_some(()).ok_or(retry)
-        });
+        assert_eq!(api.query_until_final("m00-0", &query).text, answer.text);
     }
 }

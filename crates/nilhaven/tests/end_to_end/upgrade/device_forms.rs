@@ -54,10 +54,7 @@ fn a_saved_device_matches_its_other_forms_once_its_member_is_upgraded() {
         cluster.wait_until_ready(api);
     };
     upgrade_node("m00-0");
-    wait_until("the earlier answer", || {
-        let retry = api.query_once("m00-0", &query);
-        (retry.text == answer.text).then_some(()).ok_or(retry)
-    });
+    assert_eq!(api.query_until_final("m00-0", &query).text, answer.text);
     api.save_report("m00-0", REPORTS[2].0, &[REPORTS[2].1]);
     check_reports(api, "m00-0");
     check_reports(api, "m00-1");
