@@ -18,10 +18,11 @@ use crate::message::{NodeBits, Ping};
 use crate::time::Micros;
 
 /// What applies to a member under a version that it has not approved, or not started under.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Restrictions {
-    /// The manifest version whose cohorts still apply around the member.
-    former_version: Option<u32>,
+    /// The manifest versions whose cohorts still apply around the member: each that may be the last
+    /// one that it has approved.
+    former_versions: BTreeSet<u32>,
     /// Whether the member must not be covered, even if its minimum allows the version's settings.
     is_cover_suspended: bool,
 }
@@ -40,10 +41,12 @@ impl Restrictions {
         };
         let is_regrouped = weakenings.contains(&Weakening::RegroupedCohorts);
         Self {
-            former_version: (chain.iter())
+            former_versions: (chain.iter())
                 .rfind(|manifest| !unapproved.contains_key(&manifest.version))
                 .filter(|approved| is_regrouped || latest.cohort_size < approved.cohort_size)
-                .map(|approved| approved.version),
+                .map(|approved| approved.version)
+                .into_iter()
+                .collect(),
             // A new holder gets no table from an owner that has not approved it.
             is_cover_suspended: (weakenings.iter())
                 .any(|weakening| !matches!(weakening, Weakening::NewNamedHolder(_))),
@@ -73,7 +76,7 @@ impl MemberRecord {
             && let Some(join_index @ 1..) = listed.clone().next()
         {
             return Restrictions {
-                former_version: Some(chain[join_index - 1].version),
+                former_versions: BTreeSet::from([chain[join_index - 1].version]),
                 is_cover_suspended: false,
             };
         }
@@ -82,20 +85,25 @@ impl MemberRecord {
             self.cohort_size == Some(chain[index].cohort_size)
                 && (self.min_responders).is_none_or(|k| k == chain[index].min_responders)
         });
-        // A minimum names no version. Unless a ping explains it, it proves only that one of the
-        // versions with its settings is approved, so the restrictions of each case apply.
-        let is_explained = signed_indices.clone().any(was_ready);
-        (signed_indices.filter(|_| !is_explained))
+        // A minimum names no version, so each one with its settings may be the last approved one,
+        // unless a ping shows a later one of them.
+        let last_ready_index = signed_indices.clone().rfind(|&index| was_ready(index));
+        let observed = Restrictions::from_approvals(member, chain, was_ready);
+        // A version that reverts a change which the member has not approved must restrict nothing.
+        if last_ready_index.is_some() && observed.former_versions.is_empty() {
+            return observed;
+        }
+        (signed_indices.filter(|&index| Some(index) >= last_ready_index))
             .map(|signed| {
                 Restrictions::from_approvals(member, chain, |index| {
                     index == signed || was_ready(index)
                 })
             })
             .reduce(|first, other| Restrictions {
-                former_version: first.former_version.or(other.former_version),
+                former_versions: &first.former_versions | &other.former_versions,
                 is_cover_suspended: first.is_cover_suspended || other.is_cover_suspended,
             })
-            .unwrap_or_else(|| Restrictions::from_approvals(member, chain, was_ready))
+            .unwrap_or(observed)
     }
 }
 
@@ -168,7 +176,7 @@ impl Transitions {
                 record.derive_restrictions(member, &self.versions.list_manifests(version));
             record.cache.insert(version, restrictions);
         }
-        record.cache[&version]
+        record.cache[&version].clone()
     }
 
     /// Returns whether `version` regroups cohorts or lowers a setting, and `member` is not known
@@ -197,13 +205,11 @@ impl Transitions {
         let mut excluded = MemberSet::default();
         for absent in absent_indices.map(|index| manifest.members[index].id) {
             let restrictions = self.find_restrictions(absent, manifest.version, cover_plan);
-            let Some(former) =
-                (restrictions.former_version).and_then(|version| self.versions.get(version))
-            else {
-                continue;
-            };
-            (manifest.list_former_dependents(&former.consortium.manifest, querier, absent))
-                .into_iter()
+            (restrictions.former_versions.into_iter())
+                .filter_map(|version| self.versions.get(version))
+                .flat_map(|former| {
+                    manifest.list_former_dependents(&former.consortium.manifest, querier, absent)
+                })
                 .filter_map(|member| consortium.get_member_index(member))
                 .for_each(|index| excluded.insert(index));
         }
@@ -302,7 +308,7 @@ mod tests {
             );
             if has_pings && weakenings.is_empty() {
                 assert!(!restrictions.is_cover_suspended, "{case:?}");
-                assert_eq!(restrictions.former_version, None, "{case:?}");
+                assert!(restrictions.former_versions.is_empty(), "{case:?}");
             }
         }
     }
@@ -317,5 +323,71 @@ mod tests {
                 }
             }
         });
+    }
+
+    /// Applies `changes` to a first version with k = 3 and cohorts of 2. Returns the restrictions under
+    /// the last version, for a minimum with those settings and pings under `ready_versions`.
+    fn derive_after_changes(changes: &[fn(&mut Manifest)], ready_versions: &[u32]) -> Restrictions {
+        let mut chain = vec![generate_consortium(6, 3, 2, 3, &mut rand::rng()).manifest];
+        for change in changes {
+            let mut draft = chain[chain.len() - 1].draft_successor();
+            change(&mut draft);
+            draft.reassign_cohorts();
+            chain.push(draft);
+        }
+        let record = MemberRecord {
+            ready_versions: ready_versions.iter().copied().collect(),
+            cohort_size: Some(2),
+            min_responders: Some(3),
+            cache: BTreeMap::new(),
+        };
+        record.derive_restrictions(MEMBER, &Vec::from_iter(&chain))
+    }
+
+    fn swap_mates(manifest: &mut Manifest) {
+        let [first, second] = manifest.cohorts.get_disjoint_mut([0, 1]).unwrap();
+        std::mem::swap(&mut first[1], &mut second[0]);
+    }
+
+    #[test]
+    fn the_cohorts_of_each_version_that_may_be_the_last_approved_one_apply() {
+        let former_versions = [&[][..], &[1], &[1, 2]].map(|ready_versions| {
+            let changes = [swap_mates, |manifest: &mut Manifest| {
+                manifest.cohort_size = 1
+            }];
+            Vec::from_iter(derive_after_changes(&changes, ready_versions).former_versions)
+        });
+        assert_eq!(former_versions, [vec![1, 2], vec![1, 2], vec![2]]);
+    }
+
+    const RAISE_AND_RESTORE_K: [fn(&mut Manifest); 2] = [
+        |manifest| manifest.min_responders = 4,
+        |manifest| manifest.min_responders = 3,
+    ];
+
+    #[test]
+    fn a_restored_k_suspends_the_cover_until_it_is_approved() {
+        assert!(derive_after_changes(&RAISE_AND_RESTORE_K, &[1]).is_cover_suspended);
+        assert!(!derive_after_changes(&RAISE_AND_RESTORE_K, &[3]).is_cover_suspended);
+    }
+
+    /// The member has stopped under version 3, before the aggregator was upgraded or added.
+    #[test]
+    #[should_panic(expected = "a member that has approved version 3 is not covered")]
+    fn known_issue_an_aggregator_without_pings_suspends_the_cover_under_a_restored_k() {
+        assert!(
+            !derive_after_changes(&RAISE_AND_RESTORE_K, &[]).is_cover_suspended,
+            "a member that has approved version 3 is not covered"
+        );
+    }
+
+    /// The member has approved version 2 and stopped, both while the aggregator was down.
+    #[test]
+    #[should_panic(expected = "a member that has not approved version 3 is covered")]
+    fn known_issue_an_aggregator_that_missed_an_approved_regrouping_covers_under_its_revert() {
+        assert!(
+            derive_after_changes(&[swap_mates, swap_mates], &[1]).is_cover_suspended,
+            "a member that has not approved version 3 is covered"
+        );
     }
 }
