@@ -8,7 +8,7 @@
 
 **Fix.** The error names `org declare`, and the manual says to keep room for restores.
 
-**Not fixed.** The restore still fails only after those 2 minutes, and needs a new manifest version. A node learns only a percentage from each aggregator, and asks only
+**Not fixed.** The restore [fails at the first batch](bug-restore-waits-for-operator.md) beyond the budget, not before its start, and needs a new manifest version. A node learns only a percentage from each aggregator, and asks only
 some of them, so a check before the start could refuse a restore that would succeed.
 
 **Test.** `an_exhausted_import_budget_names_its_remedy`.

@@ -89,6 +89,9 @@ pub struct Problem {
     /// Path of the offending field, such as `identifiers[1].value`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
+    /// Whether a retry fails until an operator acts, although `status` is 429 or 503.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_operator: bool,
 }
 
 impl Problem {
@@ -101,6 +104,7 @@ impl Problem {
             code,
             detail: detail.into(),
             field: None,
+            needs_operator: false,
         }
     }
 }

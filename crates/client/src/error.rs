@@ -57,7 +57,9 @@ impl ClientError {
     /// Returns whether the same request may succeed later or at another node.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Problem { problem, .. } => is_transient_status(problem.status),
+            Self::Problem { problem, .. } => {
+                is_transient_status(problem.status) && !problem.needs_operator
+            }
             Self::UnexpectedResponse { status, .. } => is_transient_status(*status),
             Self::Connection { .. } | Self::Timeout { .. } => true,
             Self::InvalidRequest(_) => false,

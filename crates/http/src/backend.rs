@@ -367,6 +367,12 @@ pub enum ReportError {
     /// The member's quota is exhausted.
     #[error("the member's OPRF or import quota in the manifest is exhausted")]
     QuotaExceeded,
+    /// The import budget, which time does not renew, is too small for the batch.
+    #[error("the batch exceeds the rest of the member's import budget")]
+    ImportBudgetExhausted,
+    /// Like `NotSaved`, with a cause that only an operator can remove.
+    #[error("{0}")]
+    NeedsOperator(String),
 }
 
 /// What a retraction found.

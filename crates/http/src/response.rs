@@ -72,6 +72,11 @@ impl Rejection {
         Self(Box::new(Problem::new(code, detail)))
     }
 
+    pub(crate) fn with_needs_operator(mut self, needs_operator: bool) -> Self {
+        self.0.needs_operator = needs_operator;
+        self
+    }
+
     pub(crate) fn get_code(&self) -> ProblemCode {
         self.0.code
     }

@@ -172,7 +172,13 @@ pub async fn restore_backup(
         }
         let mut is_complete = !store.is_replaced_by(&later) && store.is_behind == later.is_behind;
         if is_complete && store.is_behind {
-            summary.new_history = accept_loss(&uploader.client, store.id.clone()).await?;
+            let result = accept_loss(&uploader.client, store.id.clone()).await;
+            // The advised `accept-loss` does not read the backup, and so would leave `config` valid.
+            if let (Err(_), Some(token_line)) = (&result, &token_line) {
+                (token_line.restore_all_tokens(client).await)
+                    .map_err(ImportError::RestoreUnfinished)?;
+            }
+            summary.new_history = result?;
             is_complete = summary.new_history;
             if !is_complete {
                 later = uploader.identify_store().await?;
@@ -184,7 +190,8 @@ pub async fn restore_backup(
         }
         // This is the last request, because it can revoke the token of `client`.
         if let Some(token_line) = token_line {
-            let receipt = token_line.restore_all_tokens(client).await?;
+            let receipt = (token_line.restore_all_tokens(client).await)
+                .map_err(ImportError::RestoreUnfinished)?;
             summary.tokens = Some(receipt.ok_or(ImportError::TokensNotRestored)?);
         }
         return Ok(summary);

@@ -63,6 +63,8 @@ pub enum ImportError {
         "the reports are restored, but the node's release cannot restore API tokens; upgrade the member's nodes, and repeat the restore"
     )]
     TokensNotRestored,
+    #[error("the revocations of API tokens are not all restored; repeat the restore: {0}")]
+    RestoreUnfinished(ClientError),
     #[error(
         "the reports are restored, but count only after `nilhaven accept-loss{option}` with an admin token: {error}"
     )]

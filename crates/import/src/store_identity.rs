@@ -9,6 +9,8 @@ use tokio::time::{Instant, sleep};
 use crate::{ImportError, upload::BULK_POLICY};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a node may stay refused by its group. If it has the real disk, it replaces the others' sooner.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// While `id` is unchanged, the store has every upload that it has acknowledged.
 #[derive(Clone, Debug)]
@@ -23,6 +25,7 @@ impl StoreIdentity {
     /// a store that is behind; without it, such a store is an error.
     pub async fn fetch(client: &Client, is_restore: bool) -> Result<Self, ImportError> {
         let deadline = Instant::now() + BULK_POLICY.timeout;
+        let mut refused_since = None;
         loop {
             let node = client.get_status().await?.node;
             let store = node.store.unwrap_or_default();
@@ -36,7 +39,9 @@ impl StoreIdentity {
                 };
                 return Ok(Self { id, is_behind });
             }
-            if is_checked(&store) || Instant::now() >= deadline {
+            refused_since = is_behind.then(|| refused_since.unwrap_or_else(Instant::now));
+            let is_excluded = refused_since.is_some_and(|time| time.elapsed() >= ADMISSION_TIMEOUT);
+            if is_checked(&store) || is_excluded || Instant::now() >= deadline {
                 return Err(ImportError::StoreNotCurrent(
                     node.not_ready_reasons.join("; "),
                 ));
@@ -58,7 +63,9 @@ fn is_checked(store: &StoreState) -> bool {
     match store.history {
         None | Some(HistoryState::Current) => true,
         Some(HistoryState::Unverified) => false,
-        // A node that its group has not admitted knows neither.
-        Some(HistoryState::Behind) => store.generation_id.is_some() || store.leader.is_some(),
+        // A node that its group has not admitted may still name the leader of its old disk.
+        Some(HistoryState::Behind) => {
+            store.generation_id.is_some() || (store.leader.is_some() && store.role != "joining")
+        }
     }
 }

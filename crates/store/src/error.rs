@@ -115,6 +115,14 @@ pub enum Unavailability {
         "the node has not verified that its store has the member's acknowledged writes; `nilhaven status` gives the cause"
     )]
     UnverifiedHistory,
+    /// The group is behind, and does not admit a node that an acknowledgement needs.
+    #[error(
+        "the report store is behind, and node {node} cannot join it because its data directory differs from the others'; `nilhaven status` at that node gives the remedy"
+    )]
+    MismatchedDisk {
+        /// The number of that node.
+        node: u8,
+    },
 }
 
 /// The node holds no freshness lease, so its index may lack acknowledged reports.

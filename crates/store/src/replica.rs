@@ -20,6 +20,7 @@ use crate::pacing::CommitPacer;
 use crate::raft_types::{
     Command, LogId, LogPosition, Membership, Operation, Outcome, Raft, RaftId, Types,
 };
+use crate::recovery::admission::RefusedNodes;
 use crate::recovery::history::HistoryError;
 use crate::recovery::rules;
 use crate::storage::Storage;
@@ -58,6 +59,7 @@ pub(crate) struct Replica {
     pub leader_messages: Notify,
     /// Whether this run is a voter, and the attestation marker says so.
     pub is_admitted: AtomicBool,
+    pub refused_nodes: RefusedNodes,
     pacer: CommitPacer,
     last_leader_contact_ms: AtomicU64,
 }
@@ -97,6 +99,7 @@ impl Replica {
             membership_lock: tokio::sync::Mutex::default(),
             leader_messages: Notify::new(),
             is_admitted: AtomicBool::new(false),
+            refused_nodes: RefusedNodes::default(),
             pacer: CommitPacer::new(
                 Duration::from_millis(node.options.commit_interval_ms),
                 Instant::now(),
@@ -274,6 +277,7 @@ impl Replica {
         if !node.reaches_required_copies() {
             return Err(too_few_copies);
         }
+        self.refused_nodes.check_copy_count(node)?;
         let write = async {
             let is_small = operations
                 .iter()

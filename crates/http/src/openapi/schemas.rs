@@ -103,13 +103,14 @@ fn build_shared_schemas() -> Value {
         "code": describe_enum(ProblemCode::ALL),
         "detail": describe_type("string", "The cause. It never repeats an identifier."),
         "field": describe_type("string", "Path of the field, such as `identifiers[1].value`."),
+        "needs_operator": describe_type("boolean", "True if a retry of this 429 or 503 fails until an operator acts."),
     });
     json!({
         "Identifier": add_example(
             describe_request(identifier, &["country"]),
             json!({"type": "iban", "value": "GB82 WEST 1234 5698 7654 32"}),
         ),
-        "Problem": describe_object(problem, &["field"]),
+        "Problem": describe_object(problem, &["field", "needs_operator"]),
     })
 }
 

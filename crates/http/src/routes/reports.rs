@@ -364,11 +364,13 @@ fn reject_report_id(code: ProblemCode, cause: &str) -> Rejection {
 
 impl From<ReportError> for Rejection {
     fn from(error: ReportError) -> Self {
-        let code = match error {
-            ReportError::NotSaved(_) => ProblemCode::NotSaved,
-            ReportError::QuotaExceeded => ProblemCode::QuotaExceeded,
+        let (code, needs_operator) = match error {
+            ReportError::NotSaved(_) => (ProblemCode::NotSaved, false),
+            ReportError::NeedsOperator(_) => (ProblemCode::NotSaved, true),
+            ReportError::QuotaExceeded => (ProblemCode::QuotaExceeded, false),
+            ReportError::ImportBudgetExhausted => (ProblemCode::QuotaExceeded, true),
         };
-        Self::new(code, error.to_string())
+        Self::new(code, error.to_string()).with_needs_operator(needs_operator)
     }
 }
 

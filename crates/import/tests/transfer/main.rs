@@ -505,6 +505,21 @@ async fn the_version_2_backup_restores_named_tokens_first_and_config_last() {
 }
 
 #[tokio::test]
+async fn a_restore_that_advises_an_acceptance_has_revoked_config() {
+    let (client, member) = start_member().await;
+    *member.lock() = Member {
+        is_behind: true,
+        refuses_acceptance: true,
+        ..Member::default()
+    };
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/backup-v2.jsonl");
+    let result = restore_backup(&client, &path, 2, |_, _| {}).await;
+    assert!(matches!(result, Err(ImportError::LossNotAccepted { .. })));
+    let (names, _) = member.lock().token_restores.pop().unwrap();
+    assert_eq!(names, ["config", "operator"]);
+}
+
+#[tokio::test]
 async fn a_damaged_backup_restores_nothing() {
     let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
     let path = directory.path().join("backup");

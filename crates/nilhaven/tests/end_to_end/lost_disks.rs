@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -344,4 +344,50 @@ fn member_without_holders_waits_for_the_aggregators_and_is_never_counted() {
 
     return_real_directory(&cluster, node);
     cluster.wait_for_flags("m00-0", "lost", 2, 1);
+}
+
+#[test]
+fn restore_on_mismatched_old_disks_fails_without_waiting_for_its_retries() {
+    let cluster = TestCluster::start();
+    cluster.save_report(NODES[0], "case-1", &["mule"]);
+    let backup = (cluster.file.find_node(NODES[0]).unwrap().data_dir).with_extension("backup");
+    let backup = backup.to_str().unwrap();
+    run_command(&cluster, &["backup", backup]).unwrap();
+    copy_directories(&cluster);
+    cluster.save_report(NODES[0], "case-2", &["lost"]);
+    cluster.kill_member(MEMBER);
+    for node in NODES {
+        swap_directory(&cluster, node, "real", "empty");
+        cluster.processes.start_node(node).unwrap();
+    }
+    wait_for_cause(&cluster, BEHIND);
+
+    // The command goes to a node of the group, and then to the node that the group refuses.
+    for node in [NODES[2], NODES[0]] {
+        let restart_node = |destination, source| {
+            cluster.processes.stop_node(node).unwrap();
+            swap_directory(&cluster, node, destination, source);
+            cluster.processes.start_node(node).unwrap();
+            let url = &cluster.file.find_node(node).unwrap().url;
+            wait_until("the node listens", || {
+                std::net::TcpStream::connect(url.trim_start_matches("http://"))
+            });
+        };
+        wait_until("every node votes", || {
+            let roles = NODES.map(|node| get_store_status(&cluster, node)["role"].take());
+            let is_voter = |role| role == "leader" || role == "follower";
+            roles
+                .iter()
+                .all(is_voter)
+                .then_some(())
+                .ok_or(roles.clone())
+        });
+        restart_node("new", "old");
+        cluster.wait_for_log(node, "data directory differs");
+        let started_at = Instant::now();
+        let output = run_command(&cluster, &["restore", backup]).unwrap_err();
+        assert!(output.contains("data directory differs"), "{output}");
+        assert!(started_at.elapsed() < Duration::from_secs(60));
+        restart_node("old", "new");
+    }
 }

@@ -1,6 +1,7 @@
 //! Per-member quotas, and the aggregators' audit log.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use nilhaven_setup::{ManifestChanges, QuotaChange};
 use serde_json::{Value, json};
@@ -243,4 +244,30 @@ fn import_budget_alerts_before_it_refuses_and_survives_restarts() {
     assert_eq!(send_batch(&cluster, "m00-0", "import"), 429);
     declare_import_volume(&cluster, "1000");
     assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
+}
+
+#[test]
+fn import_beyond_the_budget_fails_without_waiting_for_its_retries() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    declare_import_volume(&cluster, "10");
+    let node = cluster.file.find_node("m00-0").unwrap();
+    let path = node.data_dir.with_extension("jsonl");
+    let names = (0..100).map(|index| format!("d-{index}"));
+    let lines = names.map(|name| format!("{}\n", build_report(&name, &[&name])));
+    std::fs::write(&path, String::from_iter(lines)).unwrap();
+
+    let started_at = Instant::now();
+    let output = build_command(&["import", path.to_str().unwrap(), "--url", &node.url])
+        .env(
+            "NILHAVEN_TOKEN",
+            cluster.file.get_api_token("m00-0").unwrap(),
+        )
+        .output()
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        message.contains("org declare --import-identifiers"),
+        "{output:?}"
+    );
+    assert!(started_at.elapsed() < Duration::from_secs(60));
 }

@@ -26,7 +26,7 @@ use uuid::Uuid;
 
 use crate::attestation::describe_wait;
 use crate::member::node::Node;
-use crate::member::reports::convert_record;
+use crate::member::reports::{convert_record, convert_write_error};
 
 impl Node {
     pub fn describe_recovery_wait(&self) -> Option<String> {
@@ -433,8 +433,4 @@ fn convert_retraction(
 
 fn convert_read_error(error: StoreError) -> Unavailable {
     Unavailable(error.to_string())
-}
-
-fn convert_write_error(error: StoreError) -> ReportError {
-    ReportError::NotSaved(error.to_string())
 }

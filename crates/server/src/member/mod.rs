@@ -7,6 +7,7 @@ mod declines;
 mod explanation;
 mod faults;
 mod history;
+mod import_budget;
 mod levels;
 mod node;
 mod observed_time;

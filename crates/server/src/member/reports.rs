@@ -1,14 +1,30 @@
 //! Tokenizes reports and passes them to the replicated store.
 
+use std::time::Duration;
+
 use nilhaven_api::{ReportOutcome, ValidReport};
+use nilhaven_crypto::Token;
 use nilhaven_http::{ReportError, SavedReport};
-use nilhaven_identifier::add_equivalents;
+use nilhaven_identifier::{NormalizedIdentifier, add_equivalents};
 use nilhaven_protocol::message::{Allowance, Rejection};
 
-use nilhaven_store::{ReportRecord, StoredReport};
+use nilhaven_store::{ReportRecord, StoreError, StoredReport, Unavailability};
+use tokio::time::{Instant, sleep};
 
 use crate::member::history::WritePath;
 use crate::member::node::Node;
+
+/// Near the end of the import budget, rejections that last this long are not attributed to the rate.
+const BUDGET_CHECK_DURATION: Duration = Duration::from_secs(2);
+
+pub fn convert_write_error(error: StoreError) -> ReportError {
+    match error {
+        StoreError::Unavailable(Unavailability::MismatchedDisk { .. }) => {
+            ReportError::NeedsOperator(error.to_string())
+        }
+        _ => ReportError::NotSaved(error.to_string()),
+    }
+}
 
 impl Node {
     /// Saves `reports`, and returns once three nodes hold them durably.
@@ -23,13 +39,7 @@ impl Node {
             add_equivalents(&mut report.identifiers);
         }
         let identifiers = Vec::from_iter(reports.iter().flat_map(|report| &report.identifiers));
-        let tokens = self
-            .tokenize_identifiers(identifiers, allowance)
-            .await
-            .map_err(|rejection| match rejection {
-                Rejection::QuotaExceeded => ReportError::QuotaExceeded,
-                _ => ReportError::NotSaved(format!("cannot tokenize the identifiers: {rejection}")),
-            })?;
+        let tokens = self.tokenize_reported(&identifiers, allowance).await?;
         let mut tokens = tokens.into_iter();
         let reports = reports.into_iter().map(|report| StoredReport {
             tokens: tokens.by_ref().take(report.identifiers.len()).collect(),
@@ -48,7 +58,35 @@ impl Node {
             Allowance::Live => self.store.save_reports(reports).await,
             Allowance::Import => self.store.import_reports(reports).await,
         };
-        outcomes.map_err(|error| ReportError::NotSaved(error.to_string()))
+        outcomes.map_err(convert_write_error)
+    }
+
+    async fn tokenize_reported(
+        &self,
+        identifiers: &[&NormalizedIdentifier],
+        allowance: Allowance,
+    ) -> Result<Vec<Token>, ReportError> {
+        let deadline = Instant::now() + BUDGET_CHECK_DURATION;
+        loop {
+            match self
+                .tokenize_identifiers(identifiers.to_vec(), allowance)
+                .await
+            {
+                Ok(tokens) => return Ok(tokens),
+                Err(Rejection::QuotaExceeded) => {}
+                Err(rejection) => {
+                    let cause = format!("cannot tokenize the identifiers: {rejection}");
+                    return Err(ReportError::NotSaved(cause));
+                }
+            }
+            if allowance == Allowance::Live || !self.may_exceed_import_budget(identifiers.len()) {
+                return Err(ReportError::QuotaExceeded);
+            }
+            if Instant::now() >= deadline {
+                return Err(ReportError::ImportBudgetExhausted);
+            }
+            sleep(BUDGET_CHECK_DURATION / 2).await;
+        }
     }
 
     /// Converts `records` to their API form, with their states at the present time.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use openraft::{ChangeMembers, EmptyNode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::coordinator::PROBE_TIMEOUT;
 use super::history::{HistoryError, handle_refusal, is_log_tail_expendable};
@@ -25,6 +27,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const LEADERLESS_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A refused node asks again well within this time.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum JoinOutcome {
@@ -36,6 +40,23 @@ pub(crate) enum JoinOutcome {
     /// The group is behind, and would overwrite the node's log. A node of release 0.3.0 cannot
     /// decode this response, and so asks again, as it should.
     LeaderBehind,
+}
+
+/// When a leader last responded [`JoinOutcome::LeaderBehind`] to each node.
+#[derive(Default)]
+pub(crate) struct RefusedNodes(Mutex<BTreeMap<u8, Instant>>);
+
+impl RefusedNodes {
+    /// Fails if the other nodes are too few for an acknowledgement.
+    pub(crate) fn check_copy_count(&self, node: &Node) -> Result<(), Unavailability> {
+        let mut refusals = self.0.lock();
+        refusals.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFETIME);
+        let spare_count = node.group.len() - rules::get_required_copy_count(node.group.len());
+        match refusals.keys().nth(spare_count) {
+            Some(&node) => Err(Unavailability::MismatchedDisk { node }),
+            None => Ok(()),
+        }
+    }
 }
 
 /// Asks the leader for admission until this run is a voter.
@@ -135,6 +156,9 @@ pub(crate) async fn admit_node(
             // The read index proves that this leader's history is the group's current one.
             replica.get_read_index_as_leader(true).await?;
             if let Some(refusal) = find_refusal(node, replica, raft_id, applied).await? {
+                if refusal == JoinOutcome::LeaderBehind {
+                    (replica.refused_nodes.0.lock()).insert(raft_id.get_node(), Instant::now());
+                }
                 return Ok(refusal);
             }
             change_membership(replica, |membership| {
