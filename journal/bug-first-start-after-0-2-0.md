@@ -6,12 +6,12 @@
 
 **Cause.** Release 0.2.0 stored no witness, and no witness meant a new member.
 
-**Fix.** A member is known to have run 0.2.0 if the first manifest lists it and has normalization version 1. Without a witness, such a
+**Fix.** A member may have run 0.2.0 if it joined while the manifests had format 1 and normalization version 1. Without a witness, such a
 member is current only on a log that 0.2.0 began, whose first generation is below 256.
 
 Release 0.2.0 wrote nothing to `manifest_dir` at a start, and a later manifest does not show which release published it. A member that
-joined later therefore cannot be told from a new one, and is not protected. Its backup is: see `bug-backup-replaced-by-smaller.md`.
+joined later therefore cannot be told from a new one. It was at first taken for new, and could count as live and empty.
 
-**Cost.** A founding member that never started under 0.2.0 needs `accept-loss` once.
+**Cost.** Such a member that never started under 0.2.0 needs `accept-loss` once.
 
-**Test.** `member_of_release_0_2_0_without_a_witness_is_behind_on_empty_disks`, and the upgrade tests for real directories.
+**Tests.** `member_that_joined_with_a_manifest_of_release_0_2_0_may_have_run_it`, `member_of_release_0_2_0_without_a_witness_is_behind_on_empty_disks`, and the upgrade tests for real directories.

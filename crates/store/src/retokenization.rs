@@ -62,7 +62,7 @@ impl Store {
         Ok(())
     }
 
-    /// Returns whether a connected sibling runs a release that saves only the reported form of an
+    /// Returns whether a sibling was last seen with a release that saves only the reported form of an
     /// identifier, for which a report with [other forms](nilhaven_identifier::add_equivalents) has other content.
     pub fn has_sibling_without_equivalents(&self) -> bool {
         self.inner.node.links.has_peer_before_protocol_4()

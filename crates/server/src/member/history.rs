@@ -25,12 +25,21 @@ pub enum WritePath {
     Restore,
 }
 
-/// Returns whether `member` founded its consortium with release 0.2.0, the last whose first manifest
-/// has normalization version 1. A later version does not show which release published it.
-pub fn has_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::Result<bool> {
-    let genesis = read_manifest(&ManifestDirectory::open(manifest_dir)?.get_file_path(1))?;
-    let genesis = genesis.manifest();
-    Ok(genesis.normalization_version == 1 && genesis.get_member(member).is_some())
+/// Returns whether release 0.2.0 can have published a manifest that lists `member`. It is the last
+/// release whose consortia have normalization version 1, and has only format 1.
+pub fn may_have_run_release_0_2_0(manifest_dir: &Path, member: MemberId) -> anyhow::Result<bool> {
+    let directory = ManifestDirectory::open(manifest_dir)?;
+    for version in 1..=directory.find_latest_version()? {
+        let signed = read_manifest(&directory.get_file_path(version))?;
+        let manifest = signed.manifest();
+        if manifest.normalization_version != 1 || manifest.get_format() != 1 {
+            break;
+        }
+        if manifest.get_member(member).is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Node {
@@ -108,5 +117,33 @@ impl Node {
             false => self.store.check_history_for_read().await,
         };
         result.map_err(|error| Unavailable(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn member_that_joined_with_a_manifest_of_release_0_2_0_may_have_run_it() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let path = temporary_directory.path();
+        let directory = ManifestDirectory::open(path).unwrap();
+        let genesis = include_str!("../../../manifest/tests/fixtures/v1-genesis.json");
+        let mut signed: Value = serde_json::from_str(genesis).unwrap();
+        for (normalization_version, expected) in [(1, true), (2, false)] {
+            signed["manifest"]["normalization_version"] = normalization_version.into();
+            for (version, member_id) in [(1, 89), (2, 90)] {
+                signed["manifest"]["version"] = version.into();
+                let members = signed["manifest"]["members"].as_array_mut().unwrap();
+                members.last_mut().unwrap()["id"] = member_id.into();
+                std::fs::write(directory.get_file_path(version), signed.to_string()).unwrap();
+            }
+            let results =
+                [0, 90, 91].map(|id| may_have_run_release_0_2_0(path, MemberId(id)).unwrap());
+            assert_eq!(results, [expected, expected, false]);
+        }
     }
 }

@@ -21,7 +21,7 @@ use super::agreed_clock::AgreedClock;
 use super::chunk_scheduler::ChunkScheduler;
 use super::declines::Declines;
 use super::faults::MemberFaults;
-use super::history::has_run_release_0_2_0;
+use super::history::may_have_run_release_0_2_0;
 use super::levels::{ResponderControls, StoredLevels};
 use super::opening_file::{load_openings, save_openings};
 use super::query::Queries;
@@ -116,7 +116,7 @@ impl Node {
         store.set_levels_withheld(true);
         store.set_history_settings(HistorySettings {
             secret: *identity.fingerprint_key.as_bytes(),
-            predates_witnesses: has_run_release_0_2_0(&config.manifest_dir, member)?,
+            predates_witnesses: may_have_run_release_0_2_0(&config.manifest_dir, member)?,
         });
         let owner = format_owner(config.node_id(), manifest);
         let token_backups = TokenBackups::start(store.clone(), owner, &config.manifest_dir)?;

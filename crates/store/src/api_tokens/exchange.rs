@@ -31,7 +31,7 @@ const REVOCATION_EXCHANGE_INTERVAL: Duration = Duration::from_millis(10);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a starting node waits for missing peers before it uses its own table for diagnosis.
 const MISSING_PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a revocation that some node lacks waits for the aggregators to have a witness of it.
+/// How long a revocation waits for the aggregators to have a witness of it.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Tokens whose changes share a log entry. That is at most 200 KB.
 const MAX_TOKENS_PER_ENTRY: usize = 1000;
@@ -172,10 +172,9 @@ pub(super) async fn wait_for_revocation(
         if node.api_tokens.get_table().is_revoked(name)
             && peer_count + 1 >= get_required_copy_count(node.group.len())
         {
-            // The witness tells a node that is cut off. No other organization may prevent a revocation.
-            if peer_count + 1 < node.group.len() {
-                let _ = tokio::time::timeout(WITNESS_TIMEOUT, wait_for_publication(node)).await;
-            }
+            // The witness tells a node that is cut off, and a group on older volumes. No other
+            // organization may prevent a revocation.
+            let _ = tokio::time::timeout(WITNESS_TIMEOUT, wait_for_publication(node)).await;
             return Ok(());
         }
         sleep(REVOCATION_EXCHANGE_INTERVAL).await;

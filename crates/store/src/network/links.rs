@@ -115,6 +115,7 @@ pub(crate) struct Links {
     pub endpoint: Endpoint,
     router: Arc<Router>,
     next_call_id: AtomicU64,
+    peers_before_protocol_4: Mutex<BTreeSet<u8>>,
 }
 
 impl Links {
@@ -168,6 +169,7 @@ impl Links {
                 endpoint,
                 router,
                 next_call_id,
+                peers_before_protocol_4: Mutex::default(),
             },
             receiver,
         ))
@@ -195,11 +197,18 @@ impl Links {
         self.get_peer_protocol(node) == Some(PROTOCOL_4)
     }
 
-    /// Returns whether a connected peer lacks [`PROTOCOL_4`], as release 0.4.0 does.
+    /// Returns whether a peer lacks [`PROTOCOL_4`], as release 0.4.0 does. A peer that is down counts
+    /// as it did in the last call during which it was connected.
     pub(crate) fn has_peer_before_protocol_4(&self) -> bool {
-        (self.router.peers.iter().copied())
-            .filter_map(|node| self.get_peer_protocol(node))
-            .any(|protocol| protocol != PROTOCOL_4)
+        let mut old_peers = self.peers_before_protocol_4.lock();
+        for &peer in &self.router.peers {
+            match self.get_peer_protocol(peer) {
+                Some(PROTOCOL_4) => old_peers.remove(&peer),
+                Some(_) => old_peers.insert(peer),
+                None => continue,
+            };
+        }
+        !old_peers.is_empty()
     }
 
     fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {

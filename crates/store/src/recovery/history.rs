@@ -114,7 +114,7 @@ pub(crate) fn get_history_number(epoch: u64) -> u64 {
 pub struct HistorySettings {
     /// A secret of the member.
     pub secret: [u8; 32],
-    /// Whether the member ran release 0.2.0, which stored no witness. Without one, only a log that
+    /// Whether the member may have run release 0.2.0, which stored no witness. Without one, only a log that
     /// this release began is current.
     pub predates_witnesses: bool,
 }

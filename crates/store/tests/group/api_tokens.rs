@@ -55,6 +55,20 @@ async fn revoke_token(group: &Group, name: &str) {
     panic!("20 attempts to revoke {name} failed");
 }
 
+fn publish_witnesses_at_gate(group: &Group) {
+    for (_, store) in group.list_running() {
+        let witness = group.witness.clone();
+        store.set_write_gate(Arc::new(move |position, _| {
+            witness.send_replace(Some(Witness {
+                epoch: position.epoch,
+                leader: position.leader as u32,
+                index: position.index,
+            }));
+            Box::pin(std::future::ready(true))
+        }));
+    }
+}
+
 #[tokio::test]
 async fn a_stale_node_checks_tokens_but_never_rejects_a_new_one() {
     let group = Group::start(3).await;
@@ -258,17 +272,7 @@ async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness
     let check = || check_token(isolated, to_credential(&secret), Confirmed);
     assert_eq!(check(), Some(true));
 
-    for (_, store) in group.list_running() {
-        let witness = group.witness.clone();
-        store.set_write_gate(Arc::new(move |position, _| {
-            witness.send_replace(Some(Witness {
-                epoch: position.epoch,
-                leader: position.leader as u32,
-                index: position.index,
-            }));
-            Box::pin(std::future::ready(true))
-        }));
-    }
+    publish_witnesses_at_gate(&group);
     let mut revocation_count = 0;
     while *group.witness.borrow() == Some(Witness::default()) {
         // On a busy machine, the wait for the witness can time out.
@@ -283,4 +287,35 @@ async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness
         isolated.has_confirmed_api_tokens()
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_revocation_that_every_node_has_gets_a_witness() {
+    let group = Group::start(3).await;
+    create_token(&group, "operator").await;
+    publish_witnesses_at_gate(&group);
+    revoke_token(&group, "operator").await;
+    assert_ne!(*group.witness.borrow(), Some(Witness::default()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the revoked token is accepted")]
+async fn known_issue_node_that_is_cut_off_refuses_a_revoked_token_for_diagnosis() {
+    let group = Group::start(5).await;
+    let secret = create_token(&group, "operator").await;
+    let isolated_node = if group.find_leader().await == 4 { 3 } else { 4 };
+    group.set_partition(isolated_node, true, true);
+    publish_witnesses_at_gate(&group);
+    revoke_token(&group, "operator").await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+
+    let check = |freshness| {
+        check_token(
+            group.get_store(isolated_node),
+            to_credential(&secret),
+            freshness,
+        )
+    };
+    wait_until("the node refuses queries", || check(Confirmed).is_none()).await;
+    assert_ne!(check(Local), Some(true), "the revoked token is accepted");
 }

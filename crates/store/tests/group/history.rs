@@ -832,3 +832,20 @@ async fn known_issue_a_service_that_always_fails_on_one_identifier_blocks_a_rest
     );
     result.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "an abandoned node answers")]
+async fn known_issue_abandoned_node_that_reaches_only_other_committees_stops_answering() {
+    let member = Member::start(1).await;
+    let store = member.group.get_store(0);
+    wait_for_lookup(store, 9).await;
+    // Committee 0, which has the witness of the new history, is unreachable.
+    member.group.witness.send_replace(None);
+    let started_at = std::time::Instant::now();
+    wait_until("a report of the new history must count", || {
+        store.record_aggregator_contact();
+        started_at.elapsed().as_secs() >= 5
+    })
+    .await;
+    assert_eq!(look_up_level(store, 10), None, "an abandoned node answers");
+}

@@ -358,12 +358,16 @@ async fn group_grows_from_three_to_five_nodes() {
     group.wait_for_report_count(9, 1).await;
 }
 
-#[tokio::test]
-async fn node_outside_the_configured_group_cannot_connect() {
-    let mut group = Group::start(3).await;
-    group.size = 4;
-    let config = group.create_config(3);
-    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+/// Connects to node 0 as `node`, with the protocol of an earlier release.
+fn dial_with_protocol_2(
+    group: &Group,
+    node: usize,
+) -> (
+    nilhaven_transport::Endpoint,
+    tokio::sync::mpsc::UnboundedReceiver<nilhaven_transport::Event>,
+) {
+    let config = group.create_config(node);
+    let (sender, events) = tokio::sync::mpsc::unbounded_channel();
     let endpoint = nilhaven_transport::Endpoint::start(
         nilhaven_transport::EndpointConfig {
             local: config.local,
@@ -380,6 +384,39 @@ async fn node_outside_the_configured_group_cannot_connect() {
     .unwrap();
     let target = group.create_config(0);
     endpoint.set_dial_targets(vec![(target.local, target.listen.to_string())]);
+    (endpoint, events)
+}
+
+#[tokio::test]
+async fn sibling_of_an_earlier_release_counts_until_it_returns_upgraded() {
+    let mut group = Group::new(3);
+    group.start_node(0);
+    let store = group.get_store(0).clone();
+    let connection = dial_with_protocol_2(&group, 2);
+    wait_until("the sibling is connected", || {
+        store.has_sibling_without_equivalents()
+    })
+    .await;
+    drop(connection);
+    wait_until("the sibling is down", || {
+        store.get_status().connected_peers.is_empty()
+    })
+    .await;
+    assert!(store.has_sibling_without_equivalents());
+
+    group.start_node(2);
+    wait_until("the sibling is upgraded", || {
+        !store.has_sibling_without_equivalents()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_outside_the_configured_group_cannot_connect() {
+    let mut group = Group::start(3).await;
+    group.size = 4;
+    let (_endpoint, mut events) = dial_with_protocol_2(&group, 3);
+    let target = group.create_config(0);
     let timeout = std::time::Duration::from_secs(1);
     assert!(tokio::time::timeout(timeout, events.recv()).await.is_err());
 
