@@ -11,10 +11,15 @@ its last answer. A member that resumes answers its backlog, so that delay is the
 batch replaced it. After a pause beyond the link timeout, a ping usually removes the request before its answer arrives,
 which is why the tests passed on most runs.
 
-**Fix.** A ping discards a delay that is older than 5 s.
+**First fix, and its bug.** A ping discarded a delay that was older than 5 s. The independent tester of the core, a model, then found that the advice
+sometimes said `safe` beside a slow member at 1 query/s. After that stop, one querier had no complete verdict. A coordinator without a recent query knew of no delay,
+and the advice is that of a majority.
 
-**Cost.** A coordinator with less than one query in 5 s forecasts a member with slow scoring as live between queries.
-Which members a batch covers in advance is unchanged.
+**Fix.** A coordinator without a batch for 5 s sends an empty one to every ready member node each second. Nodes of release 0.4.0 answer it too. Keeping only a delay that
+two batches have shown was rejected on paper: a coordinator without queries would learn of neither its start nor its end.
+Starting after 1 s passed the simulator's timing tests on one commit, and missed three of their limits on a later one; the cause was not traced.
 
-**Test.** `a_paused_member_does_not_stay_stalled_at_an_idle_coordinator` in the protocol's `responders.rs` fails without
-the fix. On processes, the status said `refused` for all 20 s that it was read, and now does so for 5 s.
+**Cost.** One small request a second from each idle coordinator to each member node. An empty batch does not show a delay that grows with the number of tokens.
+The advice can be 5 s late. It can still miss a delay of over 1.3 s while each coordinator gets a query every 1.3 to 5 s.
+
+**Tests.** `testing/simulator/tests/traces/forecasts.rs`.

@@ -1,6 +1,6 @@
 //! What a script or a schedule can do to a cluster.
 
-use nilhaven_manifest::NodeId;
+use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::aggregator::Proposer;
 use nilhaven_protocol::decision_store::{DecisionStore as _, Marks};
 use nilhaven_protocol::message::{Outbox, Submit};
@@ -43,6 +43,16 @@ impl Cluster {
             }
             _ => false,
         }
+    }
+
+    /// Returns whether `node` has a coordinator that expects `member` to be live in its next batch.
+    pub fn expects_live_member(&self, node: NodeId, member: MemberId) -> bool {
+        let Some(Process::Aggregator(driver)) = &self.machines[&node].process else {
+            return false;
+        };
+        let health = (driver.node.get_coordinator())
+            .get_member_health(member, self.read_clocks(node).monotonic);
+        health.is_answering() && !health.misses_cut_off
     }
 
     /// Returns the epoch and the watermark of a running aggregator node.

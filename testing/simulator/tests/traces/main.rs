@@ -5,6 +5,7 @@ mod attestation;
 mod audits;
 mod covering;
 mod false_ballots;
+mod forecasts;
 mod gateway;
 mod handover;
 mod known_issues;
