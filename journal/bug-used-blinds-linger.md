@@ -12,4 +12,5 @@ of blinding terms were freed as they were.
 **Not built.** Clearing the stack after each request would hide nothing from a reader of the node's memory. The node seeds its generator once, and that key gives every past blind.
 The same memory has the queries' identifiers, which are what a blind hides.
 
-**Tests.** `pool_keeps_no_copy_of_a_used_blind_and_gives_none_out_twice`, and `known_issue_dropped_blinds_stay_on_the_stack` for the limit.
+**Tests.** `pool_keeps_no_copy_of_a_used_blind_and_gives_none_out_twice`, and `known_issue_memory_gives_dropped_blinds` for the limit.
+Its first version searched only the stack, and found nothing in a build without incremental compilation.

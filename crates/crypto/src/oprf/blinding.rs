@@ -229,25 +229,33 @@ mod tests {
         black_box(&padding);
     }
 
+    /// Whether the stack keeps a blind depends on the compiler's settings. The generator always keeps its seed.
     #[test]
-    #[should_panic(expected = "the stack has a dropped blind")]
-    fn known_issue_dropped_blinds_stay_on_the_stack() {
+    #[should_panic(expected = "memory gives a dropped blind")]
+    fn known_issue_memory_gives_dropped_blinds() {
         let (public_keys, _) = run_local_ceremony(3, &mut StdRng::seed_from_u64(1)).unwrap();
         let client = Client::new(&public_keys);
         let generate_blinds =
-            || Zeroizing::new(client.generate_blinds(REFILL_COUNT, &mut StdRng::seed_from_u64(2)));
-        run_below_padding(&|| drop(generate_blinds()));
-        let mut stack = vec![0; 256 << 10];
-        let start_address = std::ptr::from_ref(&stack).addr() - stack.len();
+            |rng: &mut StdRng| Zeroizing::new(client.generate_blinds(REFILL_COUNT, rng));
+        let rng = Box::new(Mutex::new(StdRng::seed_from_u64(2)));
+        run_below_padding(&|| drop(generate_blinds(&mut rng.lock())));
         let memory = std::fs::File::open("/proc/self/mem").unwrap();
-        memory
-            .read_exact_at(&mut stack, start_address as u64)
-            .unwrap();
-        for blind in generate_blinds().iter() {
-            let is_found = stack
-                .windows(32)
-                .any(|bytes| bytes == blind.scalar.as_bytes());
-            assert!(!is_found, "the stack has a dropped blind");
-        }
+        let read_memory = |address: usize, length| {
+            let mut bytes = vec![0; length];
+            memory.read_exact_at(&mut bytes, address as u64).unwrap();
+            bytes
+        };
+        let stack = read_memory(std::ptr::from_ref(&memory).addr() - (256 << 10), 256 << 10);
+        let state = read_memory(std::ptr::from_ref(&*rng).addr(), size_of_val(&*rng));
+        let blinds = generate_blinds(&mut StdRng::seed_from_u64(2));
+        let is_blind = |bytes: &[u8]| blinds.iter().any(|blind| bytes == blind.scalar.as_bytes());
+        let is_seed = |bytes: &[u8]| {
+            let derived = generate_blinds(&mut StdRng::from_seed(bytes.try_into().unwrap()));
+            is_blind(derived[0].scalar.as_bytes())
+        };
+        assert!(
+            !stack.windows(32).any(is_blind) && !state.windows(32).step_by(4).any(is_seed),
+            "memory gives a dropped blind"
+        );
     }
 }
