@@ -42,3 +42,29 @@ A starting node was not late on a small cluster: 6 members of 3 nodes, with 20,0
 In 18 starts from intact, empty and old disks, the node refused connections for 0.2 to 1.1 s, and then gave every query a verdict within 67 ms, even before it was ready.
 Its siblings and another member's node did too. Queries of the seconds 39 and 104 also precede the spawns at 40 and 105 s, so their nodes were not the starting ones.
 That fits the [contention for one machine's cores and disk](member-restarts.md), but does not explain the difference from 0.4.0.
+
+## With token verification and authenticated sums
+
+`peak.toml` ran against the first version of authenticated sums. Other tenants took 4 to 7 cores in two runs of each side; the quiet run comes first.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| verdicts in time | 1, 0.99731, 0.99182 | 1.00000 (2 refusals), 0.99105, 0.99485 |
+| violations | 0 | 0 |
+| complete verdicts | 0.9963, 0.9626, 0.9292 | 0.9932, 0.8915, 0.9472 |
+| p50, ms | 129.6, 139.5, 140.6 | 132.0, 145.1, 140.3 |
+| CPU per query, µs | 902, 1,045, 1,135 | 1,103, 1,165, 1,153 |
+
+`faults.toml` ran with the seeds 81 to 83 on a quiet host, against the commit "Let the rows decide between two headers, and repair the import of IDs". That is before the
+changes of routing and the idle probes.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| violations | 0 | 0 |
+| verdicts in time | 0.99839, 0.99868, 0.99964 | 0.99874, 0.99811, 0.99685 |
+| provisional refusals | 2,449, 2,007, 544 | 1,922, 2,861, 4,811 |
+| late at a running node | 76, 61, 2 | 14, 89, 56 |
+| complete verdicts | 0.9698, 0.9761, 0.9783 | 0.9600, 0.9664, 0.9583 |
+| CPU per query, µs | 1,090, 1,055, 1,101 | 1,183, 1,189, 1,195 |
+
+The fixes take 9 to 13% more CPU, and 1 to 2% more of the verdicts are incomplete in every pair. The cause of that is not known.
