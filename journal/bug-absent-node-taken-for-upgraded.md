@@ -1,4 +1,4 @@
-# A node of 0.4.0 that was down counted as upgraded (open)
+# A node of 0.4.0 that was down counted as upgraded
 
 **Found by** the independent tester of the operator's tools, a model.
 
@@ -6,9 +6,9 @@
 
 **Cause.** The others add the further forms of a device ID once no sibling runs 0.4.0, and counted only connected ones.
 
-**Attempt.** A sibling that is down keeps the release with which it was last seen. The reproduction on processes still shows the bug. The release is recorded only
-when it is polled, so a node that has just started probably misses it. Recording it at each connection has not been tried.
+**Fix.** A sibling that is down keeps the release of its last connection. A first attempt recorded the release only when it was polled, so a node that had just started missed it.
 
-**Limit.** A node that restarts meanwhile forgets that. Taking every unseen sibling for old was rejected: reports would then lack those forms whenever a node restarts while another is down.
+**What remains.** A node that restarts meanwhile forgets that. Taking every unseen sibling for old was rejected: reports would then lack those forms whenever a node restarts while another is down.
+`known_issue_absent_sibling_of_an_earlier_release_counts_after_a_restart` shows it.
 
-**Test.** `sibling_of_an_earlier_release_counts_until_it_returns_upgraded`.
+**Tests.** `sibling_of_an_earlier_release_counts_until_it_returns_upgraded` and `sibling_of_an_earlier_release_counts_if_it_disconnects_before_the_first_check`.

@@ -163,6 +163,9 @@ impl Store {
             &node,
             |node| async move { node.links.run_keep_alive().await },
         );
+        spawn_task(&node, |node| async move {
+            node.links.track_peer_protocols().await
+        });
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
         spawn_task(&node, |node| async move { run_coordinator(&node).await });
         let (live_writes, imports) = (

@@ -10,7 +10,7 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Handler, Trust};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::messages::{Frame, PROTOCOL, PROTOCOL_3, PROTOCOL_4, Reply, Request};
 use crate::codec::{decode, encode};
@@ -33,6 +33,7 @@ struct Router {
     member: MemberId,
     peers: BTreeSet<u8>,
     connected: Mutex<BTreeSet<u8>>,
+    new_connections: Notify,
     pending_calls: Mutex<HashMap<(u8, u64), oneshot::Sender<Reply>>>,
     requests: mpsc::Sender<IncomingRequest>,
 }
@@ -76,7 +77,10 @@ impl Handler for Router {
             return;
         };
         match event {
-            Event::Connected(_) => drop(self.connected.lock().insert(peer)),
+            Event::Connected(_) => {
+                self.new_connections.notify_one();
+                self.connected.lock().insert(peer);
+            }
             Event::Disconnected(_) => {
                 self.connected.lock().remove(&peer);
                 self.pending_calls
@@ -136,6 +140,7 @@ impl Links {
             member,
             peers,
             connected: Mutex::default(),
+            new_connections: Notify::new(),
             pending_calls: Mutex::default(),
             requests,
         });
@@ -198,8 +203,21 @@ impl Links {
     }
 
     /// Returns whether a peer lacks [`PROTOCOL_4`], as release 0.4.0 does. A peer that is down counts
-    /// as it did in the last call during which it was connected.
+    /// as it did on its last connection.
     pub(crate) fn has_peer_before_protocol_4(&self) -> bool {
+        self.record_peer_protocols();
+        !self.peers_before_protocol_4.lock().is_empty()
+    }
+
+    /// Records the protocol of each new connection.
+    pub(crate) async fn track_peer_protocols(&self) {
+        loop {
+            self.router.new_connections.notified().await;
+            self.record_peer_protocols();
+        }
+    }
+
+    fn record_peer_protocols(&self) {
         let mut old_peers = self.peers_before_protocol_4.lock();
         for &peer in &self.router.peers {
             match self.get_peer_protocol(peer) {
@@ -208,7 +226,6 @@ impl Links {
                 None => continue,
             };
         }
-        !old_peers.is_empty()
     }
 
     fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {

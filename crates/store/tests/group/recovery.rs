@@ -411,6 +411,37 @@ async fn sibling_of_an_earlier_release_counts_until_it_returns_upgraded() {
     .await;
 }
 
+/// Starts node 0, to which a sibling with protocol 2 connects and then disconnects.
+async fn start_group_with_absent_old_sibling() -> Group {
+    let mut group = Group::new(3);
+    group.start_node(0);
+    let store = group.get_store(0);
+    let is_connected = || !store.get_status().connected_peers.is_empty();
+    let connection = dial_with_protocol_2(&group, 2);
+    wait_until("the sibling is connected", is_connected).await;
+    drop(connection);
+    wait_until("the sibling is down", || !is_connected()).await;
+    group
+}
+
+#[tokio::test]
+async fn sibling_of_an_earlier_release_counts_if_it_disconnects_before_the_first_check() {
+    let group = start_group_with_absent_old_sibling().await;
+    assert!(group.get_store(0).has_sibling_without_equivalents());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the absent sibling counts as upgraded")]
+async fn known_issue_absent_sibling_of_an_earlier_release_counts_after_a_restart() {
+    let mut group = start_group_with_absent_old_sibling().await;
+    group.kill_node(0);
+    group.start_node(0);
+    assert!(
+        group.get_store(0).has_sibling_without_equivalents(),
+        "the absent sibling counts as upgraded"
+    );
+}
+
 #[tokio::test]
 async fn node_outside_the_configured_group_cannot_connect() {
     let mut group = Group::start(3).await;
