@@ -4,17 +4,18 @@
 //! cycle, and stays where it is when every node has the same fault.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics};
 use serde::{Deserialize, Serialize};
 
 use crate::link_report::LinkReport;
 use crate::network::messages::Request;
 use crate::node::Node;
-use crate::raft_types::{LogId, RaftId};
+use crate::raft_types::{LogId, RaftId, Types};
 use crate::replica::{HEARTBEAT_INTERVAL_MS, MAX_QUORUM_ROUND_TRIP_MS, Replica};
 use crate::store::Store;
 
@@ -23,6 +24,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// begins and ends at slightly different times for each. A stalled disk needs only one.
 const REQUIRED_CHECK_COUNT: u32 = 4;
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A successor's sync in progress and its next one, each within 1 s.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// While most disks are slow, an election outlasts the leases, and no successor commits faster. A
 /// leader's disk then counts as working until a write has taken this long.
 const SLOW_MAJORITY_STALL_DURATION: Duration = Duration::from_secs(8);
@@ -125,7 +128,13 @@ pub(crate) async fn run_fitness_checks(node: &Node, replica: &Replica) {
                 ?fitness,
                 "this node cannot do all of a leader's work, and hands over to one that can do more"
             );
+            replica.is_handing_over.store(true, Ordering::Relaxed);
+            // A leader with a stalled disk may never replicate its last entry.
+            if fitness.has_working_disk && wait_for_replication(replica, successor).await {
+                replica.leadership_transfers.notify_one();
+            }
             transfer_leadership(replica, successor).await;
+            replica.is_handing_over.store(false, Ordering::Relaxed);
         }
     }
 }
@@ -206,6 +215,22 @@ pub(crate) async fn hand_over_leadership(node: &Node, replica: &Replica) {
     if let Some(&successor) = list_successors(node, replica, None).last() {
         transfer_leadership(replica, successor).await;
     }
+}
+
+/// Returns whether `successor` syncs the whole log within [`REPLICATION_TIMEOUT`]. `openraft` refuses
+/// a transfer if that takes longer than its minimum election timeout.
+async fn wait_for_replication(replica: &Replica, successor: RaftId) -> bool {
+    let has_whole_log = |metrics: &RaftMetrics<Types>| {
+        let matched =
+            (metrics.replication.as_ref()).and_then(|matched| *matched.get(&successor)?);
+        matched.map(|log_id| log_id.index) >= metrics.last_log_index
+    };
+    let wait = replica.raft.wait(Some(REPLICATION_TIMEOUT));
+    let result = wait.metrics(
+        |metrics| metrics.replication.is_none() || has_whole_log(metrics),
+        "replication to the successor",
+    );
+    result.await.is_ok_and(|metrics| has_whole_log(&metrics))
 }
 
 async fn transfer_leadership(replica: &Replica, successor: RaftId) {
@@ -308,6 +333,35 @@ mod tests {
         wait_until("the lease has expired", || !store.is_ready()).await;
         wait_until("a new leader grants a lease", || store.is_ready()).await;
         assert_eq!(store.get_status().generation, generation);
+    }
+
+    #[tokio::test]
+    async fn leader_hands_over_to_a_slower_disk_during_continuous_writes() {
+        let group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        let store = group.get_store(leader);
+        save_with_retries(store, create_reports(0..1)).await;
+        for follower in [(leader + 1) % 3, (leader + 2) % 3] {
+            let disk = get_replica(&group, follower).storage.disk.clone();
+            *disk.log_write_delay.lock() = Some(Duration::from_millis(600));
+        }
+        store.set_relay_check(Arc::new(|| false));
+
+        let replica = get_replica(&group, leader);
+        let write_continuously = async {
+            loop {
+                let command = replica.create_command(&store.inner.node, Arc::default());
+                let deadline = tokio::time::Instant::now() + Duration::from_millis(100);
+                let _ = tokio::time::timeout_at(deadline, replica.propose_command(command)).await;
+                tokio::time::sleep_until(deadline).await;
+            }
+        };
+        let has_successor =
+            || (replica.get_leader()).is_some_and(|node| usize::from(node) != leader);
+        tokio::select! {
+            () = wait_until("another node leads", has_successor) => {}
+            () = write_continuously => {}
+        }
     }
 
     #[tokio::test]

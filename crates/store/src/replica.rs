@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::ClientWriteResponse;
 use openraft::{LinearizerOption, RaftMetrics, SnapshotPolicy};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -39,6 +40,8 @@ pub(crate) const MAX_QUORUM_ROUND_TRIP_MS: u64 = ELECTION_TIMEOUT_MAX_MS - HEART
 /// After a candidate's own sync: the voters' syncs, the winner's, and the followers' of the result.
 /// The random part separates the next candidates by more than one sync.
 const DEFERRAL_IN_SYNCS: std::ops::Range<f64> = 3.0..6.0;
+/// A successor syncs its vote and the election's result, each within 1 s, before its first heartbeat.
+const DEFERRAL_AFTER_TRANSFER: Duration = Duration::from_secs(2);
 /// A larger write amortizes its own commit.
 const MAX_PACED_WRITE_BYTES: usize = 64 << 10;
 
@@ -59,6 +62,10 @@ pub(crate) struct Replica {
     pub leader_messages: Notify,
     /// Whether this run is a voter, and the attestation marker says so.
     pub is_admitted: AtomicBool,
+    /// While this is set, [`Self::propose_command`] fails, so that a successor can catch up.
+    pub is_handing_over: AtomicBool,
+    /// Notified when this node transfers leadership to a successor that has its whole log.
+    pub leadership_transfers: Notify,
     pub refused_nodes: RefusedNodes,
     pacer: CommitPacer,
     last_leader_contact_ms: AtomicU64,
@@ -99,6 +106,8 @@ impl Replica {
             membership_lock: tokio::sync::Mutex::default(),
             leader_messages: Notify::new(),
             is_admitted: AtomicBool::new(false),
+            is_handing_over: AtomicBool::new(false),
+            leadership_transfers: Notify::new(),
             refused_nodes: RefusedNodes::default(),
             pacer: CommitPacer::new(
                 Duration::from_millis(node.options.commit_interval_ms),
@@ -126,11 +135,13 @@ impl Replica {
     }
 
     /// Suspends the election timer during each vote sync and for a multiple of its duration. On
-    /// slow disks, every election would otherwise time out before its votes are durable.
+    /// slow disks, every election would otherwise time out before its votes are durable. A leadership
+    /// transfer suspends it for [`DEFERRAL_AFTER_TRANSFER`], which covers the successor's votes.
     pub(crate) async fn defer_elections_after_votes(&self) {
         let mut vote_syncs = self.storage.log.watch_vote_syncs();
         vote_syncs.mark_changed();
         let mut resume_at = None;
+        let mut min_resume_at = Instant::now();
         loop {
             tokio::select! {
                 Ok(()) = vote_syncs.changed() => {
@@ -139,7 +150,13 @@ impl Replica {
                         Instant::now() + duration.min(MAX_EXPECTED_WRITE_DURATION).mul_f64(rand::random_range(DEFERRAL_IN_SYNCS))
                     });
                 }
-                () = tokio::time::sleep_until(resume_at.unwrap_or_else(Instant::now)), if resume_at.is_some() => {
+                () = self.leadership_transfers.notified() => {
+                    self.raft.runtime_config().elect(false);
+                    min_resume_at = Instant::now() + DEFERRAL_AFTER_TRANSFER;
+                    // During a vote sync, its end sets `resume_at`.
+                    resume_at = resume_at.or(vote_syncs.borrow().map(|_| min_resume_at));
+                }
+                () = tokio::time::sleep_until(resume_at.unwrap_or(min_resume_at).max(min_resume_at)), if resume_at.is_some() => {
                     self.raft.runtime_config().elect(true);
                     resume_at = None;
                 }
@@ -251,13 +268,10 @@ impl Replica {
             Ok(()) | Err(HistoryError::Behind) => {}
             Err(_) => return Err(Unavailability::UnverifiedHistory),
         }
-        let write = self
-            .raft
-            .client_write(self.create_command(node, Arc::new(vec![operation])));
+        let write = self.propose_command(self.create_command(node, Arc::new(vec![operation])));
         let response = tokio::time::timeout(node.get_request_timeout(), write)
             .await
-            .map_err(|_| Unavailability::Timeout)?
-            .map_err(|_| Unavailability::NoLeader)?;
+            .map_err(|_| Unavailability::Timeout)??;
         Ok(response.data == [Outcome::Applied(true)])
     }
 
@@ -293,8 +307,9 @@ impl Replica {
             }
             let (mut last_log_id, mut outcomes) = (None, Vec::new());
             for part in split_by_due_reports(operations, node.get_unix_time_ms()) {
-                let write = self.raft.client_write(self.create_command(node, part));
-                let response = write.await.map_err(|_| Unavailability::NoLeader)?;
+                let response = self
+                    .propose_command(self.create_command(node, part))
+                    .await?;
                 outcomes.extend(response.data);
                 last_log_id = Some(response.log_id);
             }
@@ -334,6 +349,18 @@ impl Replica {
         tokio::time::timeout(node.get_request_timeout(), write)
             .await
             .map_err(|_| too_few_copies)?
+    }
+
+    /// Appends `command` to the log, and waits until it is applied.
+    pub(crate) async fn propose_command(
+        &self,
+        command: Command,
+    ) -> Result<ClientWriteResponse<Types>, Unavailability> {
+        if self.is_handing_over.load(Ordering::Relaxed) {
+            return Err(Unavailability::NoLeader);
+        }
+        let write = self.raft.client_write(command);
+        write.await.map_err(|_| Unavailability::NoLeader)
     }
 
     pub(crate) fn create_command(&self, node: &Node, operations: Arc<Vec<Operation>>) -> Command {

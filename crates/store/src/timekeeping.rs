@@ -204,7 +204,7 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
         if !is_needed || !node.has_lease() || !node.history.is_current() {
             return;
         }
-        let writes = (0..command_count).map(|_| replica.raft.client_write(command.clone()));
+        let writes = (0..command_count).map(|_| replica.propose_command(command.clone()));
         if try_join_all(writes).await.is_err() {
             return;
         }
