@@ -271,3 +271,28 @@ fn import_beyond_the_budget_fails_without_waiting_for_its_retries() {
     );
     assert!(started_at.elapsed() < Duration::from_secs(60));
 }
+
+#[test]
+#[should_panic(expected = "a restore needs a new manifest version")]
+fn known_issue_a_restore_beyond_the_import_budget_needs_a_new_manifest_version() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    declare_import_volume(&cluster, "10");
+    assert_eq!(send_batch(&cluster, "m00-0", "live"), 200);
+    let node = cluster.file.find_node("m00-0").unwrap();
+    let path = node.data_dir.with_extension("backup");
+    let [backup, restore] = ["backup", "restore"].map(|command| {
+        build_command(&[command, path.to_str().unwrap(), "--url", &node.url])
+            .env(
+                "NILHAVEN_TOKEN",
+                cluster.file.get_api_token("m00-0").unwrap(),
+            )
+            .output()
+            .unwrap()
+    });
+    assert!(backup.status.success(), "{backup:?}");
+    assert!(
+        !String::from_utf8_lossy(&restore.stderr).contains("org declare --import-identifiers"),
+        "a restore needs a new manifest version"
+    );
+    assert!(restore.status.success(), "{restore:?}");
+}

@@ -7,6 +7,7 @@ mod erasure;
 mod handover;
 mod harness;
 mod history;
+mod known_issues;
 mod publishing;
 mod random_faults;
 mod recovery;
