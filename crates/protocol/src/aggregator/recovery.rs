@@ -29,7 +29,7 @@ use crate::message::{
     list_nodes,
 };
 use crate::query::MAX_FUTURE_MS;
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, MedianClocks, Micros, SECOND};
 use crate::timing::QUERY_DEADLINE;
 
 /// How often the first round is sent again, while peers start and connect.
@@ -50,7 +50,7 @@ const MAX_BACKOFF_ROUND_TRIPS: Micros = 4;
 /// The epoch that a recovery introduces after a loss of values is at least this. Syncing a lower one on the
 /// empty stores would conceal the loss from the next attempt.
 const MIN_EPOCH_AFTER_LOSS: u32 = 1 << 16;
-/// How far a source's watermark may exceed both the local one and the committee's clock. That of a loss of
+/// How far a source's watermark may exceed both the local one and the upper median clock. That of a loss of
 /// values leads by up to [`MAX_FUTURE_MS`].
 const MAX_WATERMARK_LEAD_MS: u64 = 2 * MAX_FUTURE_MS;
 /// The most buckets in one request. Each page repeats those that remain of them.
@@ -95,8 +95,8 @@ pub(super) struct Recovery {
     round_timeout: Micros,
     /// The source that is being merged, with its differing buckets that are yet to be requested.
     unrequested: (u8, VecDeque<u64>),
-    /// The median of a quorum's wall clocks, if known.
-    committee_unix_ms: Option<u64>,
+    /// The medians of a quorum's wall clocks, if known.
+    clocks: Option<MedianClocks>,
     /// When the last attempt has finished its third round. It merges every value that was chosen until then.
     confirmed_at: Micros,
     /// The first reading of the committee's clock since `confirmed_at`.
@@ -133,7 +133,7 @@ impl Recovery {
             slow_nodes: BTreeMap::new(),
             round_timeout: ROUND_TIMEOUT,
             unrequested: Default::default(),
-            committee_unix_ms: None,
+            clocks: None,
             confirmed_at: now,
             confirmed_unix_ms: None,
             epoch: 0,
@@ -152,8 +152,9 @@ impl Recovery {
             .is_some_and(|sequence| sequence <= synced_sequence)
     }
 
-    pub fn set_committee_time(&mut self, unix_ms: Option<u64>) {
-        self.committee_unix_ms = unix_ms;
+    pub fn set_committee_time(&mut self, clocks: Option<MedianClocks>) {
+        self.clocks = clocks;
+        let unix_ms = clocks.map(|clocks| clocks.earliest_ms);
         self.confirmed_unix_ms = self.confirmed_unix_ms.or(unix_ms);
     }
 
@@ -362,8 +363,10 @@ impl Recovery {
             (Request::ReadWatermark, Reply::Watermark(watermark_ms)) => {
                 // A copy would stop this acceptor too. The round expires instead, and the next attempt avoids the source.
                 let local_ms = registers.store.get_marks().watermark_ms;
-                let get_lead_ms = |unix_ms: u64| watermark_ms.saturating_sub(unix_ms.max(local_ms));
-                if self.committee_unix_ms.map(get_lead_ms) > Some(MAX_WATERMARK_LEAD_MS) {
+                let get_lead_ms = |clocks: MedianClocks| {
+                    watermark_ms.saturating_sub(clocks.latest_ms.max(local_ms))
+                };
+                if self.clocks.map(get_lead_ms) > Some(MAX_WATERMARK_LEAD_MS) {
                     return Ok(());
                 }
                 self.watermark_ms = self.watermark_ms.max(watermark_ms);
@@ -506,7 +509,7 @@ impl Recovery {
         }
         let has_loss = self.may_have_lost_values(versions);
         if has_loss {
-            let Some(unix_ms) = self.committee_unix_ms else {
+            let Some(unix_ms) = self.clocks.map(|clocks| clocks.earliest_ms) else {
                 return;
             };
             // Every ID that may have been decided expires, so that none opens again.
@@ -597,7 +600,8 @@ impl Recovery {
             }
             RecoveryRequest::Confirm => {
                 self.usable_epoch = self.usable_epoch.max(self.epoch);
-                (self.confirmed_at, self.confirmed_unix_ms) = (now, self.committee_unix_ms);
+                self.confirmed_at = now;
+                self.confirmed_unix_ms = self.clocks.map(|clocks| clocks.earliest_ms);
                 self.is_announcement_due = true;
                 let request = RecoveryRequest::Fence(self.epoch);
                 self.start_round(request, sources, now + EPOCH_SWITCH_TIME);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use nilhaven_protocol::message::RecoveryRequest::{Fence, ReadEpoch, ReadValues, SyncEpoch};
-use nilhaven_simulator::DiskFault::{Replaced, UnsyncedLost};
+use nilhaven_simulator::DiskFault::{ProcessKilled, Replaced, UnsyncedLost};
 
+use crate::known_issues::query_tally;
 use crate::*;
 
 #[test]
@@ -329,4 +330,33 @@ fn an_epoch_is_used_only_after_every_source_has_synced_it_and_confirmed() {
         cluster.set_disk_stalled(node, true);
     }
     assert!(!is_new_epoch_used(cluster, |_| false));
+}
+
+#[test]
+fn one_wrong_clock_of_two_running_aggregators_does_not_block_recovery() {
+    let [restarted, source, missing, ..] = A;
+    for skewed_node in [restarted, source] {
+        let scenario = Scenario {
+            mode: Mode::System,
+            aggregator_count: 3,
+            committee_count: 1,
+            retention_s: 10,
+        };
+        let mut cluster = Cluster::new(scenario, 1);
+        cluster.run_for(5 * SECOND);
+        let expected = query_tally(&mut cluster);
+        cluster.crash_node(restarted, ProcessKilled);
+        // The peers' watermarks get a lead of over 2 minutes.
+        cluster.run_for(130 * SECOND);
+        query_tally(&mut cluster);
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.get_marks(source).unwrap().watermark_ms + 30_000 > cluster.get_unix_ms());
+        cluster.kill_node(missing);
+        cluster.set_clock_offset(skewed_node, -300_000);
+        cluster.start_node(restarted);
+        cluster.run_for(10 * SECOND);
+        assert_voting(&cluster, &[restarted, source]);
+        assert_eq!(query_tally(&mut cluster), expected);
+        assert_eq!(cluster.check_history(), Ok(()));
+    }
 }
