@@ -56,7 +56,8 @@ fn assert_committee_serves(cluster: &mut Cluster) {
 
 #[test]
 fn the_highest_ballots_do_not_stop_the_committee() {
-    for (exceeds_epoch_limit, exceeds_round_limit) in [(true, false), (false, true), (false, false)]
+    for (exceeds_epoch_limit, exceeds_round_limit) in
+        [(true, true), (true, false), (false, true), (false, false)]
     {
         for message_index in 0..3 {
             let mut cluster = start_system(1);

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use nilhaven_protocol::message::AggregatorMessage;
 
 use crate::covering::*;
-use crate::known_issues::{assert_no_wrong_verdict, query_tally, run_query};
+use crate::known_issues::{query_tally, run_query};
 use crate::*;
 
 #[test]
@@ -35,5 +35,13 @@ fn holders_refuse_the_outdated_table_of_an_absent_owner() {
     assert!(cluster.is_acknowledged(OWNER));
     kill_member(&mut cluster, OWNER);
     cluster.run_for(5 * SECOND);
-    assert_no_wrong_verdict(run_query(&mut cluster), expected);
+    // The owner is not covered, so its cohort of two does not count.
+    let (counts, _) = get_sums(run_query(&mut cluster));
+    assert_eq!((counts.live, counts.counted), (5, 5));
+
+    // Control: the holders cover the owner once requests name the current version.
+    cluster.alter_frames(|_| {});
+    cluster.run_for(5 * SECOND);
+    let (counts, tallies) = get_sums(run_query(&mut cluster));
+    assert_eq!((counts.live, counts.counted, tallies[0]), (6, 7, expected));
 }
