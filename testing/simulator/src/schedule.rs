@@ -2,7 +2,7 @@
 
 use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_protocol::member::Outcome;
-use nilhaven_protocol::message::Rejection;
+use nilhaven_protocol::message::{MemberMessage, Rejection};
 use nilhaven_protocol::time::{MILLISECOND, Micros, SECOND};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
 use rand::seq::IndexedRandom as _;
@@ -11,7 +11,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::cluster::NODES_PER_MEMBER;
 use crate::faults::{Partition, draw_conditions, draw_disk_fault, draw_step, get_step, pick_one};
 use crate::{
-    Answer, Cluster, Conditions, DiskFault, Fixture, Mode, Request, Scenario, SimulationRng,
+    Answer, Cluster, Conditions, DiskFault, Fixture, Frame, Mode, Request, Scenario, SimulationRng,
     Statistics, Violation,
 };
 
@@ -72,18 +72,24 @@ const RESTART_PROBABILITY: f64 = 0.15;
 
 /// Runs the schedule that `seed` determines, and returns its first violation.
 pub fn run_schedule(mode: Mode, seed: u64) -> Result<Statistics, Violation> {
-    run_schedule_with(mode, seed, RESTART_PROBABILITY)
+    run_schedule_with(mode, seed, RESTART_PROBABILITY, false)
 }
 
 /// The same in [`Mode::System`] with member nodes that stay down for long, so that refusals become final.
 pub fn run_member_outage_schedule(seed: u64) -> Result<Statistics, Violation> {
-    run_schedule_with(Mode::System, seed, RESTART_PROBABILITY / 16.0)
+    run_schedule_with(Mode::System, seed, RESTART_PROBABILITY / 16.0, false)
+}
+
+/// The same in [`Mode::System`] with false reports of invalid sums, so that coordinators audit honest members.
+pub fn run_audit_schedule(seed: u64) -> Result<Statistics, Violation> {
+    run_schedule_with(Mode::System, seed, RESTART_PROBABILITY, true)
 }
 
 fn run_schedule_with(
     mode: Mode,
     seed: u64,
     member_restart_probability: f64,
+    has_audits: bool,
 ) -> Result<Statistics, Violation> {
     let mut rng = SimulationRng::seed_from_u64(seed);
     let aggregator_count = pick_one(&[3, 3, 3, 3, 5, 5, 5, 7], &mut rng);
@@ -109,6 +115,7 @@ fn run_schedule_with(
         rng,
         requests: Vec::new(),
         partitions: Vec::new(),
+        has_audits,
     };
     schedule.inject_faults(member_restart_probability);
     schedule.end_faults();
@@ -124,6 +131,8 @@ struct Schedule {
     nodes: Vec<NodeId>,
     requests: Vec<Request>,
     partitions: Vec<Partition>,
+    /// Whether each action is preceded by [`Self::report_invalid_sum`].
+    has_audits: bool,
 }
 
 impl Schedule {
@@ -146,6 +155,9 @@ impl Schedule {
         self.cluster.set_conditions(draw_conditions(rng));
         let max_gap = pick_one(&[30, 100, 250], rng) * MILLISECOND;
         for _ in 0..rng.random_range(20..100) {
+            if self.has_audits {
+                self.report_invalid_sum();
+            }
             let action = weights.choose_weighted(&mut self.rng, |entry| entry.1);
             self.perform_action(action.expect("some weights are positive").0);
             let gap = self.rng.random_range(0..max_gap);
@@ -162,6 +174,21 @@ impl Schedule {
                     self.cluster.start_node(node);
                     self.cluster.set_disk_stalled(node, false);
                 }
+            }
+        }
+    }
+
+    /// Sends a random member's report of an invalid sum to every aggregator node.
+    fn report_invalid_sum(&mut self) {
+        let member = self.pick_member();
+        let sender = self.cluster.list_member_nodes(member)[0];
+        for &receiver in &self.nodes {
+            if matches!(receiver, NodeId::Aggregator { .. }) {
+                self.cluster.inject_frame(Frame {
+                    sender,
+                    receiver,
+                    message: MemberMessage::InvalidSum.into(),
+                });
             }
         }
     }

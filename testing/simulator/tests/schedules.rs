@@ -1,6 +1,8 @@
 //! A quick run of random schedules. `examples/simulate.rs` runs more.
 
-use nilhaven_simulator::{Mode, Statistics, Violation, run_member_outage_schedule, run_schedule};
+use nilhaven_simulator::{
+    Mode, Statistics, Violation, run_audit_schedule, run_member_outage_schedule, run_schedule,
+};
 
 fn run_seeds(
     seed_count: u64,
@@ -35,6 +37,12 @@ fn system_schedules_have_retries_and_bad_disks_but_no_violation() {
 fn member_outage_schedules_have_final_refusals_but_no_violation() {
     let totals = run_seeds(100, run_member_outage_schedule);
     assert!(totals.refusal_count > 0, "{totals:?}");
+}
+
+#[test]
+fn audit_schedules_accuse_no_honest_member() {
+    let totals = run_seeds(40, run_audit_schedule);
+    assert!(totals.audit_reply_count > 200, "{totals:?}");
 }
 
 #[test]

@@ -111,6 +111,8 @@ pub struct Statistics {
     pub refusal_count: u64,
     /// Queries that a successor took over.
     pub takeover_count: u64,
+    /// Messages with an aggregator's shares for a peer's audit.
+    pub audit_reply_count: u64,
     /// Final outcomes at gateways.
     pub outcome_count: u64,
     /// Completed recoveries.
@@ -133,6 +135,7 @@ impl std::ops::AddAssign for Statistics {
         self.adoption_count += other.adoption_count;
         self.handover_count += other.handover_count;
         self.takeover_count += other.takeover_count;
+        self.audit_reply_count += other.audit_reply_count;
         self.outcome_count += other.outcome_count;
         self.recovery_count += other.recovery_count;
         self.bad_disk_count += other.bad_disk_count;

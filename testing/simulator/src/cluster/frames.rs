@@ -136,6 +136,9 @@ impl Cluster {
                         .observe_prepare(key, aggregator, prepare.ballot);
                 }
             }
+            (Message::Coordinator(CoordinatorMessage::AuditShares(_)), ..) => {
+                self.checker.statistics.audit_reply_count += 1
+            }
             (Message::Member(MemberMessage::Evaluate(_)), ..) => {
                 self.checker.statistics.oprf_request_count += 1
             }
