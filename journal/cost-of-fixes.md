@@ -68,3 +68,16 @@ changes of routing and the idle probes.
 | CPU per query, µs | 1,090, 1,055, 1,101 | 1,183, 1,189, 1,195 |
 
 The fixes take 9 to 13% more CPU, and 1 to 2% more of the verdicts are incomplete in every pair. The cause of that is not known.
+
+`peak.toml` then ran on a quiet host, with those changes, against the commit "Build both earlier releases at once for the tests".
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| late, violations | 0 | 0 |
+| verdicts in time | 1, 1, 1 | 0.99998, 0.99999, 0.99998 |
+| provisional refusals | 0, 0, 0 | 17, 8, 13 |
+| complete verdicts | 0.9955, 0.9954, 0.9964 | 0.9944, 0.9955, 0.9943 |
+| p50, ms | 130.7, 130.2, 129.9 | 131.1, 130.8, 131.2 |
+| CPU per query, µs | 1,011, 993, 988 | 1,054, 1,059, 1,071 |
+
+The peak holds with 4 to 8% more CPU. The few refusals are new, and their cause is not known.

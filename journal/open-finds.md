@@ -10,7 +10,7 @@ The [known issues](../README.md#known-issues) list the reproduced bugs. Independ
 | store | The marker `equivalents-1` may be stale after a rollback to 0.4.0. | read |
 | aggregators | After a sync error of 0.2 s, a node did not vote until two stalled peers of five resumed. | seen once |
 | aggregators | A rebooted node's assumed epochs can be merged as real ones, so that an absent node needs `attest`. | read |
-| aggregators | The limit on a peer's watermark is skipped while the committee's clock is unknown. | read |
+| aggregators | The limit on a peer's watermark is skipped while the committee's clock is unknown, and follows that peer's clock while only two are known. | read |
 | standby | A few verdicts were incomplete just after a cut between an aggregator and members had ended. | seen twice |
 | upgrade | A member of 0.4.0 under a manifest of format 3 has its queries refused, while `/readyz` gives 200. | seen once |
 | scoring | A delegated recheck may lower a level if the follower's instance has not polled yet. | read |
