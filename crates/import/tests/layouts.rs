@@ -768,9 +768,13 @@ fn a_report_whose_other_cells_are_names_of_fields_is_not_the_header() {
         &[2],
         &[],
     );
+    // The rows have valid addresses under either header.
+    let content =
+        "email,source,signal\na@example.com,Email,Device\nb@example.com,c@example.com,x\n";
+    assert_refusal(content, &[], "line 2 is a header with other columns");
     // Any text may be a device, so either row may be the header.
     let content = "device,channel,signal\nfp_8Kq2Wd41,Phone,Card\nfp_9Lr3Xe52,Web,Velocity\n";
-    assert_refusal(content, &[], "header");
+    assert_refusal(content, &[], "line 2 is a header with other columns");
 }
 
 #[test]
@@ -779,7 +783,11 @@ fn a_header_with_a_digit_below_a_title_is_not_a_report() {
         "Case,Device,Network,Contact\nref,fingerprint_v2,ip,email\nc1,fp_8Kq2Wd41,,a@example.com\n";
     assert_lines(content, &["a@example.com"], &[], &[1]);
     // Now the title has as many known names.
-    assert_refusal(&content.replace(",ip,", ",net,"), &[], "header");
+    assert_refusal(
+        &content.replace(",ip,", ",net,"),
+        &[],
+        "line 2 is a header with other columns",
+    );
 }
 
 #[test]
@@ -836,4 +844,20 @@ fn a_value_that_is_joined_to_the_next_files_header_is_rejected() {
     assert_lines(content, &["a@example.email", "c@example.com"], &[3], &[]);
     let content = "Device\n7-Device\nd-2\u{feff}Device\nd-3Device\n";
     assert_lines(content, &["7-Device"], &[3, 4], &[]);
+}
+
+#[test]
+#[should_panic(expected = "HeadersDiffer")]
+fn known_issue_a_list_of_devices_whose_first_row_has_names_of_fields_is_refused() {
+    let content = "device,channel,signal\nfp_8Kq2Wd41,Phone,Card\nfp_9Lr3Xe52,Web,Velocity\n";
+    assert_lines(content, &["fp_8Kq2Wd41", "fp_9Lr3Xe52"], &[], &[]);
+}
+
+#[test]
+#[should_panic(expected = "a column's name is saved as a device")]
+fn known_issue_a_header_without_known_names_below_a_title_is_a_report() {
+    let content = "Case,Device\nref,fingerprint_v2\nc1,fp_8Kq2Wd41\n";
+    let reader = open_reader(content, create_options(&[])).unwrap();
+    let report_count = reader.filter(|result| matches!(result, Ok(Ok(_)))).count();
+    assert!(report_count < 2, "a column's name is saved as a device");
 }

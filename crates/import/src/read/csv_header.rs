@@ -146,7 +146,7 @@ impl Header {
         } else if self.compute_rank(options) < later.compute_rank(options) {
             later.record.line == self.record.line + 1 && !fits_rows(&layout) && fits_later()
         } else if fits_later() {
-            false
+            fits_rows(&layout)
         } else if fits_rows(&layout) {
             return Ok(true);
         } else {
