@@ -155,7 +155,9 @@ fn no_verdict_omits_a_covered_member_after_a_reboot_of_all_aggregators() {
 #[test]
 fn incomplete_verdicts_resume_if_no_read_of_the_minimums_completes() {
     let mut cluster = restart_with_missing_aggregator(0);
-    cluster.run_for(6 * SECOND);
+    cluster.run_for(4 * SECOND);
+    assert!(matches!(run_query(&mut cluster, 3), Outcome::Rejected(_)));
+    cluster.run_for(2 * SECOND - QUERY_DEADLINE);
     assert!(get_sums(run_query(&mut cluster, 3)).0.counted < 7);
 }
 
