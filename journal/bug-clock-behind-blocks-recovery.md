@@ -9,7 +9,6 @@ until the third returned.
 
 **Fix.** The check uses the upper median, like the one that stops an acceptor from voting. The recovery's other uses of the clock keep the lower one.
 
-**Cost.** While one of three aggregators is down, a source that falsifies both its clock and its watermark passes the check. By reading, it could before too, by sending no heartbeats:
-without a quorum of clocks there is no check.
+**Cost.** While one of three aggregators is down, a source that falsifies both its clock and its watermark passes the check. It could before too, by [sending no heartbeats](bug-false-watermark-without-clock.md).
 
 **Test.** `one_wrong_clock_of_two_running_aggregators_does_not_block_recovery` in the simulator's traces, with the wrong clock at either node.

@@ -44,3 +44,11 @@ The independent tester of the fixes, a model, found two more cases.
   `known_issue_a_clock_that_stays_behind_reopens_lost_ids_above_every_witness` is expected to fail.
 - An acceptor cannot tell a lost ID of clocks that were ahead, or a false one, from a true one while its own clocks are behind. It refuses.
   `known_issue_a_witness_of_a_future_id_stops_an_acceptor` is expected to fail.
+
+The first has no fix: every running node has the same state as after a loss with right clocks, in which that ID is new. For the second, each attempt ended the outage, and reopened a lost ID:
+
+| attempt | result |
+|---|---|
+| limit a witness to 2 minutes after the recovery | failed `loss_expires_only_earlier_ids_after_a_step_of_the_clock` |
+| let a witness that is over 60 s ahead block only its own member | failed `witness_protects_the_lost_ids_of_other_members_while_the_clock_stays_behind` |
+| acceptors authenticate each opening, so that a witness cannot be false | not built: it would stop a cheating member, but needs a new key and a new wire format |

@@ -37,7 +37,6 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
-    expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("slow_member_selects_distant_coordinator", is_race=True),
     expect_failure("empty_disk_of_release_0_3_0"),
     expect_failure("first_start_with_clocks_ahead"),

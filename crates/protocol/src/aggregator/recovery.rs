@@ -363,10 +363,9 @@ impl Recovery {
             (Request::ReadWatermark, Reply::Watermark(watermark_ms)) => {
                 // A copy would stop this acceptor too. The round expires instead, and the next attempt avoids the source.
                 let local_ms = registers.store.get_marks().watermark_ms;
-                let get_lead_ms = |clocks: MedianClocks| {
-                    watermark_ms.saturating_sub(clocks.latest_ms.max(local_ms))
-                };
-                if self.clocks.map(get_lead_ms) > Some(MAX_WATERMARK_LEAD_MS) {
+                // While the clock is unknown, only the local watermark can justify the reply.
+                let unix_ms = self.clocks.map_or(0, |clocks| clocks.latest_ms);
+                if watermark_ms.saturating_sub(unix_ms.max(local_ms)) > MAX_WATERMARK_LEAD_MS {
                     return Ok(());
                 }
                 self.watermark_ms = self.watermark_ms.max(watermark_ms);

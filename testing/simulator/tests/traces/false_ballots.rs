@@ -120,24 +120,46 @@ fn one_acceptor_cannot_expire_a_query_id() {
     (0..20).for_each(|_| assert_eq!(query_tally(&mut cluster), expected));
 }
 
-#[test]
-fn a_false_watermark_does_not_spread_in_a_rolling_restart() {
-    let mut cluster = start_system(1);
-    let request = Request::new(3, cluster.get_unix_ms(), 0);
-    let expected = get_sums(run_request(&mut cluster, request));
-    cluster.alter_frames(|frame| {
+fn falsify_watermark(cluster: &mut Cluster, false_watermark_ms: u64) {
+    cluster.alter_frames(move |frame| {
         if frame.sender == A[2]
             && let Message::Acceptor(AcceptorMessage::RecoveryReply {
                 reply: RecoveryReply::Watermark(watermark_ms),
                 ..
             }) = &mut frame.message
         {
-            *watermark_ms = u64::MAX;
+            *watermark_ms = false_watermark_ms;
         }
     });
+}
+
+#[test]
+fn a_false_watermark_does_not_spread_in_a_rolling_restart() {
+    let mut cluster = start_system(1);
+    let request = Request::new(3, cluster.get_unix_ms(), 0);
+    let expected = get_sums(run_request(&mut cluster, request));
+    falsify_watermark(&mut cluster, u64::MAX);
     for node in [A[0], A[1]] {
         restart_aggregator(&mut cluster, node);
         assert_voting(&cluster, &[node]);
     }
     assert_eq!(get_sums(run_request(&mut cluster, request)), expected);
+}
+
+#[test]
+#[should_panic(expected = "the false watermark stops the recovered node")]
+fn known_issue_the_only_source_passes_on_a_false_watermark_with_a_false_clock() {
+    const DAY_MS: i64 = 86_400_000;
+    let mut cluster = start_system(1);
+    let false_watermark_ms = cluster.get_unix_ms().saturating_add_signed(DAY_MS);
+    cluster.set_clock_offset(A[2], DAY_MS);
+    falsify_watermark(&mut cluster, false_watermark_ms);
+    cluster.crash_node(A[1], DiskFault::ProcessKilled);
+    restart_aggregator(&mut cluster, A[0]);
+    cluster.start_node(A[1]);
+    cluster.run_for(60 * SECOND);
+    assert!(
+        cluster.get_marks(A[0]).unwrap().watermark_ms < false_watermark_ms,
+        "the false watermark stops the recovered node"
+    );
 }

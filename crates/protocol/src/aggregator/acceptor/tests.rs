@@ -609,6 +609,81 @@ fn late_correction_of_a_clock_that_a_witness_shows_to_be_behind_raises_the_water
     assert!(committee.is_voting(0) && !committee.is_key_unused(0, unwitnessed));
 }
 
+/// Loses a value, and runs until node 0 votes again with a clock that its witness shows to be 7 s behind.
+fn lose_value_during_backward_step() -> Committee {
+    let mut committee = Committee::start(3);
+    committee.clock_error_ms = Some(7_000);
+    let witness = committee.create_saved_witness(&[0, 1, 2]);
+    committee.replace_all_nodes(0);
+    committee.deliver_witness(0, witness);
+    committee.run_for(70 * SECOND);
+    assert!(committee.is_voting(0) && !committee.is_key_unused(0, witness));
+    committee
+}
+
+#[track_caller]
+fn assert_voting_after_clock_error(committee: &mut Committee, error_ms: i64, duration: Micros) {
+    committee.clock_error_ms = Some(error_ms);
+    committee.run_for(duration);
+    committee.clock_error_ms = Some(0);
+    committee.run_for(SECOND);
+    assert!(committee.is_voting(0), "the clock error stops the acceptor");
+}
+
+#[test]
+fn brief_clock_errors_of_a_day_do_not_raise_the_watermark_of_a_loss() {
+    let mut committee = lose_value_during_backward_step();
+    for duration in [2 * SECOND, 50 * SECOND, 50 * SECOND] {
+        assert_voting_after_clock_error(&mut committee, DAY_MS, duration);
+    }
+}
+
+#[test]
+fn no_clock_error_raises_the_watermark_of_a_loss_after_the_retention_period() {
+    let mut committee = lose_value_during_backward_step();
+    let manifest = &committee.acceptors[0].versions.get_newest().manifest;
+    committee.run_for(Micros::from(manifest.retention_s + 60) * SECOND);
+    assert_voting_after_clock_error(&mut committee, DAY_MS, 120 * SECOND);
+}
+
+#[test]
+fn lasting_correction_by_a_day_expires_lost_ids_above_an_old_witness() {
+    let mut committee = Committee::start(3);
+    committee.clock_error_ms = Some(7_000 - DAY_MS);
+    let witness = committee.create_saved_witness(&[0, 1, 2]);
+    committee.clock_error_ms = Some(0);
+    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
+    committee.replace_all_nodes(-DAY_MS);
+    committee.deliver_witness(0, witness);
+    committee.run_for(15 * SECOND);
+    committee.clock_error_ms = Some(0);
+    for _ in 0..60 {
+        committee.run_for(SECOND);
+        assert!(!committee.is_key_unused(0, unwitnessed));
+    }
+    assert!(committee.is_voting(0));
+    assert!(committee.get_watermark_ms(0) > unwitnessed.query_id.get_timestamp_ms());
+}
+
+#[test]
+#[should_panic(expected = "the clock error stops the acceptor")]
+fn known_issue_a_clock_error_soon_after_a_loss_counts_as_a_correction() {
+    assert_voting_after_clock_error(&mut lose_value_during_backward_step(), 600_000, 2 * SECOND);
+}
+
+#[test]
+fn witness_protects_the_lost_ids_of_other_members_while_the_clock_stays_behind() {
+    let mut committee = Committee::start(3);
+    let unwitnessed = committee.create_saved_witness(&[0, 1, 2]);
+    committee.run_for(300 * SECOND);
+    let witness = committee.create_saved_witness(&[]);
+    committee.replace_all_nodes(-420_000);
+    (committee.acceptors[0].witnesses).insert(MemberId(1), 0, witness, committee.now);
+    // The clock reaches the timestamp of `unwitnessed`, so gateways admit that ID.
+    committee.run_for(120 * SECOND);
+    assert!(!committee.is_key_unused(0, unwitnessed));
+}
+
 #[test]
 #[should_panic(expected = "the query ID can open again")]
 fn known_issue_a_clock_that_stays_behind_reopens_lost_ids_above_every_witness() {
@@ -632,6 +707,20 @@ fn known_issue_a_witness_of_a_future_id_stops_an_acceptor() {
     committee.deliver_witness(0, witness);
     committee.run_for(120 * SECOND);
     assert!(committee.is_voting(0), "one member stops the acceptor");
+}
+
+#[test]
+fn recovery_copies_no_false_watermark_while_the_clock_is_unknown() {
+    let mut committee = Committee::start(5);
+    let registers = &mut committee.acceptors[1].registers;
+    registers.raise_watermark(2 * START_MS).unwrap();
+    committee.clock_error_ms = None;
+    committee.restart_node(0);
+    committee.run_for(2 * SECOND);
+    committee.clock_error_ms = Some(0);
+    committee.run_for(6 * SECOND);
+    assert_eq!(committee.get_watermark_ms(0), 1);
+    assert!(committee.is_voting(0));
 }
 
 #[test]
