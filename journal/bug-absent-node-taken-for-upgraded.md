@@ -6,9 +6,17 @@
 
 **Cause.** The others add the further forms of a device ID once no sibling runs 0.4.0, and counted only connected ones.
 
-**Fix.** A sibling that is down keeps the release of its last connection. A first attempt recorded the release only when it was polled, so a node that had just started missed it.
+**Fix.** A sibling that is down keeps the release of its last connection, which a node saves in its data directory. An unknown sibling counts as old, until it connects or another sibling has seen it upgraded.
 
-**What remains.** A node that restarts meanwhile forgets that. Taking every unseen sibling for old was rejected: reports would then lack those forms whenever a node restarts while another is down.
-`known_issue_absent_sibling_of_an_earlier_release_counts_after_a_restart` shows it.
+| earlier attempt | fault |
+|---|---|
+| record the release when it is polled | A node that had just started missed it. |
+| keep it in memory only | A node that restarted forgot it. |
+| take every unseen sibling for old, without a file | Reports would lack forms whenever a node restarts while another is down. |
 
-**Tests.** `sibling_of_an_earlier_release_counts_until_it_returns_upgraded` and `sibling_of_an_earlier_release_counts_if_it_disconnects_before_the_first_check`.
+Nodes can disagree for a while, so that a follower saves one form under a leader that has finished its scan. [Followers therefore check the reports too](bug-rollback-keeps-forms-marker.md).
+
+**Cost.** A member whose node is down throughout an upgrade adds no forms until that node returns upgraded, or is replaced. Protocol 4 has one more request.
+
+**Tests.** `sibling_of_an_earlier_release_counts_until_it_returns_upgraded`, `absent_sibling_of_an_earlier_release_counts_after_a_restart` and
+`empty_node_counts_an_absent_sibling_as_upgraded_only_if_another_has_seen_that`.

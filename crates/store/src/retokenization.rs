@@ -6,8 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crate::error::{StoreError, Unavailability};
+use crate::network::messages::Request;
+use crate::node::Node;
 use crate::raft_types::Operation;
 use crate::report::StoredReport;
+use crate::sibling_releases::are_all_siblings_upgraded;
 use crate::storage::schema::NORMALIZATION_KEY;
 use crate::storage::state::State;
 use crate::store::Store;
@@ -62,10 +65,25 @@ impl Store {
         Ok(())
     }
 
-    /// Returns whether a sibling was last seen with a release that saves only the reported form of an
+    /// Returns whether a sibling may run a release that saves only the reported form of an
     /// identifier, for which a report with [other forms](nilhaven_identifier::add_equivalents) has other content.
     pub fn has_sibling_without_equivalents(&self) -> bool {
-        self.inner.node.links.has_peer_before_protocol_4()
+        !are_all_siblings_upgraded(&self.inner.node)
+    }
+
+    /// Makes [`Store::take_equivalents_scan_request`] return `true` on the leader.
+    pub async fn request_equivalents_scan(&self) -> Result<(), StoreError> {
+        let send_request = |node: Arc<Node>| async move {
+            let timeout = node.get_request_timeout();
+            let call = |leader| node.links.call(leader, Request::ScanEquivalents, timeout);
+            node.get_replica()?.call_leader(call).await
+        };
+        Ok(self.run_on_store_thread(send_request).await?)
+    }
+
+    /// Returns whether a sibling has found a report that lacks a form since the previous call.
+    pub fn take_equivalents_scan_request(&self) -> bool {
+        (self.inner.node.is_equivalents_scan_requested).swap(false, Ordering::Relaxed)
     }
 
     /// Returns how long a write that has begun can take to reach the log.

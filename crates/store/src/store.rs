@@ -36,6 +36,7 @@ use crate::report::{
     validate_report_id,
 };
 use crate::rescoring::ScoringService;
+use crate::sibling_releases::{SiblingReleases, track_sibling_releases};
 use crate::status::StoreStatus;
 use crate::storage::directory::DataDirectory;
 use crate::storage::state::State;
@@ -137,6 +138,7 @@ impl Store {
             api_tokens: TokenCache::new(options.token_timeout_ms, group.len()),
             group,
             options,
+            sibling_releases: SiblingReleases::load(&directory),
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),
@@ -147,6 +149,7 @@ impl Store {
             sweep_records: Default::default(),
             write_gate: RwLock::default(),
             are_levels_withheld: false.into(),
+            is_equivalents_scan_requested: false.into(),
             relay_check: RwLock::new(Arc::new(|| true)),
             expiry_check: ExpiryCheck::default(),
             clock_source: RwLock::default(),
@@ -163,9 +166,10 @@ impl Store {
             &node,
             |node| async move { node.links.run_keep_alive().await },
         );
-        spawn_task(&node, |node| async move {
-            node.links.track_peer_protocols().await
-        });
+        spawn_task(
+            &node,
+            |node| async move { track_sibling_releases(&node).await },
+        );
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
         spawn_task(&node, |node| async move { run_coordinator(&node).await });
         let (live_writes, imports) = (

@@ -23,6 +23,13 @@ const SIBLING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns the identifiers that replace those of a report, or `None` if they stay.
 type Conversion = fn(&[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>>;
 
+/// The result of a [`Conversion`] on one page of the export.
+struct ConversionPage {
+    last_report_id: String,
+    /// Each report that changes, after its new identifiers.
+    changes: Vec<(Vec<NormalizedIdentifier>, StoredReport)>,
+}
+
 impl Node {
     /// Releases the store's levels once it has the current normalization version. Its leader does the work.
     pub async fn migrate_reports(&self) {
@@ -69,15 +76,15 @@ impl Node {
         loop {
             tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
             let was_complete = is_complete;
+            is_complete &= !self.store.take_equivalents_scan_request();
             if self.store.has_sibling_without_equivalents() {
                 (is_complete, scan_at) = (false, Instant::now() + delay);
             } else if !is_complete
                 && Instant::now() >= scan_at
-                && self.store.get_status().role == Role::Leader
                 && self.store.check_history().is_ok()
             {
                 let scan = tokio::select! {
-                    result = self.convert_reports(add_missing_equivalents) => result,
+                    result = self.scan_equivalents(delay) => result,
                     () = self.wait_for_sibling_without_equivalents() => continue,
                 };
                 match scan {
@@ -86,6 +93,8 @@ impl Node {
                             report_count,
                             "every report has all forms of its identifiers"
                         );
+                        // A follower repeats its request if this scan has not satisfied it.
+                        self.store.take_equivalents_scan_request();
                         is_complete = true;
                     }
                     Err(error) => {
@@ -102,6 +111,23 @@ impl Node {
         }
     }
 
+    /// Returns the number of reports that this node has changed, once every report has all forms. A
+    /// follower only checks them and asks the leader, so that no form is evaluated twice.
+    async fn scan_equivalents(&self, request_interval: Duration) -> Result<usize, StoreError> {
+        let mut after = None;
+        while self.store.get_status().role != Role::Leader {
+            match (self.read_page(after.clone(), add_missing_equivalents)).await? {
+                None => return Ok(0),
+                Some(page) if page.changes.is_empty() => after = Some(page.last_report_id),
+                Some(_) => {
+                    self.store.request_equivalents_scan().await?;
+                    tokio::time::sleep(request_interval).await;
+                }
+            }
+        }
+        self.convert_reports(add_missing_equivalents).await
+    }
+
     async fn wait_for_sibling_without_equivalents(&self) {
         while !self.store.has_sibling_without_equivalents() {
             tokio::time::sleep(SIBLING_POLL_INTERVAL).await;
@@ -111,32 +137,38 @@ impl Node {
     /// Applies `convert` to every report that is not retracted, and returns how many have changed.
     async fn convert_reports(&self, convert: Conversion) -> Result<usize, StoreError> {
         let (mut after, mut report_count) = (None, 0);
-        loop {
-            let page = self
-                .store
-                .export_reports(after, MAX_EXPORT_PAGE_SIZE)
-                .await?;
-            let Some(last) = page.last() else {
-                return Ok(report_count);
-            };
-            after = Some(last.report_id.clone());
-            // A page takes milliseconds to check, and this thread also serves queries.
-            let selection = tokio::task::spawn_blocking(move || {
-                (page.into_iter())
-                    .filter(|record| record.state != ReportState::Retracted)
-                    .filter_map(|record| record.report)
-                    .filter_map(|report| Some((convert(&report.content.identifiers)?, report)))
-                    .collect::<Vec<_>>()
-            });
-            let migrated: Vec<_> =
-                futures::stream::iter(selection.await.expect("the selection panicked"))
-                    .map(|(identifiers, report)| self.retokenize_report(report, identifiers))
-                    .buffer_unordered(MAX_CONCURRENT_REPORTS)
-                    .collect()
-                    .await;
+        while let Some(page) = self.read_page(after, convert).await? {
+            after = Some(page.last_report_id);
+            let migrated: Vec<_> = futures::stream::iter(page.changes)
+                .map(|(identifiers, report)| self.retokenize_report(report, identifiers))
+                .buffer_unordered(MAX_CONCURRENT_REPORTS)
+                .collect()
+                .await;
             report_count += migrated.len();
             self.store.retokenize_reports(&migrated).await?;
         }
+        Ok(report_count)
+    }
+
+    /// Returns `None` if no report ID follows `after`.
+    async fn read_page(
+        &self,
+        after: Option<String>,
+        convert: Conversion,
+    ) -> Result<Option<ConversionPage>, StoreError> {
+        let records = (self.store.export_reports(after, MAX_EXPORT_PAGE_SIZE)).await?;
+        // A page takes milliseconds to check, and this thread also serves queries.
+        let selection = tokio::task::spawn_blocking(move || {
+            Some(ConversionPage {
+                last_report_id: records.last()?.report_id.clone(),
+                changes: (records.into_iter())
+                    .filter(|record| record.state != ReportState::Retracted)
+                    .filter_map(|record| record.report)
+                    .filter_map(|report| Some((convert(&report.content.identifiers)?, report)))
+                    .collect(),
+            })
+        });
+        Ok(selection.await.expect("the selection panicked"))
     }
 
     /// Gives `report` the `identifiers`, and evaluates only those that are new to it.

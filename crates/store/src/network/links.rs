@@ -119,7 +119,6 @@ pub(crate) struct Links {
     pub endpoint: Endpoint,
     router: Arc<Router>,
     next_call_id: AtomicU64,
-    peers_before_protocol_4: Mutex<BTreeSet<u8>>,
 }
 
 impl Links {
@@ -174,7 +173,6 @@ impl Links {
                 endpoint,
                 router,
                 next_call_id,
-                peers_before_protocol_4: Mutex::default(),
             },
             receiver,
         ))
@@ -202,33 +200,12 @@ impl Links {
         self.get_peer_protocol(node) == Some(PROTOCOL_4)
     }
 
-    /// Returns whether a peer lacks [`PROTOCOL_4`], as release 0.4.0 does. A peer that is down counts
-    /// as it did on its last connection.
-    pub(crate) fn has_peer_before_protocol_4(&self) -> bool {
-        self.record_peer_protocols();
-        !self.peers_before_protocol_4.lock().is_empty()
+    /// Returns once a peer has connected since the previous call returned.
+    pub(crate) async fn wait_for_connection(&self) {
+        self.router.new_connections.notified().await;
     }
 
-    /// Records the protocol of each new connection.
-    pub(crate) async fn track_peer_protocols(&self) {
-        loop {
-            self.router.new_connections.notified().await;
-            self.record_peer_protocols();
-        }
-    }
-
-    fn record_peer_protocols(&self) {
-        let mut old_peers = self.peers_before_protocol_4.lock();
-        for &peer in &self.router.peers {
-            match self.get_peer_protocol(peer) {
-                Some(PROTOCOL_4) => old_peers.remove(&peer),
-                Some(_) => old_peers.insert(peer),
-                None => continue,
-            };
-        }
-    }
-
-    fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {
+    pub(crate) fn get_peer_protocol(&self, node: u8) -> Option<&'static str> {
         let member = self.router.member;
         self.endpoint
             .get_peer_protocol(NodeId::Member { member, node })

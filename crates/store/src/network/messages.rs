@@ -85,6 +85,11 @@ pub(crate) enum Request {
     Recheck(BTreeSet<u64>),
     /// Since [`PROTOCOL_4`]. The response is the receiver's `LinkReport`.
     LinkReport,
+    /// Since [`PROTOCOL_4`]. The response is the receiver's `UpgradeStates`.
+    UpgradeStates,
+    /// Since [`PROTOCOL_4`]. Tells the leader that a report lacks a form of an identifier. The
+    /// response is empty.
+    ScanEquivalents,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Answers the requests of peers, and those that this node sends to itself.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
@@ -15,6 +16,7 @@ use crate::link_report::LinkReport;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
 use crate::replica::Replica;
+use crate::sibling_releases::refresh_upgrade_states;
 use crate::storage::snapshot::Snapshot;
 use crate::supervisor::Control;
 
@@ -93,6 +95,11 @@ async fn handle_request(node: &Node, sender: u8, request: Request) -> Reply {
             encode_reply(Ok(()))
         }
         Request::LinkReport => encode_reply(Ok(LinkReport::measure(node).await)),
+        Request::UpgradeStates => encode_reply(Ok(refresh_upgrade_states(node))),
+        Request::ScanEquivalents => {
+            (node.is_equivalents_scan_requested).store(true, Ordering::Relaxed);
+            encode_reply(Ok(()))
+        }
         Request::Freeze => encode_reply(node.send_control(Control::Freeze).await),
         Request::Prepare {
             raft_id,

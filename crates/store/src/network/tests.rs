@@ -206,6 +206,9 @@ fn messages_of_version_4_keep_their_bytes() {
         [14, 9, 7, 2, 1, b'a']
     );
     assert_eq!(encode(&Request::Recheck([5, 3].into())), [15, 2, 3, 5]);
+    let states = crate::sibling_releases::UpgradeStates::from([(2, true)]);
+    assert_eq!(encode(&(Request::UpgradeStates, states)), [17, 1, 2, 1]);
+    assert_eq!(encode(&Request::ScanEquivalents), [18]);
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //! | `migrated/` | a converted `log/` and `state/`, until they have replaced the originals |
 //! | `HISTORY` | the history that the directory was last verified to hold |
 //! | `quarantine/`, `quarantine-N/` | the last and earlier contents that were corrupt or had diverged |
-//! | `equivalents-1` | present once every report was seen to have all forms of its identifiers |
+//! | `incoming-release-1/` | the siblings' releases, and a marker once every report was seen to have all forms of its identifiers |
 //! | `DAMAGED` | present from a quarantine until the node has caught up again |
 
 use std::fs::{self, File};
@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 
+use super::release_files::RELEASE_DIRECTORY;
 use crate::recovery::attestation::Attestor;
 
 const FORMAT: &str = "nilhaven-store 2\n";
@@ -28,7 +29,6 @@ const FORMAT_3: &str = "nilhaven-store 3\n";
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
-const EQUIVALENTS_MARKER: &str = "equivalents-1";
 const PRIVATE_MODE: u32 = 0o700;
 
 /// A data directory that this process has locked.
@@ -84,24 +84,15 @@ impl DataDirectory {
             Err(error) => return Err(error),
         }
         for (_, incoming) in directory.list_entries(INCOMING_PREFIX)? {
-            fs::remove_dir_all(incoming)?;
+            if !incoming.ends_with(RELEASE_DIRECTORY) {
+                fs::remove_dir_all(incoming)?;
+            }
         }
         Ok(directory)
     }
 
     pub(crate) fn raise_format(&self) -> io::Result<()> {
         self.write_file("FORMAT", FORMAT_3)
-    }
-
-    pub(crate) fn has_equivalents_marker(&self) -> bool {
-        self.path.join(EQUIVALENTS_MARKER).exists()
-    }
-
-    pub(crate) fn set_equivalents_marker(&self, is_present: bool) -> io::Result<()> {
-        match is_present {
-            true => self.write_file(EQUIVALENTS_MARKER, ""),
-            false => self.remove_file(EQUIVALENTS_MARKER),
-        }
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {

@@ -17,6 +17,7 @@ mod pending_rows;
 pub(crate) mod quarantine;
 mod read_ahead;
 mod read_errors;
+mod release_files;
 mod retokenization;
 mod rewritable;
 pub(crate) mod schema;

@@ -387,36 +387,17 @@ fn dial_with_protocol_2(
     (endpoint, events)
 }
 
-#[tokio::test]
-async fn sibling_of_an_earlier_release_counts_until_it_returns_upgraded() {
-    let mut group = Group::new(3);
-    group.start_node(0);
-    let store = group.get_store(0).clone();
-    let connection = dial_with_protocol_2(&group, 2);
-    wait_until("the sibling is connected", || {
-        store.has_sibling_without_equivalents()
-    })
-    .await;
-    drop(connection);
-    wait_until("the sibling is down", || {
-        store.get_status().connected_peers.is_empty()
-    })
-    .await;
-    assert!(store.has_sibling_without_equivalents());
-
-    group.start_node(2);
-    wait_until("the sibling is upgraded", || {
-        !store.has_sibling_without_equivalents()
-    })
-    .await;
-}
-
-/// Starts node 0, to which a sibling with protocol 2 connects and then disconnects.
+/// Starts three nodes. Node 2 then connects to node 0 with protocol 2, and disconnects.
 async fn start_group_with_absent_old_sibling() -> Group {
-    let mut group = Group::new(3);
-    group.start_node(0);
+    let mut group = Group::start(3).await;
+    wait_until("every sibling counts as upgraded", || {
+        !group.get_store(0).has_sibling_without_equivalents()
+    })
+    .await;
+    group.kill_node(2);
     let store = group.get_store(0);
-    let is_connected = || !store.get_status().connected_peers.is_empty();
+    let is_connected = || store.get_status().connected_peers.contains(&2);
+    wait_until("the upgraded sibling is down", || !is_connected()).await;
     let connection = dial_with_protocol_2(&group, 2);
     wait_until("the sibling is connected", is_connected).await;
     drop(connection);
@@ -425,21 +406,49 @@ async fn start_group_with_absent_old_sibling() -> Group {
 }
 
 #[tokio::test]
-async fn sibling_of_an_earlier_release_counts_if_it_disconnects_before_the_first_check() {
-    let group = start_group_with_absent_old_sibling().await;
+async fn sibling_of_an_earlier_release_counts_until_it_returns_upgraded() {
+    let mut group = start_group_with_absent_old_sibling().await;
+    assert!(group.get_store(0).has_sibling_without_equivalents());
+
+    group.start_node(2);
+    wait_until("the sibling is upgraded", || {
+        !group.get_store(0).has_sibling_without_equivalents()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn absent_sibling_of_an_earlier_release_counts_after_a_restart() {
+    let mut group = start_group_with_absent_old_sibling().await;
+    let path = (group.get_data_directory(0)).join("incoming-release-1/siblings");
+    wait_until("the release is saved", || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text.contains("2 false"))
+    })
+    .await;
+    group.kill_node(0);
+    group.start_node(0);
+    group.wait_until_ready().await;
     assert!(group.get_store(0).has_sibling_without_equivalents());
 }
 
 #[tokio::test]
-#[should_panic(expected = "the absent sibling counts as upgraded")]
-async fn known_issue_absent_sibling_of_an_earlier_release_counts_after_a_restart() {
-    let mut group = start_group_with_absent_old_sibling().await;
-    group.kill_node(0);
+async fn empty_node_counts_an_absent_sibling_as_upgraded_only_if_another_has_seen_that() {
+    let mut group = Group::start(3).await;
+    let path = (group.get_data_directory(1)).join("incoming-release-1/siblings");
+    wait_until("the release is saved", || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text.contains("2 true"))
+    })
+    .await;
+    group.kill_all();
+    group.erase_disk(0);
     group.start_node(0);
-    assert!(
-        group.get_store(0).has_sibling_without_equivalents(),
-        "the absent sibling counts as upgraded"
-    );
+    assert!(group.get_store(0).has_sibling_without_equivalents());
+
+    group.start_node(1);
+    wait_until("node 1 has named the release of node 2", || {
+        !group.get_store(0).has_sibling_without_equivalents()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Devices that the previous release saved under one of their canonical forms.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -73,4 +75,46 @@ fn a_saved_device_matches_its_other_forms_once_its_member_is_upgraded() {
     }
     api.save_report("m00-1", "new", &[UDIDS[2]]);
     api.wait_for_flags("m01-0", UDIDS[1], MEMBER_COUNT, 1);
+}
+
+#[test]
+fn a_device_that_is_saved_during_a_rollback_gets_its_other_forms() {
+    let mut cluster = MixedCluster::start(PREVIOUS_RELEASE);
+    let api = &Api::new(cluster.file.clone());
+    let names = ["m00-0", "m00-1", "m00-2"];
+    let markers = names.map(|name| {
+        (api.file.find_node(name).unwrap().data_dir).join("incoming-release-1/equivalents")
+    });
+    let mut restart_nodes = |names: &[&str], release| {
+        for name in names {
+            cluster.stop_node(name, Signal::TERM);
+        }
+        for name in names {
+            cluster.start_node(name, release);
+        }
+        cluster.wait_until_ready(api);
+    };
+    let wait_for_markers = || {
+        for marker in &markers {
+            wait_until("the end of the node's scan", || fs::metadata(marker));
+        }
+    };
+    restart_nodes(&names, Release::Current);
+    wait_for_markers();
+    restart_nodes(&names, Release::Previous);
+    api.save_report("m00-0", "udid", &[UDIDS[0]]);
+    for marker in &markers {
+        assert!(!marker.exists(), "the rollback has kept {marker:?}");
+        // A node that is down throughout a rollback keeps its marker.
+        fs::create_dir(marker.parent().unwrap()).unwrap();
+        fs::write(marker, "").unwrap();
+    }
+    restart_nodes(&names, Release::Current);
+
+    // The restart makes the only node without a marker a follower.
+    wait_for_markers();
+    fs::remove_file(&markers[0]).unwrap();
+    restart_nodes(&names[..1], Release::Current);
+    api.wait_for_flags("m01-0", UDIDS[1], MEMBER_COUNT, 1);
+    wait_for_markers();
 }
