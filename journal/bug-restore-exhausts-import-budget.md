@@ -8,7 +8,12 @@
 
 **Fix.** The error names `org declare`, and the manual says to keep room for restores.
 
-**Not fixed.** The restore [fails at the first batch](bug-restore-waits-for-operator.md) beyond the budget, not before its start, and needs a new manifest version. A node learns only a percentage from each aggregator, and asks only
-some of them, so a check before the start could refuse a restore that would succeed.
+A restore also [failed only at the first batch](bug-restore-waits-for-operator.md) beyond the budget, after spending all of it. A node's status now has an upper bound on the identifiers that are left,
+and `restore` first compares the backup's distinct identifiers with it. An upper bound refuses no restore that would succeed.
 
-**Test.** `an_exhausted_import_budget_names_its_remedy`.
+**Limits.** A node learns only a whole percentage from each aggregator, and counts those that are down, so a restore near the bound can still fail later.
+Raising the budget still takes a manifest version: an exemption for restores would be one for enumeration.
+
+**Cost.** A backup that is large enough to exceed the bound is parsed once more, with up to about 100 MB of hashes.
+
+**Tests.** `an_exhausted_import_budget_names_its_remedy` and `restore_beyond_the_import_budget_is_refused_before_it_spends_any`.

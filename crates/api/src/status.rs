@@ -95,6 +95,9 @@ pub struct NodeStatus {
     /// The member's import quota, in identifiers per second; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import_per_s: Option<u32>,
+    /// An upper bound on the identifiers that the member's import budget still allows; member nodes only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remaining_import_identifiers: Option<u64>,
     /// Why the node declined its latest batch, if it did so in the last minute; member nodes only.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decline_cause: Option<String>,

@@ -24,6 +24,7 @@ use crate::{
     backup_tokens::{MAX_TOKEN_LINE_BYTES, TokenLine},
     export::stream_pages,
     output::write_json_line,
+    restore_budget::check_import_budget,
     upload::{BATCH_IDENTIFIERS, Uploader, stream_batches},
 };
 
@@ -158,6 +159,9 @@ pub async fn restore_backup(
     let entry_count = verify_backup(path)?;
     let uploader = Uploader::connect(client, true).await?;
     let mut store = uploader.identify_store().await?;
+    if let Some(remaining_count) = uploader.remaining_identifiers {
+        check_import_budget(path, remaining_count)?;
+    }
     for _ in 0..MAX_RESTORE_ATTEMPTS {
         let mut reader = BackupReader::open(path)?;
         let token_line = reader.token_line.take();
@@ -305,7 +309,9 @@ async fn restore_batch(
     ))
 }
 
-fn parse_entries(lines: &[Line]) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
+pub(crate) fn parse_entries(
+    lines: &[Line],
+) -> Result<(Vec<ValidReport>, Vec<String>), ImportError> {
     let (mut reports, mut retracted_ids) = (Vec::new(), Vec::new());
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
@@ -396,7 +402,7 @@ impl BackupReader {
         }
     }
 
-    fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
+    pub fn read_batch(&mut self) -> Result<Option<Vec<Line>>, ImportError> {
         let mut lines = Vec::new();
         while !self.is_finished && lines.len() < BATCH_IDENTIFIERS {
             let bytes = self.read_line(MAX_LINE_BYTES)?;

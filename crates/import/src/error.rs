@@ -88,6 +88,13 @@ pub enum ImportError {
         "{0}; unless another import is running, the import budget is used up, which restores and reruns spend too: declare a higher volume with `nilhaven org declare --import-identifiers N`, have the next manifest version published, and run the command again"
     )]
     ImportBudgetExhausted(ClientError),
+    #[error(
+        "the backup has {required_count} identifiers, and the import budget allows at most {remaining_count} more; nothing was restored: declare a higher volume with `nilhaven org declare --import-identifiers N`, have the next manifest version published, and run the command again"
+    )]
+    RestoreExceedsBudget {
+        required_count: u64,
+        remaining_count: u64,
+    },
     #[error("the node returned {actual} results for {expected} reports")]
     ResultCountMismatch { expected: usize, actual: usize },
     #[error(transparent)]

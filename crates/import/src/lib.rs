@@ -15,6 +15,7 @@ mod output;
 mod quota_pacer;
 mod read;
 mod rejections;
+mod restore_budget;
 mod spreadsheet;
 mod store_identity;
 mod upload;

@@ -96,6 +96,8 @@ pub(crate) struct Uploader {
     pub is_restore: bool,
     /// False for a store of release 0.4.0 that is behind: it answers every read with 503.
     pub can_read_reports: bool,
+    /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
+    pub remaining_identifiers: Option<u64>,
     pacer: QuotaPacer,
 }
 
@@ -108,6 +110,7 @@ impl Uploader {
                 client,
                 is_restore,
                 can_read_reports: true,
+                remaining_identifiers: status.node.remaining_import_identifiers,
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),
         }

@@ -288,6 +288,7 @@ fn build_status_schemas() -> Value {
         "store": reference_schema("StoreState"),
         "coverage": reference_schema("Coverage"),
         "import_per_s": describe_count("The member's import quota, in identifiers per second."),
+        "remaining_import_identifiers": describe_count("An upper bound on the identifiers that the member's import budget still allows."),
         "required_approval": describe_type("string", "How the newest manifest weakens the member's privacy, until it is approved."),
         "decline_cause": describe_type("string", "Why the node did not score its latest batch."),
         "faults": describe_array("Fault"),
@@ -356,7 +357,7 @@ fn build_status_schemas() -> Value {
         "total": reference_schema("TrafficSample"),
     });
     json!({
-        "Status": describe_object(status, &["store", "coverage", "import_per_s", "required_approval", "decline_cause", "members"]),
+        "Status": describe_object(status, &["store", "coverage", "import_per_s", "remaining_import_identifiers", "required_approval", "decline_cause", "members"]),
         "AggregatorLink": describe_object(link, &["dial_error"]),
         "StoreState": describe_object(store, &["scoring_error", "clock_error", "history", "kept_quarantines"]),
         "Coverage": describe_object(coverage, &[]),

@@ -273,26 +273,38 @@ fn import_beyond_the_budget_fails_without_waiting_for_its_retries() {
 }
 
 #[test]
-#[should_panic(expected = "a restore needs a new manifest version")]
-fn known_issue_a_restore_beyond_the_import_budget_needs_a_new_manifest_version() {
+fn restore_beyond_the_import_budget_is_refused_before_it_spends_any() {
     let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
-    declare_import_volume(&cluster, "10");
-    assert_eq!(send_batch(&cluster, "m00-0", "live"), 200);
-    let node = cluster.file.find_node("m00-0").unwrap();
-    let path = node.data_dir.with_extension("backup");
-    let [backup, restore] = ["backup", "restore"].map(|command| {
-        build_command(&[command, path.to_str().unwrap(), "--url", &node.url])
+    let path = (cluster.file.find_node("m00-0").unwrap().data_dir).with_extension("backup");
+    let run_command = |command| {
+        let url = &cluster.file.find_node("m00-0").unwrap().url;
+        build_command(&[command, path.to_str().unwrap(), "--url", url])
             .env(
                 "NILHAVEN_TOKEN",
                 cluster.file.get_api_token("m00-0").unwrap(),
             )
             .output()
             .unwrap()
-    });
+    };
+    // Each of three servers evaluates 1,200 elements, and an identifier needs two servers.
+    declare_import_volume(&cluster, "600");
+    for _ in 0..19 {
+        wait_until("a batch of 100 reports", || {
+            let status = send_batch(&cluster, "m00-0", "live");
+            (status == 200).then_some(()).ok_or(status)
+        });
+    }
+    let backup = run_command("backup");
     assert!(backup.status.success(), "{backup:?}");
+    let refusal = run_command("restore");
+    let message = String::from_utf8_lossy(&refusal.stderr);
     assert!(
-        !String::from_utf8_lossy(&restore.stderr).contains("org declare --import-identifiers"),
-        "a restore needs a new manifest version"
+        message.contains("at most 1800 more; nothing was restored"),
+        "{message}"
     );
+    assert_eq!(send_batch(&cluster, "m00-0", "import"), 200);
+
+    declare_import_volume(&cluster, "100000");
+    let restore = run_command("restore");
     assert!(restore.status.success(), "{restore:?}");
 }

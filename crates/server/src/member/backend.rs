@@ -150,7 +150,9 @@ impl NodeBackend for Node {
         let entry = versions.get_newest().manifest.get_member(self.member);
         let aggregators = list_aggregator_links(&self.driver.lock_node(), &self.driver.network);
         let endpoints = [self.driver.network.get_endpoint(), &self.standby.endpoint];
+        let remaining_import_identifiers = self.count_remaining_import_identifiers();
         NodeStatus {
+            remaining_import_identifiers,
             import_per_s: entry.map(|entry| entry.quotas.import_per_s),
             name: self.name.clone(),
             aggregators,

@@ -1,10 +1,31 @@
-//! Tells a spent import budget from an exceeded import rate. OPRF servers reject both alike.
+//! Estimates the rest of the import budget. OPRF servers reject a spent budget like an exceeded rate.
 
 use nilhaven_protocol::member::AggregatorAddress;
 
 use super::node::Node;
 
 impl Node {
+    /// Returns an upper bound on the identifiers that the member can still import.
+    pub fn count_remaining_import_identifiers(&self) -> Option<u64> {
+        let state = self.driver.lock_node();
+        let manifest = &state.get_versions().get_newest().manifest;
+        let declaration = &manifest.get_member(self.member)?.declaration;
+        let budget = u128::from(declaration.compute_oprf_budget().import_total);
+        let compute_remainder = |aggregator| {
+            let remaining_percents = (0..manifest.committee_count()).map(|committee| {
+                let used = state.get_budget_use(AggregatorAddress {
+                    committee,
+                    aggregator,
+                });
+                100u128.saturating_sub(used.map_or(0, |used| used.import.into()))
+            });
+            budget * remaining_percents.sum::<u128>() / 100 / u128::from(manifest.committee_count())
+        };
+        let remainders = (0..manifest.aggregators.len() as u8).map(compute_remainder);
+        let count = count_evaluable_identifiers(remainders.collect(), manifest.threshold().into())?;
+        Some(count.try_into().unwrap_or(u64::MAX))
+    }
+
     /// Returns whether too few OPRF servers are known to have the budget for `identifier_count` more.
     pub fn may_exceed_import_budget(&self, identifier_count: usize) -> bool {
         let state = self.driver.lock_node();
@@ -30,5 +51,31 @@ impl Node {
             .filter(has_budget)
             .count()
             < usize::from(manifest.threshold())
+    }
+}
+
+/// Each identifier needs one element of `threshold` different `remainders`. Without the largest few
+/// of them, it still needs as many fewer of the others.
+fn count_evaluable_identifiers(mut remainders: Vec<u128>, threshold: usize) -> Option<u128> {
+    remainders.sort_unstable();
+    let compute_bound = |skipped_count| {
+        let sum: u128 = remainders.iter().rev().skip(skipped_count).sum();
+        sum / (threshold - skipped_count) as u128
+    };
+    (0..threshold).map(compute_bound).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identifier_needs_the_budget_of_distinct_servers() {
+        for (remainders, expected) in [([10, 10, 10], 15), ([100, 3, 4], 7), ([0, 100, 0], 0)] {
+            assert_eq!(
+                count_evaluable_identifiers(remainders.into(), 2),
+                Some(expected)
+            );
+        }
     }
 }
