@@ -88,7 +88,7 @@ pub(crate) async fn read_current_state(
     replica: &Replica,
     is_urgent: bool,
 ) -> Result<Arc<State>, Unavailability> {
-    let request = Request::ReadIndex { is_urgent };
+    let (request, requested_at_ms) = (Request::ReadIndex { is_urgent }, get_boot_time_ms());
     let read_index: LogId = replica
         .call_leader(|leader| node.links.call(leader, request, READ_INDEX_TIMEOUT))
         .await?;
@@ -107,6 +107,7 @@ pub(crate) async fn read_current_state(
     }
     let (tokens, inheritance) = Inheritance::read(node, replica);
     node.api_tokens.confirm_table(&tokens, inheritance);
+    node.api_tokens.record_confirmation_time(requested_at_ms);
     Ok(state)
 }
 

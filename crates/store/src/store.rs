@@ -18,7 +18,7 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::api_tokens::cache::TokenCache;
+use crate::api_tokens::cache::{TokenCache, detect_pauses};
 use crate::api_tokens::exchange::exchange_tokens;
 use crate::config::StoreConfig;
 use crate::error::{Stale, StoreError, Unavailability};
@@ -171,6 +171,7 @@ impl Store {
             |node| async move { track_sibling_releases(&node).await },
         );
         spawn_task(&node, |node| async move { exchange_tokens(&node).await });
+        spawn_task(&node, |node| async move { detect_pauses(&node).await });
         spawn_task(&node, |node| async move { run_coordinator(&node).await });
         let (live_writes, imports) = (
             WriteQueue::start(node.clone(), false),

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::inheritance::Inheritance;
+use super::pauses::PauseDetector;
 use super::table::{SecretHash, TokenRecord, TokenTable};
 use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
@@ -43,10 +44,11 @@ pub(crate) struct TokenCache {
     timeout_ms: u64,
     /// The boot time at which the last confirmation expires.
     confirmed_until_ms: AtomicU64,
-    /// The same while `lacks_witness`.
+    /// A further limit while `lacks_witness`, and after a pause.
     recently_confirmed_until_ms: AtomicU64,
     /// Whether the other nodes are known to have committed entries that this one lacks.
     lacks_witness: AtomicBool,
+    pauses: PauseDetector,
     /// Serializes the updates of `known`.
     update_lock: Mutex<()>,
     /// Notified when the table has changed.
@@ -59,8 +61,7 @@ pub(crate) struct TokenCache {
 
 impl TokenCache {
     pub(crate) fn new(timeout_ms: Option<u64>, group_size: usize) -> Self {
-        // A node that every revocation needs cannot miss an acknowledged one.
-        let default_timeout_ms = match get_required_copy_count(group_size) < group_size {
+        let default_timeout_ms = match can_miss_revocation(group_size) {
             true => DEFAULT_TIMEOUT_MS,
             false => u64::MAX,
         };
@@ -91,11 +92,18 @@ impl TokenCache {
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
-        let until_ms = match self.lacks_witness.load(Ordering::Acquire) {
-            true => &self.recently_confirmed_until_ms,
-            false => &self.confirmed_until_ms,
-        };
-        get_boot_time_ms() < until_ms.load(Ordering::Acquire)
+        let now_ms = get_boot_time_ms();
+        let may_be_outdated =
+            self.lacks_witness.load(Ordering::Acquire) || self.pauses.has_recent_pause(now_ms);
+        now_ms < self.confirmed_until_ms.load(Ordering::Acquire)
+            && (!may_be_outdated
+                || now_ms < self.recently_confirmed_until_ms.load(Ordering::Acquire))
+    }
+
+    /// Dates a confirmation by its request, in boot time, because a pause can delay its response.
+    pub(crate) fn record_confirmation_time(&self, requested_at_ms: u64) {
+        let until_ms = requested_at_ms + LEASE_DURATION.as_millis() as u64;
+        (self.recently_confirmed_until_ms).fetch_max(until_ms, Ordering::AcqRel);
     }
 
     pub(super) fn was_ever_confirmed(&self) -> bool {
@@ -137,10 +145,18 @@ impl TokenCache {
         if freshness == Some(TokenFreshness::Confirmed) {
             let until_ms = get_boot_time_ms().saturating_add(self.timeout_ms);
             self.confirmed_until_ms.store(until_ms, Ordering::Release);
-            let until_ms = until_ms.min(get_boot_time_ms() + LEASE_DURATION.as_millis() as u64);
-            self.recently_confirmed_until_ms
-                .store(until_ms, Ordering::Release);
         }
+    }
+}
+
+/// A node that every revocation needs cannot miss an acknowledged one.
+fn can_miss_revocation(group_size: usize) -> bool {
+    get_required_copy_count(group_size) < group_size
+}
+
+pub(crate) async fn detect_pauses(node: &Node) {
+    if can_miss_revocation(node.group.len()) {
+        node.api_tokens.pauses.record_ticks().await;
     }
 }
 
@@ -218,7 +234,39 @@ pub(crate) fn get_known_tokens(node: &Node) -> impl Serialize {
 
 #[cfg(test)]
 mod tests {
+    use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenSecret};
+
     use super::*;
+    use crate::harness::{Group, wait_until};
+
+    #[tokio::test]
+    async fn node_that_is_paused_across_a_revocation_refuses_the_token() {
+        let group = Group::start(5).await;
+        let leader = group.find_leader().await;
+        let store = group.get_store((leader + 1) % 5);
+        let holder = Caller {
+            name: "operator".parse().unwrap(),
+            scopes: ScopeSet::new(&[Scope::Admin]),
+        };
+        let secret = TokenSecret::generate();
+        (store.create_api_token(holder, &secret).await)
+            .unwrap()
+            .unwrap();
+        let (pause_guard, pause_end) = std::sync::mpsc::channel::<()>();
+        store.inner.runtime.spawn(async move { pause_end.recv() });
+        wait_until("the lease has expired", || !store.is_ready()).await;
+        let revocation = (group.get_store(leader)).revoke_api_token("config".parse().unwrap());
+        revocation.await.unwrap().unwrap();
+        tokio::time::sleep(LEASE_DURATION).await;
+
+        // A request can be handled before the store's thread has resumed.
+        let find_caller = |freshness| store.find_caller(Credential::Config, freshness);
+        assert!(find_caller(TokenFreshness::Confirmed).await.is_err());
+        drop(pause_guard);
+        wait_until("the node has a lease", || store.is_ready()).await;
+        assert!(store.has_confirmed_api_tokens());
+        assert!(matches!(find_caller(TokenFreshness::Local).await, Ok(None)));
+    }
 
     #[test]
     fn a_confirmation_expires_by_default_only_if_the_node_can_miss_a_revocation() {

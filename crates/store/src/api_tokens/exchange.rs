@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::cache::KnownTokens;
 use super::inheritance::Inheritance;
 use super::table::TokenTable;
+use crate::clock::get_boot_time_ms;
 use crate::error::Unavailability;
 use crate::lease::read_current_state;
 use crate::network::messages::Request;
@@ -70,11 +71,13 @@ pub(crate) async fn exchange_tokens(node: &Node) {
                 }
             }
             Err(_) => {
+                let requested_at_ms = get_boot_time_ms();
                 let responses = fetch_peer_tables(node).await;
                 let confirmed = Some(TokenFreshness::Confirmed);
                 let is_confirmed = |known: &&KnownTokens| known.freshness == confirmed;
                 if responses.iter().filter(is_confirmed).count() >= quorum_size {
                     cache.merge_table(&TokenTable::default(), confirmed);
+                    cache.record_confirmation_time(requested_at_ms);
                 }
                 if responses.len() + 1 == node.group.len()
                     || started_at.elapsed() > MISSING_PEER_TIMEOUT

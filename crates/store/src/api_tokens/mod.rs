@@ -3,6 +3,7 @@
 pub(crate) mod cache;
 pub(crate) mod exchange;
 pub(crate) mod inheritance;
+mod pauses;
 pub(crate) mod table;
 
 use std::sync::Arc;
