@@ -30,7 +30,7 @@ use crate::storage::state::State;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The upper half of an epoch counts the losses that the member's operator has accepted.
 const HISTORY_NUMBER_SHIFT: u32 = 32;
-/// How often a node reads the witness again, to learn of a later history.
+/// How often a node reads the witness again, to learn of a later history or of a loss.
 const WITNESS_REREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A log entry that was on enough disks to survive the bad ones. The default stands for none.
@@ -398,20 +398,31 @@ impl History {
         let source = self.source.wait().await;
         source().await
     }
+}
 
-    /// Returns once the witness is of a later history than this run's, which other machines have started.
-    async fn wait_for_later_history(&self) {
-        loop {
-            tokio::time::sleep(WITNESS_REREAD_INTERVAL).await;
-            let number = get_history_number(self.read_witness().await.epoch);
-            if (self.get_identity()).is_some_and(|identity| number > identity.number) {
-                return;
+/// Returns once the witness is of a later history than this run's, which other machines have started,
+/// or names an entry that the node has not applied, as after a resumption from a memory snapshot.
+async fn wait_for_unknown_witness(node: &Node, replica: &Replica, mut verified: Witness) {
+    loop {
+        tokio::time::sleep(WITNESS_REREAD_INTERVAL).await;
+        let witness = node.history.read_witness().await;
+        let Some(identity) = node.history.get_identity() else {
+            continue;
+        };
+        let number = get_history_number(witness.epoch);
+        if number > identity.number {
+            return;
+        }
+        if number == identity.number && witness.leader != 0 && witness != verified {
+            match is_in_applied_state(node, replica, witness).await {
+                Ok(true) => verified = witness,
+                _ => return,
             }
         }
     }
 }
 
-/// Verifies the history when the run starts, when it begins to lead, when a later history
+/// Verifies the history when the run starts, when it begins to lead, when an unknown witness
 /// appears, and on request.
 pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
     let history = &node.history;
@@ -433,11 +444,11 @@ pub(crate) async fn run_history_checks(node: &Node, replica: &Replica) {
         }
         history.run.lock().witness_term = term;
         history.isolation.record_check(isolation_count);
-        let mut later_history = std::pin::pin!(history.wait_for_later_history());
+        let mut unknown_witness = std::pin::pin!(wait_for_unknown_witness(node, replica, witness));
         while get_leader_term().is_none_or(|current| Some(current) == term) {
             tokio::select! {
                 () = history.recheck_requests.notified() => break,
-                () = &mut later_history => break,
+                () = &mut unknown_witness => break,
                 result = server_metrics.changed() => if result.is_err() { return },
             }
         }

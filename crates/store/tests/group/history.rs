@@ -106,6 +106,26 @@ impl Member {
     }
 }
 
+/// Processes that are resumed from a memory snapshot see this: no run starts, and the witness is ahead.
+#[tokio::test]
+async fn running_group_falls_behind_once_the_witness_is_ahead_of_its_log() {
+    let Member { group } = Member::start(3).await;
+    (group.witness).send_modify(|witness| witness.as_mut().unwrap().index += 1_000);
+    wait_until("every node is behind", || {
+        (group.list_running()).all(|(_, store)| store.check_history() == Err(HistoryError::Behind))
+    })
+    .await;
+    assert_eq!(look_up_level(group.get_store(0), 9), None);
+    let result = group
+        .get_store(0)
+        .save_reports(create_reports(10..11))
+        .await;
+    assert!(result.is_err());
+
+    assert!(group.get_store(0).accept_loss(None).await.unwrap());
+    group.wait_for_level(9, 1).await;
+}
+
 #[tokio::test]
 async fn one_real_disk_replaces_empty_or_old_ones_of_a_later_generation() {
     for (size, has_old_copies) in [(3, false), (5, true)] {
