@@ -16,6 +16,9 @@ and they restore their previous votes. That is safe because only this coordinato
 A founder with all voters would not suffice either. Two nodes of three cannot tell whether the third has prepared generation 512. If it has, their next one must be higher. If not, it must be
 [lower](attestation.md#the-store-needs-more-than-a-majority). That needs a further durable step between preparing and founding.
 
+Naming the founder in the prepared vote would cover only a coordinator that fails while another node is the founder, since that founder knows that it founded nothing. It needs a new request and a new
+meaning of the stored vote, for a window of one sync, and was not built.
+
 The wait ends when the missing node returns, or when an empty node starts with its number.
 
 **Test.** `known_issue_attested_majority_recovers_after_a_generation_was_only_prepared`, which is expected to fail.

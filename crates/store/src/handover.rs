@@ -282,6 +282,35 @@ mod tests {
         .await;
     }
 
+    /// Returns whether two saves succeed that start 200 ms apart, while two of three disks are slow.
+    async fn save_on_slow_disks(mut group: Group) -> bool {
+        group.start_all().await;
+        let leader = group.find_leader().await;
+        for follower in [(leader + 1) % 3, (leader + 2) % 3] {
+            let disk = get_replica(&group, follower).storage.disk.clone();
+            *disk.log_write_delay.lock() = Some(SLOW_SYNC_DURATION);
+        }
+        let store = group.get_store(leader);
+        let saves = (0..2).map(|number| async move {
+            tokio::time::sleep(Duration::from_millis(200 * number)).await;
+            store.save_reports(create_reports(number..number + 1)).await
+        });
+        join_all(saves).await.iter().all(Result::is_ok)
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "a save times out")]
+    async fn known_issue_saves_succeed_while_most_disks_are_slow() {
+        assert!(save_on_slow_disks(Group::new(3)).await, "a save times out");
+    }
+
+    #[tokio::test]
+    async fn saves_succeed_on_slow_disks_with_a_longer_request_timeout() {
+        let mut group = Group::new(3);
+        group.options.request_timeout_ms = 30_000;
+        assert!(save_on_slow_disks(group).await);
+    }
+
     #[tokio::test]
     async fn leader_stays_while_all_links_are_slow() {
         let group = Group::start(3).await;

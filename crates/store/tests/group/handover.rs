@@ -82,8 +82,15 @@ async fn leader_without_a_link_to_one_of_two_siblings_hands_over() {
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = group.create_config(2);
     config.peers[leader].1 = silent_listener.local_addr().unwrap().to_string();
-    let _store = group.start_store(config);
+    let store = group.start_store(config);
 
     save_with_retries(group.get_store(leader), create_reports(0..1)).await;
     wait_for_leader(&group, 1 - leader).await;
+    for store in [&store, group.get_store(leader)] {
+        wait_until("both ends of the missing link are ready", || {
+            store.is_ready()
+        })
+        .await;
+        assert!(store.get_report("report-0").await.unwrap().is_some());
+    }
 }
