@@ -1,5 +1,6 @@
 //! A node's links of the query protocol.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use nilhaven_transport::{Endpoint, EndpointConfig, Faults, Poller, Trust};
 use parking_lot::Mutex;
 
 use crate::manifest_conflicts::ManifestConflicts;
+use crate::responder_filter::ResponderFilter;
 
 /// What decides which nodes the local node dials.
 #[derive(Default)]
@@ -84,6 +86,8 @@ pub struct Network {
     endpoint: OnceLock<Endpoint>,
     dialling: Mutex<Dialling>,
     conflicts: Mutex<ManifestConflicts>,
+    /// Set by [`Self::enable_responder_filter`].
+    responder_filter: OnceLock<ResponderFilter>,
 }
 
 impl Network {
@@ -109,6 +113,7 @@ impl Network {
             endpoint: OnceLock::new(),
             dialling: Mutex::default(),
             conflicts: Mutex::default(),
+            responder_filter: OnceLock::new(),
         })
     }
 
@@ -185,6 +190,28 @@ impl Network {
     /// Takes the end of a connection.
     pub fn handle_disconnect(&self, peer: NodeId) {
         self.conflicts.lock().remove_peer(peer);
+        if let Some(filter) = self.responder_filter.get() {
+            filter.remove_peer(peer);
+        }
+    }
+
+    /// Gives an aggregator node its [`ResponderFilter`], before [`Self::apply_versions`].
+    pub fn enable_responder_filter(&self, standby_endpoint: Endpoint) {
+        (self.responder_filter).get_or_init(|| ResponderFilter::new(self.local, standby_endpoint));
+    }
+
+    /// Applies the [`ResponderFilter`], if `sender` is a member node of an earlier release.
+    pub fn filter_frame<'a>(
+        &self,
+        sender: NodeId,
+        frame: &'a [u8],
+    ) -> Result<Cow<'a, [u8]>, MessageError> {
+        match (self.responder_filter.get(), sender) {
+            (Some(filter), NodeId::Member { .. }) if !self.has_version_4(sender) => {
+                filter.filter_frame(sender, frame)
+            }
+            _ => Ok(frame.into()),
+        }
     }
 
     /// Returns whether `frame` is for the state machine. Nothing is, from a peer with another chain of

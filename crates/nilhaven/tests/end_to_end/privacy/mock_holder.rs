@@ -177,7 +177,7 @@ impl<'a> MockHolder<'a> {
             Ok((_, Event::Frame(peer, frame))) => {
                 self.standby.handle_frame(peer, &frame, now).unwrap()
             }
-            Ok((_, Event::Connected(peer))) => self.standby.handle_connect(peer, WireVersion::V1),
+            Ok((_, Event::Connected(peer))) => self.standby.handle_connect(peer, WireVersion::V2),
             Ok((_, Event::Disconnected(peer))) => self.standby.handle_disconnect(peer),
         }
         self.standby.handle_timeout(now);

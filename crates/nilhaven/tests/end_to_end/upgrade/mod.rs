@@ -4,6 +4,7 @@ mod authenticated_sums;
 mod clients;
 mod cluster;
 mod device_forms;
+mod release_0_3_0;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
