@@ -12,3 +12,5 @@ A draft sent both values, and a random one to find the fallback level. It was dr
 **Cost.** None. A UDID is usually one item instead of five to seven.
 
 **Test.** `every_form_has_the_highest_level_of_the_reported_values`.
+
+**Second pass.** The control calls that follow a failed call still named the other forms. They now use a reported one (`control_call_has_only_the_reported_form`).

@@ -4,8 +4,12 @@
 //! yet. Every node keeps the schedule in memory, from the replies that it applies. Entries that
 //! a restart or an overflow has lost are replaced by sweeps, whose delays double too.
 
+mod superseded_levels;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
+
+use self::superseded_levels::SupersededLevels;
 
 /// Round `n` is due 2<sup>n</sup> s after the first reply.
 const ROUND_COUNT: usize = 17;
@@ -27,6 +31,7 @@ pub(crate) struct RecheckSchedule {
     next_indexes: [usize; ROUND_COUNT],
     lost_entry_time: Option<Instant>,
     sweep_requested_at: Option<Instant>,
+    pub superseded_levels: SupersededLevels,
 }
 
 impl RecheckSchedule {

@@ -149,7 +149,18 @@ impl ScoringService {
         let (mut batch, excess_hashes) = read.await.map_err(Unavailability::from)?;
         self.queue_rechecks(excess_hashes);
         let items = batch.items.clone();
-        let levels = (self.score_items(node, replica, state, items, &batch.forms, false)).await?;
+        let call = self.score_items(node, replica, state.clone(), items, &batch.forms, false);
+        let mut levels = call.await?;
+        // The leader's levels always apply, because no other instance is asked while its own works.
+        if !replica.raft.is_leader() {
+            let superseded_levels = &mut state.rechecks.lock().superseded_levels;
+            let current_levels = batch.levels.iter().flat_map(|(_, levels)| levels);
+            for (level, &(token, current_level)) in levels.iter_mut().zip(current_levels) {
+                *level = level.filter(|level| {
+                    superseded_levels.accept_level(token, current_level, level.value())
+                });
+            }
+        }
         let answers = record_answers(&mut batch, levels);
         batch.levels.retain(|(_, levels)| !levels.is_empty());
         commit_answers(node, replica, &progress, batch, &answers, None).await?;

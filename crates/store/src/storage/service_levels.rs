@@ -172,7 +172,8 @@ impl Transaction<'_> {
         }
         for (hash, levels) in &reply.levels {
             let key = create_hash_key(UNSCORED_PREFIX, *hash);
-            if let Some(change_index) = self.read_change_index(&key)? {
+            let change_index = self.read_change_index(&key)?;
+            if let Some(change_index) = change_index {
                 if change_index > reply.read_index {
                     continue;
                 }
@@ -180,8 +181,15 @@ impl Transaction<'_> {
                 self.pending_rows.insert(key, None);
                 self.state.rechecks.lock().add_hash(*hash, Instant::now());
             }
+            let is_recheck = change_index.is_none() && reply.swept_hash.is_none();
             for &(token, level) in levels {
+                let previous_level = self.read_service_level(token)?;
                 self.set_service_level(token, level)?;
+                let superseded_levels = &mut self.state.rechecks.lock().superseded_levels;
+                match previous_level.filter(|&previous| is_recheck && previous < level) {
+                    Some(previous_level) => superseded_levels.add_level(token, previous_level),
+                    None => superseded_levels.remove_token(&token),
+                }
             }
         }
         self.progress.service.reply_index = self.progress.get_position().index;

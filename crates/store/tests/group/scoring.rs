@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::harness::{
     Group, create_report, create_reports, create_token, look_up_level, save_with_retries,
-    wait_until,
+    wait_for_lookup, wait_until,
 };
 
 fn create_config(service: &TestService, sweep_interval_s: u32) -> ScorerConfig {
@@ -677,6 +677,33 @@ async fn every_form_has_the_highest_level_of_the_reported_values() {
 }
 
 #[tokio::test]
+async fn control_call_has_only_the_reported_form() {
+    let report = create_udid_report();
+    let expected_form = (
+        report.tokens[0].0.to_vec(),
+        report.content.identifiers[0].value().to_owned(),
+    );
+    let (sender, received_forms) = std::sync::mpsc::channel();
+    // Every call fails, so the node tries each form's item as a control.
+    let service = TestService::start(move |request| {
+        for item in request.items {
+            let _ = sender.send((item.token, item.identifier_value));
+        }
+        ready(Err(Status::internal("")))
+    });
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    let store = group.get_store(0);
+    wait_for_first_sweep(&group).await;
+    save_with_retries(store, vec![report]).await;
+    wait_until("every control has failed", || {
+        store.get_status().scoring_error.is_some()
+    })
+    .await;
+    let forms = Vec::from_iter(received_forms.try_iter().unique());
+    assert_eq!(forms, [expected_form]);
+}
+
+#[tokio::test]
 async fn retokenization_keeps_the_service_level_and_copies_it_to_added_forms() {
     // Three reports have the provisional level 3.
     for expected in [4, 1] {
@@ -738,6 +765,45 @@ async fn follower_takes_over_rechecks_while_the_service_of_the_leader_is_unavail
     wait_until("the status shows the error", has_error).await;
     service_levels[leader].store(4, Ordering::Relaxed);
     wait_until("the error ends", || !has_error()).await;
+}
+
+#[tokio::test]
+async fn delegated_recheck_does_not_restore_a_superseded_level() {
+    const FALLBACK_LEVEL: u32 = 2;
+    let service_levels = [FALLBACK_LEVEL; 3].map(|level| Arc::new(AtomicU32::new(level)));
+    let call_counts = [0; 3].map(|count| Arc::new(AtomicU32::new(count)));
+    let services = [0, 1, 2].map(|node| {
+        let (level, call_count) = (service_levels[node].clone(), call_counts[node].clone());
+        TestService::start(move |request| {
+            call_count.fetch_add(1, Ordering::Relaxed);
+            ready(match level.load(Ordering::Relaxed) {
+                0 => Err(Status::unavailable("")),
+                level => Ok(vec![level; request.items.len()]),
+            })
+        })
+    });
+    let mut group = Group::new(3);
+    for (node, service) in services.iter().enumerate() {
+        group.scorers[node] = create_config(service, 86_400);
+    }
+    group.start_all().await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, FALLBACK_LEVEL as u8).await;
+
+    // Only the leader's instance polls the case, and then it fails.
+    let leader = group.find_leader().await;
+    service_levels[leader].store(4, Ordering::Relaxed);
+    group.wait_for_level(0, 4).await;
+    let follower_call_count = &call_counts[(leader + 1) % 3];
+    follower_call_count.store(0, Ordering::Relaxed);
+    service_levels[leader].store(0, Ordering::Relaxed);
+    // A node commits its reply before it calls again.
+    wait_until("a follower's second recheck", || {
+        follower_call_count.load(Ordering::Relaxed) >= 2
+    })
+    .await;
+    assert_eq!(wait_for_lookup(group.get_store(leader), 0).await, 4);
 }
 
 #[tokio::test]
