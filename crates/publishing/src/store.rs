@@ -79,7 +79,7 @@ pub enum StoreRequest {
 pub enum StoreReply {
     /// The view.
     ReadChanges(Option<Changes>),
-    /// Replaces [`Self::ReadChanges`] while the store's scorer lacks an input.
+    /// Replaces [`Self::ReadChanges`] while the store's scorer lacks an input, or its expiry has a backlog.
     UnknownLevels,
     /// The build's ID and result.
     BuildShard(PayloadId, Option<BuiltShard>),

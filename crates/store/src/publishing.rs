@@ -146,10 +146,10 @@ impl Store {
     }
 
     /// Reads this node's applied state, without contacting another node. Fails while its
-    /// levels are unknown, so that none is published.
+    /// levels are unknown, as during a mass expiry, so that none is published.
     pub async fn read_changes(&self, limit: usize) -> Result<Changes, StoreError> {
         let current = self.inner.node.get_replica()?.storage.machine.get_current();
-        if current.progress.get_usable_scorer().is_none() {
+        if current.progress.get_usable_scorer().is_none() || current.state.has_expiry_backlog() {
             return Err(StoreError::UnknownLevels);
         }
         let read = move || current.state.read_changes(limit);

@@ -356,6 +356,7 @@ impl Store {
             let rules = state.rules.load();
             rules
                 .as_ref()
+                .filter(|_| !state.has_overdue_expiry_backlog())
                 .ok_or(Stale)?
                 .look_up_levels(&state.index, tokens, levels);
             Ok(())

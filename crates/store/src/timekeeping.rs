@@ -195,9 +195,12 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
     let mut command_count = 1;
     loop {
         let command = replica.create_command(node, Arc::default());
-        let is_needed = replica.storage.machine.inspect_progress(|progress| {
+        let machine = &replica.storage.machine;
+        // Only a command ends a backlog, even if the clock has been corrected so that nothing is due.
+        let has_backlog = machine.get_current().state.has_expiry_backlog();
+        let is_needed = machine.inspect_progress(|progress| {
             command.unix_time_ms.is_some_and(|time_ms| {
-                progress.is_expiry_due(time_ms) || progress.is_day_outdated(time_ms)
+                has_backlog || progress.is_expiry_due(time_ms) || progress.is_day_outdated(time_ms)
             })
         });
         // Without the lease check, an isolated leader would add an entry on every pass.
@@ -209,7 +212,7 @@ pub(crate) async fn log_clock(node: &Node, replica: &Replica) {
             return;
         }
         command_count = MAX_PIPELINED_COMMANDS.min(command_count * 2);
-        // A backlog that fills the pipeline may last, and holders answer as soon as the check fails.
+        // A backlog that fills the pipeline may last, and only a discard survives a restart.
         if command_count == MAX_PIPELINED_COMMANDS {
             check_expiry(node, replica);
             node.expiry_check.skip_discard_delay();

@@ -6,12 +6,13 @@
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 
 use super::engine::convert_error;
 use super::schema::{EXPIRY_PREFIX, ExpiryEntry, Progress};
-use super::state::RECORDS;
+use super::state::{RECORDS, State};
 use super::transaction::Transaction;
 use crate::codec::create_corruption_error;
 use crate::raft_types::Operation;
@@ -22,6 +23,9 @@ const MAX_REPORTS_PER_UPDATE: usize = 1024;
 /// The cursor moves back only if the clock is behind it by more than this, so that a small skew
 /// between two leaders revives nothing.
 pub(super) const CLOCK_TOLERANCE_MS: i64 = 60_000;
+/// The age of a backlog at which lookups fail. Failing earlier would gain nothing, because holders
+/// answer for this long after a withdrawal.
+const MAX_BACKLOG_AGE_MS: u64 = 3_000;
 
 /// Divides `operations` into commands, each of which saves no more reports that are due at
 /// `unix_time_ms` than it can expire. Such a report then never counts.
@@ -60,6 +64,28 @@ impl Progress {
         self.expiry_cursor
             .as_ref()
             .is_some_and(|cursor| cursor.expires_at_ms > limit_ms)
+    }
+
+    /// Returns 0 unless a command at `unix_time_ms` has left reports to later ones, and otherwise
+    /// for how long the first has been due. A revival counts as due for ever.
+    pub(super) fn get_backlog_age_ms(&self, unix_time_ms: i64) -> u64 {
+        match self.next_expiry_ms {
+            _ if self.is_cursor_ahead_of(unix_time_ms) => u64::MAX,
+            Some(due_ms) if due_ms <= unix_time_ms => unix_time_ms.abs_diff(due_ms).max(1),
+            _ => 0,
+        }
+    }
+}
+
+impl State {
+    /// Returns whether the cursor has stopped short of the logged time, so that levels must not be published.
+    pub(crate) fn has_expiry_backlog(&self) -> bool {
+        self.backlog_age_ms.load(Ordering::Acquire) > 0
+    }
+
+    /// Returns whether that backlog is older than [`MAX_BACKLOG_AGE_MS`], so that lookups must fail.
+    pub(crate) fn has_overdue_expiry_backlog(&self) -> bool {
+        self.backlog_age_ms.load(Ordering::Acquire) > MAX_BACKLOG_AGE_MS
     }
 }
 
@@ -114,6 +140,9 @@ impl Transaction<'_> {
                 self.progress.expiry_cursor = Some(entry.clone());
             }
         }
+        self.backlog_age_ms = self.progress.get_backlog_age_ms(unix_time_ms);
+        // The backlog ends only with the commit, which updates the index.
+        (self.state.backlog_age_ms).fetch_max(self.backlog_age_ms, Ordering::AcqRel);
         Ok(())
     }
 

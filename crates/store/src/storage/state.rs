@@ -92,6 +92,8 @@ pub(crate) struct State {
     pub(super) shards: Mutex<Option<(Shards, Progress)>>,
     /// The number of changes in `shards`, for readers that must not wait for a transaction.
     pub level_change_count: AtomicUsize,
+    /// [`Progress::get_backlog_age_ms`] for the last command with a time that this process has applied.
+    pub(super) backlog_age_ms: AtomicU64,
     /// A copy of the row `API_TOKENS_KEY`.
     pub api_tokens: ArcSwap<TokenTable>,
     /// A copy of the row `ERASURE_KEY`.
@@ -162,6 +164,7 @@ impl State {
             rules: ArcSwapOption::empty(),
             shards: Mutex::default(),
             level_change_count: AtomicUsize::default(),
+            backlog_age_ms: AtomicU64::default(),
             api_tokens: ArcSwap::new(
                 database
                     .read_value(RECORDS, API_TOKENS_KEY)?

@@ -72,6 +72,8 @@ pub(super) struct Transaction<'a> {
     pub(super) pending_rows: PendingRows,
     /// The leader's clock in the command that is being applied.
     pub(super) unix_time_ms: Option<i64>,
+    /// The next [`State::backlog_age_ms`].
+    pub(super) backlog_age_ms: u64,
     pub(super) erasure: Erasure,
     /// `None` if the transaction has no operation on tokens.
     api_tokens: Option<Arc<TokenTable>>,
@@ -95,6 +97,7 @@ impl<'a> Transaction<'a> {
             progress,
             pending_rows: PendingRows::default(),
             unix_time_ms: None,
+            backlog_age_ms: state.backlog_age_ms.load(Ordering::Acquire),
             erasure: *state.erasure.lock(),
             api_tokens: None,
             pending_tallies: HashMap::default(),
@@ -386,6 +389,7 @@ impl<'a> Transaction<'a> {
             self.state.update_rules(&self.progress, &self.shards);
         }
         (self.state.level_change_count).store(self.shards.change_count, Ordering::Relaxed);
+        (self.state.backlog_age_ms).store(self.backlog_age_ms, Ordering::Release);
         *self.shards_slot = Some((self.shards, self.progress.clone()));
         *self.state.erasure.lock() = self.erasure;
         if let Some(table) = self.api_tokens {

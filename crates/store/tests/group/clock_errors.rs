@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::FutureExt;
 use nilhaven_scoring::ScorerConfig;
-use nilhaven_store::{BUCKET_COUNT, ReportState, Store};
+use nilhaven_store::{BUCKET_COUNT, ReportState, Store, StoreError};
 
 use crate::harness::{
-    Group, create_report, create_reports, look_up_level, save_with_retries, wait_for_lookup,
-    wait_until,
+    Group, create_report, create_reports, look_up, look_up_level, save_with_retries,
+    wait_for_lookup, wait_until,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -282,4 +283,84 @@ async fn record_is_marked_as_expired_only_if_it_is_overdue_at_every_possible_tim
         states,
         [ReportState::Expired, ReportState::Live, ReportState::Live]
     );
+}
+
+/// Expires 5,000 reports `backlog_age_ms` late. Returns each distinct lookup of the last one
+/// meanwhile, and whether the publisher could read the levels.
+async fn observe_backlog(backlog_age_ms: i64) -> Vec<(Option<u8>, bool)> {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    set_time(store, DAY_MS - 1_000);
+    let mut reports = create_reports(0..5_000);
+    for report in &mut reports {
+        report.content.expires_at_ms = Some(DAY_MS);
+    }
+    // The reports of tokens 0 and 1 expire first and last.
+    reports[0].content.expires_at_ms = Some(DAY_MS - 1);
+    reports[1].content.expires_at_ms = Some(DAY_MS + 1);
+    for batch in reports.chunks(1_000) {
+        save_with_retries(store, batch.to_vec()).await;
+    }
+    let scan = store.begin_shard(0..BUCKET_COUNT).await.unwrap();
+    assert!(store.commit_shard(&scan, vec![7]).await.unwrap());
+
+    // The leader reads the clock between its expiry commands.
+    let (sender, observations) = std::sync::mpsc::channel();
+    store.set_unix_clock(Arc::new({
+        let store = store.clone();
+        move || {
+            let is_live = |number| look_up(&store, number).map(|features| features.is_some());
+            let has_started = is_live(0) == Some(false);
+            let level = look_up_level(&store, 1);
+            let read = store.read_changes(0).now_or_never();
+            let is_published = !matches!(read, Some(Err(StoreError::UnknownLevels)));
+            if has_started && is_live(1) == Some(true) {
+                let _ = sender.send((level, is_published));
+            }
+            Some((DAY_MS + backlog_age_ms) as u64)
+        }
+    }));
+    wait_until("all have expired", || {
+        store.get_status().live_report_count == 0
+    })
+    .await;
+    group.wait_for_level(1, 0).await;
+    // This drops the clock's clone of the store.
+    set_time(store, DAY_MS + backlog_age_ms);
+    let mut observations = Vec::from_iter(observations.try_iter());
+    observations.dedup();
+    let shards = store.read_changes(0).await.unwrap().shards;
+    assert_eq!(shards, [(0..BUCKET_COUNT, Some(vec![7]))]);
+    observations
+}
+
+#[tokio::test]
+async fn expiry_backlog_stops_publishing_at_once_and_lookups_after_three_seconds() {
+    assert_eq!(observe_backlog(1).await, [(Some(1), false)]);
+    assert_eq!(observe_backlog(3_002).await, [(None, false)]);
+}
+
+#[tokio::test]
+async fn expiry_backlog_ends_when_a_corrected_clock_leaves_no_report_due() {
+    let group = Group::start(1).await;
+    let store = group.get_store(0);
+    set_time(store, DAY_MS - 1);
+    let mut reports = create_reports(0..1_100);
+    for report in &mut reports {
+        report.content.expires_at_ms = Some(DAY_MS);
+    }
+    reports[1].content.expires_at_ms = None;
+    save_with_retries(store, reports).await;
+    // The clock is 4 s ahead until the first command has expired the report of token 0.
+    store.set_unix_clock(Arc::new({
+        let store = store.clone();
+        move || match look_up(&store, 0) {
+            Some(Some(_)) => Some(DAY_MS as u64 + 4_000),
+            _ => Some(DAY_MS as u64 - 1),
+        }
+    }));
+    group.wait_for_level(0, 0).await;
+    // This drops the clock's clone of the store.
+    set_time(store, DAY_MS - 1);
+    assert_eq!(wait_for_lookup(store, 1).await, 1);
 }

@@ -2,7 +2,6 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nilhaven_scoring::testing::TestService;
@@ -10,9 +9,7 @@ use nilhaven_scoring::{ScorerConfig, ServiceConfig};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::harness::{
-    Group, create_reports, look_up_level, save_with_retries, wait_for_lookup, wait_until,
-};
+use crate::harness::{Group, create_reports, save_with_retries, wait_for_lookup, wait_until};
 
 #[tokio::test]
 #[should_panic(expected = "a polled report has the fallback level")]
@@ -67,44 +64,4 @@ async fn known_issue_saves_fail_while_the_only_node_with_all_siblings_lacks_the_
     let save = save_with_retries(group.get_store(leader), create_reports(0..1));
     let result = timeout(Duration::from_secs(8), save).await;
     assert!(result.is_ok(), "no save is acknowledged");
-}
-
-#[tokio::test]
-#[should_panic(expected = "a report counts 4 s after its expiry")]
-async fn known_issue_overdue_reports_count_while_a_mass_expiry_is_in_progress() {
-    const REPORT_COUNT: u64 = 5_000;
-    let group = Group::start(1).await;
-    let store = group.get_store(0);
-    let mut reports = create_reports(0..REPORT_COUNT);
-    let expiry_ms = reports[0].content.confirmed_at_ms + 60_000;
-    store.set_unix_clock(Arc::new(move || Some(expiry_ms as u64 - 1_000)));
-    for report in &mut reports {
-        report.content.expires_at_ms = Some(expiry_ms);
-    }
-    // The reports of tokens 0 and 1 expire first and last.
-    reports[0].content.expires_at_ms = Some(expiry_ms - 1);
-    reports[1].content.expires_at_ms = Some(expiry_ms + 1);
-    for batch in reports.chunks(1_000) {
-        save_with_retries(store, batch.to_vec()).await;
-    }
-    group.wait_for_level(1, 1).await;
-
-    // The clock models a backlog that has lasted 4 s. The leader reads it between its expiry commands.
-    let has_counted = Arc::new(AtomicBool::new(false));
-    store.set_unix_clock(Arc::new({
-        let (store, has_counted) = (store.clone(), has_counted.clone());
-        move || {
-            if [0, 1].map(|number| look_up_level(&store, number)) == [Some(0), Some(1)] {
-                has_counted.store(true, Ordering::SeqCst);
-            }
-            Some(expiry_ms as u64 + 4_001)
-        }
-    }));
-    group.wait_for_level(1, 0).await;
-    // This drops the clock's clone of the store.
-    store.set_unix_clock(Arc::new(|| None));
-    assert!(
-        !has_counted.load(Ordering::SeqCst),
-        "a report counts 4 s after its expiry"
-    );
 }
