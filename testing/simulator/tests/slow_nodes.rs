@@ -179,6 +179,15 @@ fn an_aggregator_with_slow_links_to_most_members_is_avoided() {
     });
 }
 
+/// All members are equally far from the two slow aggregators, so only their peers have members out of reach.
+#[test]
+fn slow_members_do_not_make_gateways_prefer_a_slow_aggregator() {
+    check_delays(&[110, 220], Queriers::All, |load, delay| {
+        load.failure = Failure::DelayRoundTrips(SlowLinks::MinorityAndOtherMembers(2), delay);
+        load.has_one_gateway = true;
+    });
+}
+
 #[test]
 fn an_aggregator_with_a_slow_disk_is_outvoted() {
     check_fault(Queriers::All, |load, delay| {

@@ -65,6 +65,8 @@ pub enum SlowLinks {
     AggregatorToOtherMembers(u16),
     /// Between aggregators 0 and 1, and the other three.
     MinorityToMajority,
+    /// Between aggregators 0 and 1 and the members, and between every aggregator and this many members, from member 1.
+    MinorityAndOtherMembers(u16),
 }
 
 impl SlowLinks {
@@ -92,6 +94,11 @@ impl SlowLinks {
                 matches!(first, NodeId::Aggregator { aggregator, .. } if aggregator < 2)
                     && matches!(second, NodeId::Aggregator { aggregator, .. } if aggregator >= 2)
             }
+            Self::MinorityAndOtherMembers(count) => matches!(
+                (first, second),
+                (NodeId::Aggregator { aggregator, .. }, NodeId::Member { member, .. })
+                    if aggregator < 2 || (1..=count).contains(&member.0)
+            ),
         }
     }
 }
