@@ -188,6 +188,26 @@ fn slow_members_do_not_make_gateways_prefer_a_slow_aggregator() {
     });
 }
 
+/// Every coordinator reaches k members, but only those of aggregator 2 form whole cohorts.
+#[test]
+#[should_panic(expected = "queries are refused although one coordinator can answer")]
+fn known_issue_gateways_use_coordinators_whose_near_members_form_no_cohorts() {
+    let mut bitmaps = [0b1010_1010_1010; 5];
+    bitmaps[2] = 0b1111_1100_0000;
+    let mut load = create_load([1, 2]);
+    let links = SlowLinks::MembersByAggregator(bitmaps);
+    load.failure = Failure::DelayRoundTrips(links, 300 * MILLISECOND);
+    load.has_one_gateway = true;
+    let result = run_seeds(&load, 0..1).unwrap().remove(0);
+    let losses = (result.list_losses())
+        .filter(|query| query.started_at >= result.failed_at + DETECTION_TIME);
+    let (lost_count, query_count) = (losses.count(), result.queries.len());
+    assert!(
+        100 * lost_count < query_count,
+        "{lost_count} of {query_count} queries are refused although one coordinator can answer"
+    );
+}
+
 #[test]
 fn an_aggregator_with_a_slow_disk_is_outvoted() {
     check_fault(Queriers::All, |load, delay| {

@@ -67,6 +67,8 @@ pub enum SlowLinks {
     MinorityToMajority,
     /// Between aggregators 0 and 1 and the members, and between every aggregator and this many members, from member 1.
     MinorityAndOtherMembers(u16),
+    /// Between each aggregator and the members in its bitmap.
+    MembersByAggregator([u64; 5]),
 }
 
 impl SlowLinks {
@@ -98,6 +100,11 @@ impl SlowLinks {
                 (first, second),
                 (NodeId::Aggregator { aggregator, .. }, NodeId::Member { member, .. })
                     if aggregator < 2 || (1..=count).contains(&member.0)
+            ),
+            Self::MembersByAggregator(bitmaps) => matches!(
+                (first, second),
+                (NodeId::Aggregator { aggregator, .. }, NodeId::Member { member, .. })
+                    if bitmaps[usize::from(aggregator)] >> member.0 & 1 == 1
             ),
         }
     }
