@@ -179,7 +179,7 @@ impl StandbyMember {
         self.witness_reader.poll_witness(&self.context)
     }
 
-    /// Returns the highest epoch of this member's minimums that any relay has sent since the last call.
+    /// Returns the highest epoch of this member's minimums that any aggregator node has sent since the last call.
     pub fn poll_witness_epoch(&mut self) -> Option<u64> {
         self.witness_epoch.take()
     }
@@ -248,9 +248,16 @@ impl StandbyMember {
         }
         let message = decode_value(&received.frame)?;
         let Some(relay) = get_relay_index(sender) else {
-            // The statuses of other committees only keep their connections alive.
-            if message == RelayMessage::RequestInventory {
-                self.send_whole_inventory(sender);
+            match message {
+                RelayMessage::RequestInventory => self.send_whole_inventory(sender),
+                RelayMessage::Superseded(signed)
+                    if self.witness_reader.is_trusted(&signed, &self.context) =>
+                {
+                    let epoch = signed.minimum.stamp.session.term.epoch;
+                    self.witness_epoch = self.witness_epoch.max(Some(epoch));
+                }
+                // The statuses of other committees only keep their connections alive.
+                _ => {}
             }
             return Ok(());
         };
