@@ -14,7 +14,20 @@
 | Look every combination up | eight UDIDs have 6,561 |
 | Compare all fingerprints at the gateway | it has no limit, but the query that siblings forward would need the forms, which changes the wire format |
 
-**Cost.** A conflicting request with such a device takes a second round trip, and quota for each lookup. If the deadline or the quota does not allow that,
-it gets a provisional refusal or 429 instead of 409. From the number of lookups, aggregators can infer that the request has such a device, but not which.
-
 **Tests.** `a_retry_may_have_other_forms_of_its_devices`, `known_issue_a_retry_with_other_forms_of_four_udids_conflicts`.
+
+## The lookups missed the deadline
+
+**Found by** the independent tester of the fixes, a model.
+
+**How it showed.** At round trips of 40 ms, 45 of 60 retries in another form got a provisional refusal, and so did all 60 true conflicts.
+
+**Cause.** The lookups needed their own tokens and a second ballot, under the request's deadline.
+
+**Fix.** The gateway keeps a conflict's votes for 200 ms. A lookup with another fingerprint than theirs conflicts at once, and the matching one opens them. Lookups go to the uplink node
+like the request, since it has the votes. On processes, none of 150 retries and 150 conflicts was then refused.
+
+**Cost.** The matching form needs its tokens. If the gateway has not cached them, that takes one more round trip, and the retry may still get a provisional refusal.
+An uplink node of release 0.4.0 keeps no votes, and submits every lookup.
+
+**Test.** `lookups_after_a_conflict_need_no_second_ballot` in the simulator.

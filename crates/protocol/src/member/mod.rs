@@ -1,6 +1,7 @@
 //! The state machine of a member node. Its gateway asks, and its responder answers.
 
 mod committee_clock;
+mod conflicts;
 mod gateway;
 mod links;
 mod node;

@@ -3,6 +3,7 @@
 mod altered_sums;
 mod attestation;
 mod audits;
+mod conflicts;
 mod covering;
 mod false_ballots;
 mod forecasts;
