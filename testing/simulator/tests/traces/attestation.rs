@@ -211,3 +211,38 @@ fn upgrading_nodes_do_not_recover_from_a_marker_that_was_left_on_another_machine
     run_ballot_on(&mut cluster, A[3], request, &[A[0], A[3], A[4]]);
     assert_quorums(&cluster, request, 1);
 }
+
+#[test]
+fn node_with_a_marker_recovers_while_two_peers_are_stalled_or_paused() {
+    for is_paused in [false, true] {
+        let mut cluster = start_cluster(1, 3600);
+        for &node in &A[1..3] {
+            if is_paused {
+                cluster.pause_node(node, 600 * SECOND);
+            } else {
+                cluster.set_disk_stalled(node, true);
+            }
+        }
+        cluster.restart_node(A[0], ProcessKilled);
+        cluster.run_for(12 * SECOND);
+        assert_voting(&cluster, &[A[0], A[3], A[4]]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an intact marker does not count")]
+fn known_issue_a_node_that_was_down_during_a_restart_and_a_reboot_needs_an_attestation() {
+    let mut cluster = start_cluster(1, 3600);
+    kill_nodes(&mut cluster, &A[3..]);
+    cluster.restart_node(A[2], ProcessKilled);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    cluster.restart_node(A[0], UnsyncedLost);
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert!(cluster.attest_disk(A[0]));
+    cluster.run_for(ATTESTED_RECOVERY_TIME);
+    assert_voting(&cluster, &A[..3]);
+    kill_nodes(&mut cluster, &A[2..3]);
+    cluster.start_node(A[4]);
+    cluster.run_for(5 * ATTESTED_RECOVERY_TIME);
+    assert!(cluster.is_voting(A[4]), "an intact marker does not count");
+}

@@ -373,6 +373,31 @@ fn replaced_process_is_no_source_of_a_recovery() {
 }
 
 #[test]
+fn reboot_of_the_only_source_of_an_attested_copy_does_not_conceal_the_replaced_process() {
+    let mut committee = Committee::start(3);
+    committee.partitioned = vec![1];
+    let copy = committee.create_acceptor(2, 0, committee.acceptors[2].get_store().clone());
+    let replaced = std::mem::replace(&mut committee.acceptors[2], copy);
+    committee.acceptors[2].attest_disk();
+    committee.run_for(3 * SECOND);
+    committee.partitioned = vec![2];
+    committee.restart_node(0);
+    committee.acceptors[0].attest_disk();
+    for _ in 0..10 {
+        committee.acceptors[1].attest_disk();
+        committee.run_for(SECOND);
+    }
+    committee.partitioned = vec![0];
+    let (key, ballot) = (create_key(START_MS), committee.create_ballot());
+    assert_eq!(committee.accept_value(&[1, 2], key, ballot), 2);
+
+    committee.acceptors[2] = replaced;
+    committee.partitioned = vec![1];
+    let promises = committee.prepare_key(&[0, 2], key, 0, committee.create_ballot());
+    assert_eq!(promises, [(0, None)].into());
+}
+
+#[test]
 fn source_refuses_an_epoch_that_another_process_of_the_node_may_enter() {
     let mut committee = Committee::start(3);
     let mut is_synced = |sender, request_id, request| {
