@@ -8,19 +8,16 @@ The committee stored a watermark of the next day, and stopped voting.
 **Cause.** [Following a clock correction after a loss](bug-loss-dated-by-wall-clock.md) added `provisional_watermark_ms`, which had no expiry and no bound. So the first forward step
 at any later time counted as that correction.
 
-**Fix.** Both rules use the lifetime of a query ID: the retention period plus 2 minutes.
+**Fix.** No step counts once the lifetime of a query ID, the retention period plus 2 minutes, has passed since the recovery. Corrected clocks then reject every lost ID anyway.
 
-- No step counts once that time has passed since the recovery. Corrected clocks then reject every lost ID anyway.
-- A step that makes the latest witness older than that is stored only after it has lasted 60 s. The acceptor does not vote meanwhile.
-
-**Cost.** A true correction of that size stops the committee for 60 s. It is forgotten if the clocks step back again, or most aggregators restart, within that minute,
-as it already was if they [restart for it](bug-loss-dated-by-wall-clock.md#what-stays-open). The first case gives the same clock readings as this bug, so no fix can avoid it.
-
-**Tests.** `brief_clock_errors_of_a_day_do_not_raise_the_watermark_of_a_loss`, `no_clock_error_raises_the_watermark_of_a_loss_after_the_retention_period`,
-`lasting_correction_by_a_day_expires_lost_ids_above_an_old_witness`.
+**Tests.** `no_clock_error_raises_the_watermark_of_a_loss_after_the_retention_period`, `lasting_correction_by_a_day_expires_lost_ids_above_an_old_witness`.
 
 ## What stays open
 
-Within the retention period after such a loss, a wrong step still counts as the correction if it is smaller than that period, or lasts over 60 s. The committee then refuses queries until the wrong time.
-The nodes cannot distinguish it from a true correction. Delaying the smaller steps too would let a restart reopen IDs in a busy network.
-`known_issue_a_clock_error_soon_after_a_loss_counts_as_a_correction` is expected to fail.
+Within the retention period after such a loss, a wrong step still counts as the correction, as in the tester's case. The committee then refuses queries until the wrong time.
+
+**Attempt.** A step that exceeded the retention period was stored only after it had lasted 60 s, without votes. The tester's script passed. But a true correction was then forgotten
+if most aggregators restarted, or the clocks stepped back, within that minute, so a lost ID could get a second answer. That is worse than the outage, and the rule was removed.
+A true correction that is followed by a step back gives the same clock readings as this bug, so no rule avoids both.
+
+`known_issue_a_clock_error_soon_after_a_loss_counts_as_a_correction` and `known_issue_a_brief_clock_error_of_a_day_raises_the_watermark_of_a_loss` are expected to fail.
