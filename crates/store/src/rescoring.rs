@@ -2,6 +2,7 @@
 //!
 //! The leader calls its own instance. A follower takes over while the leader makes no progress.
 
+mod failed_rechecks;
 mod rechecker;
 
 use std::collections::{HashMap, VecDeque};
@@ -130,6 +131,11 @@ impl Store {
             .await?
             .is_some_and(|progress| progress.uses_service()))
     }
+}
+
+/// Returns the size that follows a successful call. It grows slowly, so a slow service rarely times out.
+fn grow_batch_size(batch_size: usize) -> usize {
+    MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8))
 }
 
 fn has_work(progress: &Progress) -> bool {
@@ -384,7 +390,7 @@ impl ScoringService {
             .score_items(node, replica, state, items, &forms, true)
             .await;
         cursor.batch_size = match result {
-            Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
+            Ok(_) => grow_batch_size(batch_size),
             Err(BatchError::Service(ScoringError::Timeout { .. })) => {
                 batch.levels.len().div_ceil(2)
             }

@@ -837,6 +837,60 @@ async fn identifier_that_a_recheck_refuses_does_not_block_the_others() {
 }
 
 #[tokio::test]
+async fn failed_recheck_is_retried_before_the_next_round() {
+    let (sender, mut call_sizes) = mpsc::unbounded_channel();
+    let call_count = AtomicU32::new(0);
+    // Call 3 is the round at 4 s, or a later one. A probe, with one item, would precede the next round.
+    let service = TestService::start(move |request| {
+        let _ = sender.send(request.items.len());
+        ready(match call_count.fetch_add(1, Ordering::Relaxed) {
+            ..3 => Ok(vec![2; request.items.len()]),
+            3 => Err(Status::unavailable("")),
+            _ => Ok(vec![4; request.items.len()]),
+        })
+    });
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..2)).await;
+    group.wait_for_level(0, 4).await;
+    while let Ok(item_count) = call_sizes.try_recv() {
+        assert_eq!(item_count, 2, "a probe replaces the failed call");
+    }
+}
+
+#[tokio::test]
+async fn hanging_identifier_is_excluded_from_later_rounds_of_the_others() {
+    let (call_count, shared_call_count) = (AtomicU32::new(0), Arc::new(AtomicU32::new(0)));
+    let (answer_count, counter) = (AtomicU32::new(0), shared_call_count.clone());
+    let service = TestService::start(move |request| {
+        let is_hanging = call_count.fetch_add(1, Ordering::Relaxed) > 0
+            && (request.items.iter()).any(|item| item.report_ids == ["report-0"]);
+        counter.fetch_add(
+            (is_hanging && request.items.len() > 1).into(),
+            Ordering::Relaxed,
+        );
+        // The fourth answer follows a round after the isolation, even if one was for a probe.
+        let is_polled = answer_count.fetch_add((!is_hanging).into(), Ordering::Relaxed) >= 3;
+        async move {
+            if is_hanging {
+                std::future::pending::<()>().await;
+            }
+            Ok(vec![if is_polled { 4 } else { 2 }; request.items.len()])
+        }
+    });
+    let config = ScorerConfig::Grpc(ServiceConfig {
+        timeout_ms: 1_000,
+        sweep_interval_s: Some(86_400),
+        ..ServiceConfig::new(service.get_url())
+    });
+    let group = start_group_with_service(1, config).await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..2)).await;
+    group.wait_for_level(1, 4).await;
+    assert_eq!(shared_call_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
 async fn recheck_fails_at_its_first_timeout() {
     let (is_hanging, hanging_call_count) = (
         Arc::new(AtomicBool::new(false)),
