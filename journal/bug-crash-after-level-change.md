@@ -14,6 +14,13 @@ would uncover a member at every report, and publishing at once would show the re
 Delaying the live level until it is published only reverses the order: a slow member's cover would give the new level, and its next live answer the old one.
 Declining live answers in that second would keep a member with one report a second from ever being live.
 
+**Attempt.** In a prototype, each node answered with an identifier's previous level until a later entry had passed the write gate. `crash_after_new_level_keeps_old_level` then passed in three runs of three, against none without it.
+It was dropped, because it only hides the new level for longer. After a crash 50 ms after the service's reply, the cover still had the previous level in three runs of three. It also gave forms of one device
+different levels (`retokenization_keeps_the_service_level_and_copies_it_to_added_forms`), and added a second lookup for each token.
+
+No order of steps avoids that result: a member can crash between learning a level and sending its first message, and nobody else may know the level (P3).
+An expiry is known in advance, but publishing it early is the open problem of [expiry during a cover](bug-expiry-during-cover.md).
+
 **Cost.** A change of scorer needs what a write needs: three nodes and a majority of the relays. Its rebuild starts 2 s later. `rescore` takes a second longer, and each node logs one entry for each sweep.
 
 **Tests.** `new_scorer_takes_effect_only_after_the_withdrawal_of_the_cover` and `sweep_counts_as_complete_only_once_its_levels_are_published`.

@@ -35,3 +35,12 @@ Sweeps now repeat at doubling delays from that start (`sweeps_follow_a_new_histo
 **What stays open.** A service that always fails on one identifier blocks the restore. The node cannot tell that from a failure that will end, and a backup has no levels.
 Passing the identifier was the behaviour before the third pass, and passing it after a timeout gives the same wrong answer later: a provisional level replaces the holders' right one in
 complete verdicts. The wait ends as soon as the service returns a level or `INVALID_ARGUMENT`. The test is `known_issue_a_service_that_always_fails_on_one_identifier_blocks_a_restore`.
+
+**Attempt.** With a prototype that passed the identifier, that test's restore ended, and the identifier had level 1 where the others had 4. It was dropped. A restore that ends must do one of these:
+
+| for that identifier | effect |
+|---|---|
+| count a provisional level | a wrong complete verdict, as measured |
+| decline only the batches that name it | The querier learns that the omitted cohort has reported it. |
+| decline every batch until it is scored | Saves work again, but verdicts omit the member and its cohort mate, where the holders covered it. |
+| take the level from the holders | They have no request for that, and a report that they lack has no level there. |
