@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::report::{
     ReportRecord, ReportState, RetractOutcome, SaveOutcome, StoredReport, validate_report_id,
 };
-use crate::storage::schema::{PROGRESS_KEY, Progress};
+use crate::storage::schema::Progress;
 use crate::storage::state::State;
 use crate::store::Store;
 use crate::writer::{
@@ -199,15 +199,16 @@ impl Store {
         Ok(())
     }
 
-    /// Returns a live report of a store that is behind, once that store has requested a sweep. The
+    /// Returns a live report of a store that is behind, once [`Self::accept_loss`] has requested a sweep. The
     /// scoring service may need it for the level with which the new history starts.
     pub async fn get_report_for_scoring(&self, report_id: &str) -> Option<ReportRecord> {
         let history = &self.inner.node.history;
         history.is_behind_since_before(u64::MAX).then_some(())?;
-        let progress = self.read_records(|state| state.read_value::<Progress>(PROGRESS_KEY));
-        let progress = progress.await.ok()??;
-        (progress.uses_service() && history.is_behind_since_before(progress.service.request_index))
-            .then_some(())?;
+        // A change of the scorer starts a sweep too, but without an operator.
+        let read_index = |state: &State| Ok(state.last_sweep_request_index.load(Ordering::Acquire));
+        let request_index = self.read_records(read_index).await.ok()?;
+        let uses_service = inspect_progress(&self.inner.node, Progress::uses_service).ok()?;
+        (uses_service && history.is_behind_since_before(request_index)).then_some(())?;
         let record = self.get_report(report_id).await.ok()??;
         (record.state == ReportState::Live).then_some(record)
     }

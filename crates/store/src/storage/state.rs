@@ -100,6 +100,8 @@ pub(crate) struct State {
     pub erasure: Mutex<Erasure>,
     /// No entry after this log index has created or retracted a report.
     pub last_write_index: AtomicU64,
+    /// The log index of the last `Operation::RequestSweep` since the state was opened, or 0.
+    pub last_sweep_request_index: AtomicU64,
     pub rechecks: Mutex<RecheckSchedule>,
     pub(super) compacted_index: AtomicU64,
     pub(super) database: WriteBehindDatabase,
@@ -172,6 +174,7 @@ impl State {
             ),
             erasure: Mutex::default(),
             last_write_index: AtomicU64::default(),
+            last_sweep_request_index: AtomicU64::default(),
             rechecks: Mutex::default(),
             compacted_index: AtomicU64::new(
                 database.read_value(CHANGES, COMPACTED_KEY)?.unwrap_or(0),

@@ -174,9 +174,11 @@ impl<'a> Transaction<'a> {
                     .insert(NORMALIZATION_KEY.to_vec(), Some(encode(version)));
                 Ok(Outcome::Applied(true))
             }
-            Operation::RequestSweep => Ok(Outcome::RequestSweep {
-                log_index: self.request_sweep(command.unix_time_ms),
-            }),
+            Operation::RequestSweep => {
+                let log_index = self.request_sweep(command.unix_time_ms);
+                (self.state.last_sweep_request_index).store(log_index, Ordering::Release);
+                Ok(Outcome::RequestSweep { log_index })
+            }
             Operation::ApplyServiceReply(reply) => {
                 self.apply_service_reply(reply).map(Outcome::Applied)
             }

@@ -774,6 +774,23 @@ async fn start_member_with_lost_disk(service: &TestService) -> Member {
 }
 
 #[tokio::test]
+async fn switch_to_a_service_opens_no_read_of_old_disks() {
+    let was_called = Arc::new(AtomicBool::new(false));
+    let flag = was_called.clone();
+    let service = TestService::start(move |request| {
+        flag.store(true, Ordering::Relaxed);
+        std::future::ready(Ok(vec![4; request.items.len()]))
+    });
+    let mut member = Member::start(1).await;
+    member.group.scorers[0] = ScorerConfig::Grpc(ServiceConfig::new(service.get_url()));
+    member.replace_disks(true);
+    member.wait_for_error(HistoryError::Behind).await;
+    let store = member.group.get_store(0);
+    wait_until("the first sweep", || was_called.load(Ordering::Relaxed)).await;
+    assert!(store.get_report_for_scoring("report-0").await.is_none());
+}
+
+#[tokio::test]
 async fn restore_passes_only_identifiers_that_the_service_calls_invalid() {
     let is_invalid = Arc::new(AtomicBool::new(false));
     let flag = is_invalid.clone();
