@@ -32,8 +32,9 @@ const REVOCATION_EXCHANGE_INTERVAL: Duration = Duration::from_millis(10);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a starting node waits for missing peers before it uses its own table for diagnosis.
 const MISSING_PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a revocation waits for the aggregators to have a witness of it.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a revocation waits for the aggregators to have a witness of it. It is below the
+/// clients' hedge delay of 2 s, because the hedge of a token that revokes itself gets 401.
+const WITNESS_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Tokens whose changes share a log entry. That is at most 200 KB.
 const MAX_TOKENS_PER_ENTRY: usize = 1000;
 

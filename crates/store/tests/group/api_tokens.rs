@@ -289,6 +289,23 @@ async fn a_node_that_is_cut_off_stops_accepting_tokens_once_it_lacks_the_witness
     .await;
 }
 
+/// A client repeats a call at another node after 2 s, where a token that revokes itself gets 401.
+#[tokio::test]
+async fn a_revocation_without_a_witness_ends_before_a_client_hedges_it() {
+    let group = Group::start(1).await;
+    create_token(&group, "operator").await;
+    (group.get_store(0)).set_write_gate(Arc::new(|_, _| Box::pin(std::future::pending())));
+    // A busy machine can delay any one attempt.
+    for _ in 0..10 {
+        let started_at = std::time::Instant::now();
+        revoke_token(&group, "operator").await;
+        if started_at.elapsed() < Duration::from_secs(2) {
+            return;
+        }
+    }
+    panic!("every revocation took at least 2 s");
+}
+
 #[tokio::test]
 async fn a_revocation_that_every_node_has_gets_a_witness() {
     let group = Group::start(3).await;
