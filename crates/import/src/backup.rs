@@ -12,8 +12,9 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use nilhaven_api::{
-    HistoryState, LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest, ReportState,
-    Rules, TokenRestoreReceipt, ValidReport, validate_report_id,
+    FieldError, HistoryState, LossAcceptanceRequest, ProblemCode, ReportOutcome, ReportRequest,
+    ReportState, Rules, TokenRestoreReceipt, ValidReport, check_identifier_count,
+    limits::MAX_REPORT_IDENTIFIERS, normalize_identifiers, validate_report_id,
 };
 use nilhaven_client::Client;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ const FORMAT_NAME: &str = "nilhaven-backup";
 const MAX_LINE_BYTES: u64 = 256 * 1024;
 /// Retractions in flight per batch. The API has no batch route for them.
 const RETRACTION_CONCURRENCY: usize = 16;
+/// A device has up to three forms, besides a spelling that only release 0.4.0 accepted.
+const MAX_EXPORTED_IDENTIFIERS: usize = 4 * MAX_REPORT_IDENTIFIERS;
 const SUMMARY_CONFLICT_COUNT: usize = 10;
 const MAX_RESTORE_ATTEMPTS: usize = 3;
 
@@ -315,9 +318,9 @@ pub(crate) fn parse_entries(
     let (mut reports, mut retracted_ids) = (Vec::new(), Vec::new());
     for (line, bytes) in lines {
         let result = match serde_json::from_slice(bytes) {
-            Ok(Entry::Report(report)) => report
-                .validate_under(Rules::Stored)
-                .map(|report| reports.push(report)),
+            Ok(Entry::Report(report)) => {
+                validate_report(&report).map(|report| reports.push(report))
+            }
             Ok(Entry::Retracted(id)) => validate_report_id(&id).map(|()| retracted_ids.push(id)),
             _ => {
                 return Err(create_damage_error(
@@ -329,6 +332,21 @@ pub(crate) fn parse_entries(
         result.map_err(|error| create_damage_error(*line, &error.to_string()))?;
     }
     Ok((reports, retracted_ids))
+}
+
+/// After a rollback, release 0.4.0 exports the added forms of a device as if they were reported.
+fn validate_report(report: &ReportRequest) -> Result<ValidReport, FieldError> {
+    let mut identifiers =
+        normalize_identifiers(&report.identifiers, MAX_EXPORTED_IDENTIFIERS, Rules::Stored)?;
+    if identifiers.len() > MAX_REPORT_IDENTIFIERS {
+        for identifier in std::mem::take(&mut identifiers) {
+            if identifier.find_equivalent(&identifiers).is_none() {
+                identifiers.push(identifier);
+            }
+        }
+    }
+    check_identifier_count(identifiers.len(), MAX_REPORT_IDENTIFIERS)?;
+    report.validate_with(identifiers)
 }
 
 fn create_damage_error(line: u64, cause: &str) -> ImportError {
@@ -428,6 +446,26 @@ impl BackupReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn forms_that_release_0_4_0_exports_do_not_count_against_the_identifier_limit() {
+        let parse_report = |device_count| {
+            let forms = (0..device_count).flat_map(|index| {
+                let udid = format!("00008030-001A2B3C4D5E{index:04}");
+                [udid.to_lowercase(), udid.replace('-', ""), udid]
+            });
+            let devices = forms.map(|value| serde_json::json!({"type": "device", "value": value}));
+            let line = serde_json::json!({"report": {
+                "report_id": "case",
+                "identifiers": Vec::from_iter(devices),
+                "category": "mule_account",
+                "confirmed_at": "2026-01-01T00:00:00Z",
+            }});
+            let result = parse_entries(&[(2, line.to_string().into_bytes())]);
+            result.ok().map(|(reports, _)| reports[0].identifiers.len())
+        };
+        assert_eq!([22, 64, 65].map(parse_report), [Some(22), Some(64), None]);
+    }
 
     #[test]
     fn a_refused_identifier_does_not_end_the_wait_for_an_advancing_sweep() {
