@@ -3,6 +3,7 @@
 //! A leader hands over only to a voter whose [`Fitness`] is strictly higher, so leadership cannot
 //! cycle, and stays where it is when every node has the same fault.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -23,6 +24,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A successor must be fitter in this many checks in a row, because a fault that all nodes share
 /// begins and ends at slightly different times for each. A stalled disk needs only one.
 const REQUIRED_CHECK_COUNT: u32 = 4;
+/// A successor may lag by this many checks, which it can make up within [`REPLICATION_TIMEOUT`].
+const MAX_LAG_CHECK_COUNT: usize = 4;
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A successor's sync in progress and its next one, each within 1 s.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -107,16 +110,26 @@ impl Store {
 pub(crate) async fn run_fitness_checks(node: &Node, replica: &Replica) {
     let mut server_metrics = replica.raft.server_metrics();
     let mut failed_check_count = 0;
+    let mut applied_log_ids = VecDeque::new();
     loop {
         while !replica.raft.is_leader() {
+            applied_log_ids.clear();
             failed_check_count = 0;
             if server_metrics.changed().await.is_err() {
                 return;
             }
         }
-        let applied = replica.raft.metrics().borrow_watched().last_applied;
+        if applied_log_ids.len() == MAX_LAG_CHECK_COUNT {
+            applied_log_ids.pop_front();
+        }
+        applied_log_ids.push_back(replica.raft.metrics().borrow_watched().last_applied);
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let Some((successor, fitness)) = find_fitter_voter(node, replica, applied).await else {
+        // A leader with a stalled disk does not wait for its successor to catch up.
+        let min_log_id = match replica.storage.disk.writes.is_slow() {
+            true => applied_log_ids[applied_log_ids.len() - 1],
+            false => applied_log_ids[0],
+        };
+        let Some((successor, fitness)) = find_fitter_voter(node, replica, min_log_id).await else {
             failed_check_count = 0;
             continue;
         };
@@ -208,6 +221,15 @@ fn list_successors(node: &Node, replica: &Replica, min_log_id: Option<LogId>) ->
     voters.retain(|voter| matched.get(voter) >= Some(&min_log_id));
     voters.sort_by_key(|voter| matched.get(voter));
     voters
+}
+
+/// Takes a transfer to another node. A successor with a slow disk would lose the election to this
+/// one, which would then have to hand over too.
+pub(crate) fn defer_election_if_unfit(node: &Node, replica: &Replica) {
+    let fitness = Fitness::measure(node, replica);
+    if !(fitness.can_publish && fitness.knows_time && fitness.can_sweep) {
+        replica.leadership_transfers.notify_one();
+    }
 }
 
 /// If this node leads, passes leadership to the most up-to-date connected voter.
@@ -375,8 +397,25 @@ mod tests {
             *disk.log_write_delay.lock() = Some(Duration::from_millis(600));
         }
         store.set_relay_check(Arc::new(|| false));
+        write_until_handover(&group, leader).await;
+    }
 
-        let replica = get_replica(&group, leader);
+    #[tokio::test]
+    async fn leader_hands_over_to_the_only_fit_node_although_it_lags() {
+        let group = Group::start(3).await;
+        let leader = group.find_leader().await;
+        save_with_retries(group.get_store(leader), create_reports(0..1)).await;
+        let successor = get_replica(&group, (leader + 1) % 3);
+        *successor.storage.disk.log_write_delay.lock() = Some(Duration::from_millis(700));
+        for node in [leader, (leader + 2) % 3] {
+            group.get_store(node).set_relay_check(Arc::new(|| false));
+        }
+        write_until_handover(&group, leader).await;
+        wait_until("the fit node leads", || successor.raft.is_leader()).await;
+    }
+
+    async fn write_until_handover(group: &Group, leader: usize) {
+        let (store, replica) = (group.get_store(leader), get_replica(group, leader));
         let write_continuously = async {
             loop {
                 let command = replica.create_command(&store.inner.node, Arc::default());

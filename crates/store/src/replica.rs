@@ -64,7 +64,8 @@ pub(crate) struct Replica {
     pub is_admitted: AtomicBool,
     /// While this is set, [`Self::propose_command`] fails, so that a successor can catch up.
     pub is_handing_over: AtomicBool,
-    /// Notified when this node transfers leadership to a successor that has its whole log.
+    /// Notified when this node transfers leadership to a successor that has its whole log, or is
+    /// unfit and learns of a transfer.
     pub leadership_transfers: Notify,
     pub refused_nodes: RefusedNodes,
     pacer: CommitPacer,

@@ -11,7 +11,7 @@ use super::messages::{AppendResponse, RaftMessage, Reply, Request};
 use crate::api_tokens::cache::get_known_tokens;
 use crate::codec::encode;
 use crate::error::Unavailability;
-use crate::handover::Fitness;
+use crate::handover::{Fitness, defer_election_if_unfit};
 use crate::link_report::LinkReport;
 use crate::node::Node;
 use crate::recovery::{admission, coordinator};
@@ -138,6 +138,9 @@ async fn handle_raft_message(node: &Node, replica: &Replica, message: RaftMessag
         }
         RaftMessage::PreVote(request) => encode_raft_reply(raft.pre_vote(request).await),
         RaftMessage::TransferLeader(request) => {
+            if *request.to_node_id() != replica.raft_id {
+                defer_election_if_unfit(node, replica);
+            }
             encode_raft_reply(raft.handle_transfer_leader(request).await)
         }
         RaftMessage::SnapshotChunk {
