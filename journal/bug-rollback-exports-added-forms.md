@@ -8,6 +8,7 @@
 
 **Fix.** `restore` drops the other forms from a report that exceeds the limit. The node adds them again.
 
-**Limit.** That release also gives 409 for an identical retry of such a report. The comparison is in the old executable.
+**What stays open.** That release also gives 409 for an identical retry of such a report. The comparison is in the old executable, and keeping the forms outside the report would need a record format that it cannot read.
+`known_issue_a_report_with_a_udid_can_be_repeated_after_a_rollback` shows it.
 
 **Test.** `forms_that_release_0_4_0_exports_do_not_count_against_the_identifier_limit`.

@@ -51,5 +51,19 @@ and without huge pages, separate the causes. Megabytes for twelve nodes:
 | 3 reports/s per member | 402 | 419 | 431 | 440 | 444 |
 
 The query path does not grow. The store does, ever more slowly: 0.9 kB/s per node at the end. That fits a block cache that
-fills towards its 32 MiB, but the end of the growth has not been seen. The periodic flushes also bring a compaction every eight
+fills towards its 32 MiB. The periodic flushes also bring a compaction every eight
 minutes, which shows as a rise of 1 to 2 GB in the members' disk use.
+
+## Most of the remaining growth is the block cache
+
+`measure_store memory` ran for 40 minutes in a debug build, patched to flush every 3.6 s and to take the options below. Its 240,000 reports and their flushes
+are those of 22 hours at peak. Megabytes for three nodes, one run each:
+
+| reports | 12,000 | 60,000 | 120,000 | 180,000 | 216,000 | 228,000 | 240,000 |
+|---|---|---|---|---|---|---|---|
+| defaults | 44 | 78 | 128 | 182 | 212 | 211 | 214 |
+| `cache_bytes` of 1 MiB | 43 | 63 | 72 | 85 | 91 | 88 | 91 |
+| the same, a log of 2 MiB, and a checkpoint every 20,000 changes | 50 | 66 | 84 | 90 | 95 | 95 | 94 |
+
+With the defaults a node grew by 270 B per report, or 0.8 kB/s at peak, as in the soak. That stopped at 216,000 reports, 40 MB above a node with the small cache.
+What remains is about 50 B per report, each with a new identifier. Half of that is the index; the other half was not traced.

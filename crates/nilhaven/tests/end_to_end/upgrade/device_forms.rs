@@ -77,6 +77,17 @@ fn a_saved_device_matches_its_other_forms_once_its_member_is_upgraded() {
     api.wait_for_flags("m01-0", UDIDS[1], MEMBER_COUNT, 1);
 }
 
+/// Restarts `names` together, and waits until every node is ready.
+fn restart_nodes(cluster: &mut MixedCluster, api: &Api, names: &[&str], release: Release) {
+    for name in names {
+        cluster.stop_node(name, Signal::TERM);
+    }
+    for name in names {
+        cluster.start_node(name, release);
+    }
+    cluster.wait_until_ready(api);
+}
+
 #[test]
 fn a_device_that_is_saved_during_a_rollback_gets_its_other_forms() {
     let mut cluster = MixedCluster::start(PREVIOUS_RELEASE);
@@ -85,23 +96,14 @@ fn a_device_that_is_saved_during_a_rollback_gets_its_other_forms() {
     let markers = names.map(|name| {
         (api.file.find_node(name).unwrap().data_dir).join("incoming-release-1/equivalents")
     });
-    let mut restart_nodes = |names: &[&str], release| {
-        for name in names {
-            cluster.stop_node(name, Signal::TERM);
-        }
-        for name in names {
-            cluster.start_node(name, release);
-        }
-        cluster.wait_until_ready(api);
-    };
     let wait_for_markers = || {
         for marker in &markers {
             wait_until("the end of the node's scan", || fs::metadata(marker));
         }
     };
-    restart_nodes(&names, Release::Current);
+    restart_nodes(&mut cluster, api, &names, Release::Current);
     wait_for_markers();
-    restart_nodes(&names, Release::Previous);
+    restart_nodes(&mut cluster, api, &names, Release::Previous);
     api.save_report("m00-0", "udid", &[UDIDS[0]]);
     for marker in &markers {
         assert!(!marker.exists(), "the rollback has kept {marker:?}");
@@ -109,12 +111,29 @@ fn a_device_that_is_saved_during_a_rollback_gets_its_other_forms() {
         fs::create_dir(marker.parent().unwrap()).unwrap();
         fs::write(marker, "").unwrap();
     }
-    restart_nodes(&names, Release::Current);
+    restart_nodes(&mut cluster, api, &names, Release::Current);
 
     // The restart makes the only node without a marker a follower.
     wait_for_markers();
     fs::remove_file(&markers[0]).unwrap();
-    restart_nodes(&names[..1], Release::Current);
+    restart_nodes(&mut cluster, api, &names[..1], Release::Current);
     api.wait_for_flags("m01-0", UDIDS[1], MEMBER_COUNT, 1);
     wait_for_markers();
+}
+
+#[test]
+#[should_panic(expected = "an identical retry conflicts")]
+fn known_issue_a_report_with_a_udid_can_be_repeated_after_a_rollback() {
+    let mut cluster = MixedCluster::start(PREVIOUS_RELEASE);
+    let api = &Api::new(cluster.file.clone());
+    let names = ["m00-0", "m00-1", "m00-2"];
+    restart_nodes(&mut cluster, api, &names, Release::Current);
+    api.save_report("m00-0", "udid", &[UDIDS[0]]);
+    api.wait_for_flags("m01-0", UDIDS[1], MEMBER_COUNT, 1);
+    restart_nodes(&mut cluster, api, &names, Release::Previous);
+    let report = build_report("udid", &[UDIDS[0]]).to_string();
+    let retry = api.send_until_available("m00-0", "POST", "/v1/reports", &report);
+    // A panic would keep its directory.
+    drop(cluster);
+    assert_ne!(retry.status, 409, "an identical retry conflicts");
 }
