@@ -117,6 +117,28 @@ fn a_querier_with_slow_links_gets_the_verdicts_that_can_arrive_in_time() {
     );
 }
 
+#[test]
+fn a_querier_whose_links_exceed_the_deadline_is_refused_with_a_margin() {
+    let mut load = create_load([1, 2]);
+    load.failure = Failure::DelayRoundTrips(SlowLinks::Member, 110 * MILLISECOND);
+    load.has_one_gateway = true;
+    let result = run_seeds(&load, 0..1).unwrap().remove(0);
+    // The gateway's round trips are exact after the longest window.
+    let latencies = (result.list_losses())
+        .filter(|query| query.started_at >= result.failed_at + 17 * SECOND)
+        .map(|query| {
+            query
+                .response
+                .as_ref()
+                .map_or(Micros::MAX, |response| response.0)
+        });
+    let max_latency = latencies.max().expect("a query is refused");
+    assert!(
+        max_latency < 190 * MILLISECOND,
+        "max_latency = {max_latency}"
+    );
+}
+
 /// Two round trips take nearly all of the gateway's time.
 #[test]
 #[should_panic(expected = "a refusal leaves the client no margin")]
