@@ -81,3 +81,28 @@ The fixes take 9 to 13% more CPU, and 1 to 2% more of the verdicts are incomplet
 | CPU per query, µs | 1,011, 993, 988 | 1,054, 1,059, 1,071 |
 
 The peak holds with 4 to 8% more CPU. The few refusals are new, and their cause is not known.
+
+## When the queries are lost
+
+Both workloads ran again, three times each with their default seeds, against 06b6d97. Other tenants took 0.4 cores in the fixes' first run of `faults.toml`.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| `peak.toml`: provisional refusals | 0, 0, 0 | 0, 124, 584 |
+| `faults.toml`: `quorum_unreachable` | 2,185, 2,828, 1,973 | 9,665, 4,968, 3,679 |
+| those around ten starts from empty disks | 16, 886, 851 | 2,151, 3,771, 2,757 |
+| those around ten starts from old disks | 1,979, 1,482, 701 | 1,908, 438, 209 |
+| complete verdicts | 0.9502, 0.9514, 0.9497 | 0.9155, 0.9369, 0.9395 |
+
+Nearly all of the peak's refusals fall in one or two seconds, at different times, and at 15 to 38 members. Their cause is still not known.
+Under faults, incomplete verdicts are about a quarter more frequent throughout a run.
+
+These experiments ran development builds on a busy machine, and found no bug:
+
+| hypothesis | experiment | result |
+|---|---|---|
+| A changed rule omits members. | `faults.toml` with 12 members at 300 queries/s, both builds at once | 0.9914 of the verdicts were complete with 0.4.0, and 0.9920 with the fixes. They had 9 and 22 refusals. |
+| A start from an empty disk has become heavier. | the first 2 s of four such starts, under `strace` | They took 1.86 and 1.83 s of CPU time, and the cluster made 2,118 and 2,171 syncs. |
+| Saving all nodes' openings at once delays the votes on the shared disk. | 120 synced replacements within 250 ms, beside a loop of `fdatasync` | Its longest sync was 6 to 9 ms, against 3 to 22 ms between the bursts. |
+
+The higher CPU cost of a query may leave too little for ten starts on the same machine. That is not shown.
