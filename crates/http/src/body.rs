@@ -48,6 +48,11 @@ impl RequestBody {
         }
     }
 
+    /// Whether the request ended with its header.
+    pub(crate) fn is_absent(&self) -> bool {
+        self.incoming.is_none()
+    }
+
     /// Reads the whole body, which may have up to `max_bytes`.
     pub(crate) async fn read_all(mut self, max_bytes: usize) -> Result<Bytes, Rejection> {
         let Some(incoming) = &mut self.incoming else {

@@ -33,6 +33,18 @@ pub(crate) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Re
     })
 }
 
+/// Checks the body of a route that has no fields. Some clients send `{}` or `null` for no body.
+pub(crate) fn check_empty_body(body: &[u8]) -> Result<(), Rejection> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct EmptyRequest {}
+
+    match body.trim_ascii() {
+        b"" | b"null" => Ok(()),
+        _ => parse_json(body).map(|EmptyRequest {}| ()),
+    }
+}
+
 /// Parses the entry at `index` of the top-level array `field`.
 pub(crate) fn parse_array_entry<T: DeserializeOwned>(
     entry: &RawValue,

@@ -111,7 +111,8 @@ pub(super) fn build_paths() -> Value {
     let revoke_token = Operation::new("revokeToken", "Revoke an API token permanently")
         .with_scope(Scope::Admin)
         .with_json(200, "Revoked, now or before.", "TokenInfo")
-        .with_problems(&[TokenNotFound, TokenConflict, InvalidRequest, NotSaved]);
+        .with_body_problems()
+        .with_problems(&[TokenNotFound, TokenConflict, NotSaved]);
     let back_up_tokens = Operation::new("backUpTokens", "Export the member's API tokens")
         .with_scope(Scope::Admin)
         .with_json(
@@ -119,7 +120,7 @@ pub(super) fn build_paths() -> Value {
             "The tokens, with the hashes of their secrets.",
             "TokenBackup",
         )
-        .with_problems(&[NotReady]);
+        .with_problems(&[InvalidRequest, NotReady]);
     let restore_tokens = Operation::new(
         "restoreTokens",
         "Add the tokens and revocations of a backup",

@@ -49,13 +49,17 @@ impl Operation {
     pub(super) fn with_body(self, schema: &str) -> Self {
         let content = json!({"application/json": {"schema": reference_schema(schema)}});
         self.with_field("requestBody", json!({"required": true, "content": content}))
-            .with_problems(&[
-                MalformedJson,
-                RequestTimeout,
-                BodyTooLarge,
-                UnsupportedEncoding,
-                InvalidRequest,
-            ])
+            .with_body_problems()
+    }
+
+    pub(super) fn with_body_problems(self) -> Self {
+        self.with_problems(&[
+            MalformedJson,
+            RequestTimeout,
+            BodyTooLarge,
+            UnsupportedEncoding,
+            InvalidRequest,
+        ])
     }
 
     pub(super) fn with_json(self, status: u16, description: &str, schema: &str) -> Self {
@@ -222,7 +226,8 @@ fn build_report_paths() -> Value {
         .with_field("parameters", json!([restore]))
         .with_scope(Scope::Report)
         .with_json(200, "Retracted, now or before.", "ReportReceipt")
-        .with_problems(&[ReportNotFound, InvalidRequest, NotSaved]);
+        .with_body_problems()
+        .with_problems(&[ReportNotFound, NotSaved]);
     json!({
         "/v1/reports": {"post": save, "get": export.build()},
         "/v1/reports/batch": {"post": save_batch.build()},

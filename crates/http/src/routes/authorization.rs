@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use nilhaven_api::ProblemCode::{NotReady, NotSaved};
+use nilhaven_api::limits::MAX_BODY_BYTES;
 use nilhaven_api::{Caller, Credential, ProblemCode, RECOVERY_TOKEN_NAME, Scope, TokenFreshness};
 use subtle::ConstantTimeEq;
 use tokio::time::timeout_at;
 
 use super::{Request, parse_parameters};
 use crate::body::RequestBody;
+use crate::json::check_empty_body;
 use crate::response::Rejection;
 use crate::{MemberBackend, NodeBackend, QueryOutcome, ServerOptions};
 
@@ -91,6 +93,26 @@ impl<B: NodeBackend> Authorizer<B> {
         let token = parse_bearer_token(request.headers())?;
         let caller = self.check_access(token, access).await?;
         request.body().connection.mark_authenticated();
+        Ok(caller)
+    }
+
+    /// Like [`Self::authorize`], but rejects a body that has a field.
+    pub(super) async fn authorize_with_empty_body(
+        &self,
+        request: Request,
+        access: Access,
+    ) -> Result<Caller, Rejection> {
+        let caller = self.authorize(&request, access).await?;
+        let (token, body) = split_request(request)?;
+        if !body.is_absent() {
+            let body = GuardedBody {
+                authorizer: self,
+                token,
+                body,
+                access,
+            };
+            check_empty_body(&body.read_all(MAX_BODY_BYTES).await?)?;
+        }
         Ok(caller)
     }
 

@@ -47,9 +47,12 @@ impl<B: MemberBackend> MemberRouter<B> {
             if request.method() != Method::DELETE {
                 return Ok(reject_method("DELETE"));
             }
-            let caller = authorize(Access::Write(Scope::Admin)).await?;
-            parse_parameters(request.uri(), [])?;
-            return tokens::revoke_token(&*self.backend, caller, name).await;
+            let (uri, name) = (request.uri().clone(), name.to_owned());
+            let caller = authorizer
+                .authorize_with_empty_body(request, Access::Write(Scope::Admin))
+                .await?;
+            parse_parameters(&uri, [])?;
+            return tokens::revoke_token(&*self.backend, caller, &name).await;
         }
         if let Some(query_id) = path.strip_prefix("/v1/queries/") {
             if request.method() != Method::GET {
@@ -83,11 +86,12 @@ impl<B: MemberBackend> MemberRouter<B> {
                     .await
             }
             (&Method::DELETE, _, Some(segment)) => {
-                let caller = authorize(Access::Write(Scope::Report)).await?;
-                parse_parameters(request.uri(), ["restore"])?;
-                self.reports
-                    .retract_report(caller, decode_report_id(segment)?, request.uri())
-                    .await
+                let (uri, report_id) = (request.uri().clone(), decode_report_id(segment));
+                let caller = authorizer
+                    .authorize_with_empty_body(request, Access::Write(Scope::Report))
+                    .await?;
+                parse_parameters(&uri, ["restore"])?;
+                self.reports.retract_report(caller, report_id?, &uri).await
             }
             (&Method::POST, "/v1/normalizations", _) => {
                 let (_, body) = authorizer.guard_body(request, Access::Status).await?;
@@ -151,6 +155,7 @@ impl<B: MemberBackend> MemberRouter<B> {
             }
             (&Method::GET, "/v1/token-backup", _) => {
                 let caller = authorize(Access::Read(Scope::Admin)).await?;
+                parse_parameters(request.uri(), [])?;
                 tokens::back_up_tokens(&*self.backend, caller).await
             }
             (&Method::POST, "/v1/token-backup", _) => {

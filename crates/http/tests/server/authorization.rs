@@ -28,6 +28,8 @@ async fn token_that_is_revoked_before_the_body_arrives_gets_401() {
         "PUT /v1/manifest",
         "PUT /v1/attestation",
         "PUT /v1/injection",
+        "DELETE /v1/reports/case-1",
+        "DELETE /v1/tokens/payments",
     ] {
         let node = TestNode::start_member().await;
         let mut stream = node.connect().await;

@@ -280,3 +280,11 @@ async fn query_readiness_does_not_require_the_store() {
         assert_eq!(reply.status, expected_status);
     }
 }
+
+#[tokio::test]
+async fn token_export_rejects_an_unknown_parameter() {
+    let node = TestNode::start_member().await;
+    let response = node.send_request("GET /v1/token-backup?name=a", "").await;
+    assert_eq!(response.status, 422);
+    assert_eq!(response.parse_json()["field"], "name");
+}

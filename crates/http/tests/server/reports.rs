@@ -278,3 +278,32 @@ async fn a_write_with_an_unknown_parameter_is_rejected() {
     let record = node.send_request("GET /v1/reports/case-1", "").await;
     assert_eq!(record.status, 200);
 }
+
+#[tokio::test]
+async fn delete_with_a_field_in_its_body_is_rejected() {
+    let node = TestNode::start_member().await;
+    let report = json!({
+        "report_id": "case-1",
+        "identifiers": [{"type": "device", "value": "d-1"}],
+        "category": "other",
+        "confirmed_at": "2025-01-05T09:30:00Z",
+    });
+    assert_eq!(
+        node.send_request("POST /v1/reports", report).await.status,
+        201
+    );
+    for route in ["DELETE /v1/reports/case-1", "DELETE /v1/tokens/payments"] {
+        let response = node.send_request(route, json!({"dry_run": true})).await;
+        assert_eq!(response.status, 422, "{route}");
+        assert_eq!(response.parse_json()["field"], "dry_run");
+        assert_eq!(node.send_request(route, "dry_run=true").await.status, 400);
+    }
+    assert_eq!(
+        node.send_request("GET /v1/reports/case-1", "").await.status,
+        200
+    );
+    for body in ["{}", "", "\n", "null"] {
+        let response = node.send_request("DELETE /v1/reports/case-1", body).await;
+        assert_eq!(response.status, 200, "{body:?}");
+    }
+}
