@@ -2,10 +2,23 @@
 
 use clap::{Arg, ArgMatches, Command, Parser, error::ErrorKind, parser::ValueSource};
 
-/// Like [`Parser::parse`], with the checks of [`find_ignored_argument`].
+use crate::misplaced_identifiers::{redact_error, scan_arguments};
+
+/// Like [`Parser::parse`], with the checks of [`scan_arguments`] and [`find_ignored_argument`].
 pub fn parse_arguments<T: Parser>() -> T {
     let mut command = T::command();
-    let matches = command.get_matches_mut();
+    let scan = scan_arguments(T::command());
+    if let Some(option) = scan.option_without_value {
+        let message = format!(
+            "'{option}' requires a value, but the next argument is an identifier; if that is the value, write '{option}=VALUE'"
+        );
+        command.error(ErrorKind::InvalidValue, message).exit();
+    }
+    let matches = match command.try_get_matches_from_mut(std::env::args_os()) {
+        Ok(matches) => matches,
+        Err(error) if scan.accepts_identifiers => redact_error(error).exit(),
+        Err(error) => error.exit(),
+    };
     if let Some(message) = find_ignored_argument(&command, &matches) {
         command.error(ErrorKind::ArgumentConflict, message).exit();
     }

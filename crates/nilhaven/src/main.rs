@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 mod connection;
 mod logging;
+mod misplaced_identifiers;
 mod output;
 
 use std::process::ExitCode;

@@ -27,6 +27,8 @@ mod rescore;
 mod status;
 mod token;
 
+pub use query::parse_identifier;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a small real cluster, show a verdict, a refusal and what each party saw, and clean up.

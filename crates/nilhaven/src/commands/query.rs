@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use nilhaven_client::api::{
     Identifier, IdentifierEntry, IdentifierType, QueryRequest, QueryResponse, Verdict,
@@ -32,6 +32,12 @@ impl IdentifierArgs {
         for (index, text) in self.identifiers.iter().enumerate() {
             let mut identifier =
                 parse_identifier(text).with_context(|| format!("identifier {}", index + 1))?;
+            // A device is free text, so a node would accept the list as one ID.
+            ensure!(
+                identifier.identifier_type != IdentifierType::Device || !is_identifier_list(text),
+                "identifier {}: the value contains another identifier; pass each TYPE:VALUE as a separate argument",
+                index + 1
+            );
             if identifier.identifier_type == IdentifierType::Phone {
                 identifier.country.clone_from(&self.country);
             }
@@ -41,7 +47,19 @@ impl IdentifierArgs {
     }
 }
 
-fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {
+/// Whether `text` has a second `TYPE:VALUE` after a list delimiter. Both must have the same separator,
+/// `:` or `=`, so that `device:os=ios;ip=a` is one device.
+fn is_identifier_list(text: &str) -> bool {
+    let Some((index, separator)) = text.match_indices([':', '=']).next() else {
+        return false;
+    };
+    let is_delimiter = |character: char| character.is_whitespace() || ",;|".contains(character);
+    (text[index + 1..].trim().split(is_delimiter).skip(1))
+        .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
+        .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
+}
+
+pub fn parse_identifier(text: &str) -> anyhow::Result<Identifier> {
     let (name, value) = text
         .split_once([':', '='])
         .context("expected TYPE:VALUE, such as device:d-17; quote a value that contains spaces")?;

@@ -93,6 +93,107 @@ fn a_malformed_identifier_argument_exits_with_1_and_is_not_repeated() {
     }
 }
 
+/// Asserts that `arguments` fail with `exit_code` and `cause`, and that the error omits "payee".
+fn assert_rejected_arguments(arguments: &str, exit_code: i32, cause: &str) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let output = build_command(&Vec::from_iter(arguments.split(' ')))
+        .env("NILHAVEN_URL", url)
+        .env("NILHAVEN_TOKEN", "unused")
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.contains(cause), "{arguments}: {stderr}");
+    assert!(!stderr.contains("payee"), "{arguments}: {stderr}");
+    assert_eq!(output.status.code(), Some(exit_code), "{arguments}");
+}
+
+#[test]
+fn an_option_without_its_value_does_not_consume_an_identifier() {
+    let common_options = "country url token token-file ca-file dir member log-filter log-format";
+    for (command, options) in [
+        ("query", common_options),
+        ("query", "query-id payment-id created-at deadline-ms"),
+        ("--log-filter warn query --json", "country"),
+        ("report", common_options),
+        ("report", "category confirmed-at expires-at amount-minor"),
+        ("report --category other", "id report-id"),
+        ("report --category other --amount-minor 1", "currency"),
+        ("report --json search", common_options),
+    ] {
+        for option in options.split(' ') {
+            let arguments = format!("{command} --{option} email:payee@example.com device:d-1");
+            assert_rejected_arguments(&arguments, 2, &format!("'--{option}' requires a value"));
+        }
+    }
+    for arguments in [
+        "query --country mail:payee device:d-1",
+        "query --country payee@example.com device:d-1",
+        "report --category other device:d-1 --id device=payee-1",
+        "report --category other --id phone:02079460123 --country GB device:d-1",
+    ] {
+        assert_rejected_arguments(arguments, 2, "requires a value");
+    }
+}
+
+#[test]
+fn a_usage_error_does_not_repeat_an_identifier() {
+    for arguments in [
+        "report get case-1 email:payee@example.com",
+        "report retract case-1 payee@example.com",
+        "report purge --expired-before now email:payee@example.com",
+        "report help email:payee@example.com",
+        "report --category=email:payee@example.com device:d-1",
+        "report --category payee@example.com device:d-1",
+        "query --query-id=device:payee-1 device:d-1",
+        "query --payment-id p-1 --created-at payee@example.com device:d-1",
+        "query --json=email:payee@example.com device:d-1",
+        "query --email:payee@example.com",
+    ] {
+        assert_rejected_arguments(arguments, 2, "'<redacted>'");
+    }
+    assert_rejected_arguments("query --contry GB device:d-1", 2, "'--contry'");
+    assert_rejected_arguments("report --category mule device:d-1", 2, "'mule'");
+    assert_rejected_arguments("query device:d-1 --country", 2, "a value is required");
+}
+
+#[test]
+fn a_device_argument_that_contains_another_identifier_is_rejected() {
+    for command in ["query", "report --category other", "report search"] {
+        for argument in [
+            "device:d-1,email:payee@example.com",
+            "device:d-1;Device:payee-2",
+            "device=d-1|email=payee@example.com",
+        ] {
+            let cause = "identifier 1: the value contains another identifier";
+            assert_rejected_arguments(&format!("{command} {argument}"), 1, cause);
+        }
+    }
+}
+
+#[test]
+fn ids_and_devices_that_resemble_identifier_arguments_stay_usable() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [cli, ..] = create_clis(&cluster, &directory);
+    for (option, report_id, device) in [
+        ("--id=", "email:payee@example.com", "device=d-1,ip:d-2"),
+        ("--id ", "card:2291", "device:os=ios;ip=d-3"),
+        ("--id ", "case:2291", "device:urn:device:d-4"),
+    ] {
+        cli.run_for_text(&format!(
+            "report --category other {option}{report_id} {device}"
+        ));
+        for action in [
+            format!("search {device} --country="),
+            format!("get {report_id}"),
+            format!("retract {report_id}"),
+        ] {
+            let response = cli.run_for_json(&format!("report {action}"));
+            assert_eq!(response["report_id"], report_id);
+        }
+    }
+}
+
 #[test]
 fn a_report_is_saved_queried_and_retracted() {
     let (cluster, directory) = (TestCluster::start(), TestDirectory::create());

@@ -1,0 +1,78 @@
+//! Handles an identifier that `query` or `report` gets where another argument is expected.
+
+use clap::error::{ContextKind, ContextValue, ErrorKind};
+use clap::{Arg, Command};
+use nilhaven_client::api::{Rules, normalize_identifier};
+
+use crate::commands::parse_identifier;
+
+/// What [`scan_arguments`] found.
+#[derive(Default)]
+pub struct ArgumentScan {
+    /// Whether the subcommand is `query` or `report`.
+    pub accepts_identifiers: bool,
+    /// The first option, such as `--country`, that would consume an identifier as its value.
+    pub option_without_value: Option<String>,
+}
+
+/// Scans the process's arguments. Clap's matches cannot distinguish `--id VALUE`, which an empty
+/// shell variable produces, from a deliberate `--id=VALUE`.
+pub fn scan_arguments(mut root: Command) -> ArgumentScan {
+    root.build();
+    let (mut command, mut scan) = (&root, ArgumentScan::default());
+    let mut arguments = (std::env::args_os().skip(1))
+        .map(|argument| argument.to_string_lossy().into_owned())
+        .take_while(|argument| argument != "--");
+    while let Some(argument) = arguments.next() {
+        if let Some(subcommand) = command.find_subcommand(&argument) {
+            scan.accepts_identifiers |= matches!(subcommand.get_name(), "query" | "report");
+            command = subcommand;
+        } else if let Some(option) = find_option_with_value(command, &argument)
+            && let Some(value) = arguments.next()
+            && scan.accepts_identifiers
+            && is_identifier(option, &value)
+        {
+            scan.option_without_value = Some(argument);
+            break;
+        }
+    }
+    scan
+}
+
+fn find_option_with_value<'a>(command: &'a Command, argument: &str) -> Option<&'a Arg> {
+    let name = argument.strip_prefix("--")?;
+    command.get_arguments().find(|option| {
+        let names = option.get_long_and_visible_aliases().unwrap_or_default();
+        names.contains(&name) && option.get_action().takes_values()
+    })
+}
+
+fn is_identifier(option: &Arg, value: &str) -> bool {
+    match option.get_id().as_str() {
+        // No node validates the country unless the request has a phone number.
+        "country" => value.contains([':', '=', '@']),
+        // These are free text, so `card:2291` is an ID. A phone number may lack only its country.
+        "report_id" | "payment_id" => parse_identifier(value).is_ok_and(|identifier| {
+            let error = normalize_identifier(&identifier, 0, Rules::Current).err();
+            error.is_none_or(|error| error.field.ends_with(".country"))
+        }),
+        _ => parse_identifier(value).is_ok(),
+    }
+}
+
+/// Replaces the argument that `error` quotes, unless it has the form of an option or a keyword.
+pub fn redact_error(mut error: clap::Error) -> clap::Error {
+    let context_kind = match error.kind() {
+        ErrorKind::UnknownArgument => ContextKind::InvalidArg,
+        ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
+        _ => ContextKind::InvalidValue,
+    };
+    let is_keyword_byte = |byte: u8| byte.is_ascii_alphabetic() || b"_-".contains(&byte);
+    if let Some(ContextValue::String(argument)) = error.get(context_kind)
+        && !argument.bytes().all(is_keyword_byte)
+    {
+        error.insert(context_kind, ContextValue::String("<redacted>".to_owned()));
+        error.remove(ContextKind::Suggested);
+    }
+    error
+}
