@@ -50,8 +50,10 @@ pub(crate) struct WriteGate {
     witness: Witness,
     /// Writes up to this index wait for no further witness.
     witnessed_index: u64,
-    /// The index of the newest write.
+    /// The index of the newest write, or of the entry that stands for the writes of earlier leaders.
     write_index: u64,
+    /// Whether `witness` has changed during this session.
+    has_raised_witness: bool,
     /// Whether a majority has stored a withdrawal, and no later minimum names a version.
     pub is_withdrawn: bool,
     latest: Option<LatestMinimum>,
@@ -87,7 +89,12 @@ impl WriteGate {
 
     pub(super) fn raise_witness(&mut self, witness: Witness, session: Session) {
         if witness.index > self.witness.index && session.can_record(witness) {
-            self.witness = witness;
+            // An inherited witness can precede a revocation, which does not wait for the relays indefinitely.
+            // A node that is elected again has the same `leader` in both terms.
+            if !self.has_raised_witness || witness.leader != self.witness.leader {
+                self.write_index = self.write_index.max(witness.index);
+            }
+            (self.witness, self.has_raised_witness) = (witness, true);
         }
     }
 

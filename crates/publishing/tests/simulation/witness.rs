@@ -1,10 +1,12 @@
 //! The relays show a restarted owner which writes its store must have.
 
+use nilhaven_crypto::Token;
 use nilhaven_publishing::timing::{MILLISECOND, SECOND};
 use nilhaven_publishing::{StoreRequest, Witness};
 use nilhaven_standby::HolderKind;
 
 use crate::cluster::*;
+use crate::steady_state::name_holders;
 
 /// Returns the index of a write that was acknowledged just before the owner's nodes restarted.
 fn write_and_restart_owner(cluster: &mut Cluster) -> u64 {
@@ -161,4 +163,24 @@ fn withdrawn_owner_acknowledges_no_write_before_its_witness_is_stored() {
         let witness = cluster.read_witness(1, 100 * MILLISECOND).unwrap();
         assert!(witness.index >= cluster.writes[1].position.index);
     }
+}
+
+#[test]
+fn new_leader_without_holders_replaces_its_inherited_witness_without_a_write() {
+    let mut cluster = Cluster::start(10);
+    name_holders(&mut cluster, &[], &[]);
+    cluster.run_for(2 * SECOND);
+    cluster.kill_nodes(&list_nodes(OWNER)[..1]);
+    cluster.elect_leader(1);
+    cluster.run_for(2 * SECOND);
+
+    // These entries pass no write gate. The relays must not learn when the second is committed.
+    let mut commit_entry = || {
+        let position = cluster.store.set_level(Token([0; _]).to_hash(), 1);
+        cluster.run_for(2 * SECOND);
+        (position, cluster.read_witness(1, SECOND))
+    };
+    let (first_position, witness) = commit_entry();
+    assert_eq!(witness, Some(first_position.into()));
+    assert_eq!(commit_entry().1, witness);
 }
