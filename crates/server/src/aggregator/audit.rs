@@ -96,7 +96,7 @@ impl AuditLog {
                 );
                 next_version += 1;
             }
-            self.add_usage(node, &versions.get_newest().manifest);
+            self.add_usage(node);
             self.flush().await;
             if is_last {
                 return;
@@ -143,11 +143,15 @@ impl AuditLog {
         });
     }
 
-    fn add_usage(&mut self, node: &Node, manifest: &Manifest) {
+    fn add_usage(&mut self, node: &Node) {
         let all_usage = node.driver.lock_node().take_usage();
+        let versions = node.manifests.get_versions();
         for (member_id, resource, usage) in all_usage {
-            let member = manifest
-                .get_member(member_id)
+            // A removed member's last usage is recorded after its removal.
+            let member = (1..=versions.get_newest().manifest.version)
+                .rev()
+                .filter_map(|number| versions.get(number))
+                .find_map(|version| version.consortium.manifest.get_member(member_id))
                 .map(|member| member.name.clone());
             let member = member.unwrap_or_else(|| format!("#{}", member_id.0));
             metrics::counter!("nilhaven_quota_refusals_total", "member" => member.clone())
