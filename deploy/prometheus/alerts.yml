@@ -256,6 +256,12 @@ groups:
         annotations:
           summary: "Most verdicts of {{ $labels.instance }} are incomplete, because a member has not started, or is down or late without holders"
 
+      - alert: NilhavenMigrationStalled
+        expr: nilhaven_fault{cause="migration_stalled"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the OPRF budget to update its saved reports, so verdicts can miss them"
+
       - alert: NilhavenDecisionDiskSlow
         expr: nilhaven_fault{cause="disk_slow"} == 1
         labels: {severity: critical}

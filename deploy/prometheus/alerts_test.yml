@@ -145,6 +145,7 @@ tests:
       - {series: 'nilhaven_fault{cause="votes_slow"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="queries_timing_out"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="verdicts_incomplete"}', values: 0x7 1x3 0x8}
+      - {series: 'nilhaven_fault{cause="migration_stalled"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="disk_slow"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="member_missing",member="m03"}', values: 0x7 1x3 0x8}
       - {series: 'nilhaven_fault{cause="member_links_slow",member="m03"}', values: 0x7 1x3 0x8}
@@ -164,6 +165,7 @@ tests:
           - {labels: '{alertname="NilhavenVotesSlow"}', value: 1}
           - {labels: '{alertname="NilhavenQueriesTimingOut"}', value: 1}
           - {labels: '{alertname="NilhavenVerdictsIncomplete"}', value: 1}
+          - {labels: '{alertname="NilhavenMigrationStalled"}', value: 1}
           - {labels: '{alertname="NilhavenDecisionDiskSlow"}', value: 1}
           - {labels: '{alertname="NilhavenMemberMissing", member="m03"}', value: 1}
           - {labels: '{alertname="NilhavenMemberLinksSlow", member="m03"}', value: 1}

@@ -38,6 +38,8 @@ pub enum FaultCause {
     MemberLinksSlow,
     /// A member answers batches much later than the others.
     MemberLate,
+    /// The member lacks the OPRF budget to update the reports that an earlier release saved.
+    MigrationStalled,
     /// A cause that a newer release added.
     #[serde(other)]
     Unknown,
@@ -45,7 +47,7 @@ pub enum FaultCause {
 
 impl FaultCause {
     /// The causes that a node reports, in declaration order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::OwnLinksSlow,
         Self::AggregatorsSlow,
         Self::OwnAnswersLate,
@@ -56,6 +58,7 @@ impl FaultCause {
         Self::MemberMissing,
         Self::MemberLinksSlow,
         Self::MemberLate,
+        Self::MigrationStalled,
     ];
 
     /// Returns the cause as it appears in JSON.
@@ -71,6 +74,7 @@ impl FaultCause {
             Self::MemberMissing => "member_missing",
             Self::MemberLinksSlow => "member_links_slow",
             Self::MemberLate => "member_late",
+            Self::MigrationStalled => "migration_stalled",
             Self::Unknown => "unknown",
         }
     }

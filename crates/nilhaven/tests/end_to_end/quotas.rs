@@ -24,11 +24,20 @@ fn start_with_quotas(quotas: QuotaChange) -> TestCluster {
     cluster
 }
 
+const MEMBER_NODES: [&str; 5] = ["m00-0", "m00-1", "m00-2", "m00-3", "m00-4"];
+/// The node that [`start_with_missing_forms`] leaves stopped.
+const STOPPED_NODE: &str = MEMBER_NODES[4];
+
+/// Installs the next version on every node but [`STOPPED_NODE`].
 fn install_changes(cluster: &TestCluster, changes: &ManifestChanges) {
     let mut consortium = cluster.processes.get_prepared().consortium.clone();
     let signed = consortium.sign_successor(changes).unwrap();
     let file = signed.to_bytes();
-    for node in cluster.file.iter_nodes() {
+    for node in cluster
+        .file
+        .iter_nodes()
+        .filter(|node| node.name != STOPPED_NODE)
+    {
         let response = cluster.send(
             &node.name,
             "PUT",
@@ -307,4 +316,84 @@ fn restore_beyond_the_import_budget_is_refused_before_it_spends_any() {
     declare_import_volume(&cluster, "100000");
     let restore = run_command("restore");
     assert!(restore.status.success(), "{restore:?}");
+}
+
+#[test]
+fn audit_log_names_a_removed_member_in_its_last_usage() {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 1);
+    assert_eq!(send_batch(&cluster, "m05-0", "import"), 200);
+    let changes = ManifestChanges {
+        remove_members: vec!["m05".to_owned()],
+        ..ManifestChanges::default()
+    };
+    let mut consortium = cluster.processes.get_prepared().consortium.clone();
+    let file = String::from_utf8(consortium.sign_successor(&changes).unwrap().to_bytes()).unwrap();
+    for aggregator in &cluster.file.aggregators {
+        let response = cluster.send(&aggregator.node.name, "PUT", "/v1/manifest", &file);
+        assert_eq!(response.json["version"], 2, "{response:?}");
+    }
+    let logs = read_audit_logs(&cluster);
+    assert_eq!(sum_usage(&logs, "#5", "import", "granted"), 0);
+    assert!(sum_usage(&logs, "m05", "import", "granted") >= 200);
+}
+
+const UDID_REPORT_COUNT: usize = 200;
+
+fn format_udid(index: usize) -> String {
+    format!("00008030-a{index:015x}")
+}
+
+/// Saves UDIDs at m00 in one form. The scan for their other forms starts once [`STOPPED_NODE`] runs.
+fn start_with_missing_forms() -> TestCluster {
+    let cluster = TestCluster::start_with(|spec| spec.nodes_per_member = 5);
+    for name in MEMBER_NODES {
+        cluster.processes.stop_node(name).unwrap();
+        // Without this directory, a sibling that is down counts as release 0.4.0.
+        let data_directory = &cluster.file.find_node(name).unwrap().data_dir;
+        std::fs::remove_dir_all(data_directory.join("incoming-release-1")).unwrap();
+    }
+    cluster.restart_nodes(&MEMBER_NODES[..4]);
+    let udids = (0..UDID_REPORT_COUNT).map(format_udid);
+    let reports: Value = udids.map(|udid| build_report(&udid, &[&udid])).collect();
+    let body = json!({"reports": reports, "allowance": "import"}).to_string();
+    let response = cluster.send_until_available("m00-0", "POST", "/v1/reports/batch", &body);
+    assert_eq!(response.status, 200, "{response:?}");
+    cluster
+}
+
+fn wait_for_added_forms(cluster: &TestCluster) {
+    let udid = format_udid(UDID_REPORT_COUNT - 1).to_uppercase();
+    cluster.wait_for_flags("m01-0", &udid, 6, 1);
+}
+
+#[test]
+fn form_scan_without_an_import_quota_does_not_exhaust_the_query_quota() {
+    let cluster = start_with_missing_forms();
+    let mut changes = ManifestChanges::default();
+    changes.quotas.members.push("m00".to_owned());
+    (changes.quotas.oprf_per_s, changes.quotas.import_per_s) = (Some(200), Some(0));
+    install_changes(&cluster, &changes);
+    cluster.restart_nodes(&[STOPPED_NODE]);
+    wait_for_added_forms(&cluster);
+    let logs = read_audit_logs(&cluster);
+    assert_eq!(sum_usage(&logs, "m00", "oprf", "refused"), 0);
+}
+
+#[test]
+fn form_scan_beyond_the_import_budget_is_a_fault_until_the_budget_rises() {
+    let cluster = start_with_missing_forms();
+    declare_import_volume(&cluster, "10");
+    cluster.restart_nodes(&[STOPPED_NODE]);
+    let wait_for_fault_state = |expected: bool| {
+        wait_until("the expected state of migration_stalled", || {
+            let statuses =
+                MEMBER_NODES.map(|node| cluster.send(node, "GET", "/v1/status", "").text);
+            let has_fault = statuses.concat().contains("migration_stalled");
+            (has_fault == expected).then_some(()).ok_or(statuses)
+        })
+    };
+    wait_for_fault_state(true);
+    declare_import_volume(&cluster, "100000");
+    wait_for_added_forms(&cluster);
+    wait_for_fault_state(false);
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use nilhaven_api::{Fault, FaultCause};
 use nilhaven_protocol::member::{AggregatorAddress, QueryTrace, Stage, TracedOutcome};
+use nilhaven_protocol::message::Allowance;
 use nilhaven_protocol::time::{MILLISECOND, Micros};
 use nilhaven_protocol::timing::{MAX_MARGIN, STALL_TIMEOUT};
 use parking_lot::Mutex;
@@ -59,6 +60,8 @@ struct Measurements {
     vote_times: Events<Option<Micros>>,
     timeouts: Events<Stage>,
     omitted_counts: Events<u16>,
+    /// The allowance for whose budget the migration of reports has waited.
+    stalled_allowance: Option<Allowance>,
 }
 
 /// A member node's measurements of the current second, and the faults that follow from earlier ones.
@@ -75,6 +78,11 @@ impl MemberFaults {
             .lock()
             .answer_times
             .add_event((time > MAX_MARGIN).then_some(time));
+    }
+
+    /// Records that the migration of reports waits for the budget of `allowance`.
+    pub fn record_migration_stall(&self, allowance: Allowance) {
+        self.measurements.lock().stalled_allowance = Some(allowance);
     }
 
     pub fn record_trace(&self, trace: &QueryTrace) {
@@ -146,6 +154,13 @@ impl Node {
                         .add_sample(cause, None, detail, now);
                 }
             }
+            let detail = measurements.stalled_allowance.map(describe_migration_stall);
+            (self.faults.detector.lock()).add_sample(
+                FaultCause::MigrationStalled,
+                None,
+                detail,
+                now,
+            );
             let faults = self.faults.list_faults();
             self.queries
                 .log
@@ -208,6 +223,19 @@ pub fn describe_slow_votes(time: Option<Micros>) -> String {
     });
     format!(
         "the aggregators' votes take {amount}: their disk syncs are slow, or they lack CPU; tell their operators"
+    )
+}
+
+fn describe_migration_stall(allowance: Allowance) -> String {
+    let (cause, option) = match allowance {
+        Allowance::Import => ("the import budget is spent", "--import-identifiers"),
+        Allowance::Live => (
+            "half of the daily OPRF budget is spent",
+            "--identifiers-per-day",
+        ),
+    };
+    format!(
+        "the migration of saved reports has stalled, so verdicts can miss some forms of their identifiers: {cause}; raise it with `nilhaven org declare {option}` and a new manifest version"
     )
 }
 

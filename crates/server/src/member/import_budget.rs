@@ -1,6 +1,7 @@
 //! Estimates the rest of the import budget. OPRF servers reject a spent budget like an exceeded rate.
 
 use nilhaven_protocol::member::AggregatorAddress;
+use nilhaven_protocol::message::BudgetPercents;
 
 use super::node::Node;
 
@@ -28,8 +29,8 @@ impl Node {
 
     /// Returns whether too few OPRF servers are known to have the budget for `identifier_count` more.
     pub fn may_exceed_import_budget(&self, identifier_count: usize) -> bool {
-        let state = self.driver.lock_node();
-        let manifest = &state.get_versions().get_newest().manifest;
+        let versions = self.manifests.get_versions();
+        let manifest = &versions.get_newest().manifest;
         let Some(entry) = manifest.get_member(self.member) else {
             return false;
         };
@@ -37,20 +38,28 @@ impl Node {
         // A request has a check element, and each committee has an equal share of the budget.
         let cost = (identifier_count + 1) * usize::from(manifest.committee_count());
         let cost_percent = 100.0 * cost as f64 / budget as f64;
+        // The reported percentage is rounded down.
+        !self.has_budget_quorum(|used| f64::from(used.import) + 1.0 + cost_percent <= 100.0)
+    }
+
+    /// Returns whether a threshold of aggregators each have a server whose budget use is unknown or
+    /// satisfies `is_sufficient`.
+    pub fn has_budget_quorum(&self, is_sufficient: impl Fn(BudgetPercents) -> bool) -> bool {
+        let state = self.driver.lock_node();
+        let manifest = &state.get_versions().get_newest().manifest;
         let has_budget = |&aggregator: &u8| {
             (0..manifest.committee_count()).any(|committee| {
-                // The reported percentage is rounded down.
                 (state.get_budget_use(AggregatorAddress {
                     committee,
                     aggregator,
                 }))
-                .is_none_or(|used| f64::from(used.import) + 1.0 + cost_percent <= 100.0)
+                .is_none_or(&is_sufficient)
             })
         };
         (0..manifest.aggregators.len() as u8)
             .filter(has_budget)
             .count()
-            < usize::from(manifest.threshold())
+            >= usize::from(manifest.threshold())
     }
 }
 

@@ -9,8 +9,9 @@ use futures::StreamExt;
 use nilhaven_api::ReportState;
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier, add_equivalents};
-use nilhaven_protocol::message::Allowance;
+use nilhaven_protocol::message::{Allowance, Rejection};
 use nilhaven_store::{MAX_EXPORT_PAGE_SIZE, Role, StoreError, StoredReport};
+use tokio::sync::Mutex;
 
 use crate::member::node::Node;
 
@@ -19,6 +20,11 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_REPORTS: usize = 256;
 const SIBLING_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two evaluations if `oprf_per_s` is 1 and `import_per_s` is 0. With their check
+/// elements, they take a quarter of the rate that queries use.
+const LIVE_INTERVAL_AT_UNIT_RATE: Duration = Duration::from_secs(8);
+/// The rest of the daily OPRF budget is reserved for queries and live reports.
+const MAX_DAILY_BUDGET_PERCENT: u8 = 50;
 
 /// Returns the identifiers that replace those of a report, or `None` if they stay.
 type Conversion = fn(&[NormalizedIdentifier]) -> Option<Vec<NormalizedIdentifier>>;
@@ -137,10 +143,13 @@ impl Node {
     /// Applies `convert` to every report that is not retracted, and returns how many have changed.
     async fn convert_reports(&self, convert: Conversion) -> Result<usize, StoreError> {
         let (mut after, mut report_count) = (None, 0);
+        let pacing_lock = Mutex::new(());
         while let Some(page) = self.read_page(after, convert).await? {
             after = Some(page.last_report_id);
             let migrated: Vec<_> = futures::stream::iter(page.changes)
-                .map(|(identifiers, report)| self.retokenize_report(report, identifiers))
+                .map(|(identifiers, report)| {
+                    self.retokenize_report(report, identifiers, &pacing_lock)
+                })
                 .buffer_unordered(MAX_CONCURRENT_REPORTS)
                 .collect()
                 .await;
@@ -176,13 +185,14 @@ impl Node {
         &self,
         mut report: StoredReport,
         identifiers: Vec<NormalizedIdentifier>,
+        pacing_lock: &Mutex<()>,
     ) -> StoredReport {
         let mut tokens = Vec::new();
         for identifier in &identifiers {
             let saved = &report.content.identifiers;
             tokens.push(match saved.iter().position(|other| other == identifier) {
                 Some(index) => report.tokens[index],
-                None => self.wait_for_token(identifier).await,
+                None => self.wait_for_token(identifier, pacing_lock).await,
             });
         }
         (report.content.identifiers, report.tokens) = (identifiers, tokens);
@@ -190,17 +200,42 @@ impl Node {
     }
 
     /// Retries until the aggregators have restarted and the quota allows the evaluation.
-    async fn wait_for_token(&self, identifier: &NormalizedIdentifier) -> Token {
+    async fn wait_for_token(
+        &self,
+        identifier: &NormalizedIdentifier,
+        pacing_lock: &Mutex<()>,
+    ) -> Token {
         loop {
-            let versions = self.manifests.get_versions();
-            let allowance = match versions.get_newest().manifest.get_member(self.member) {
-                Some(entry) if entry.quotas.import_per_s > 0 => Allowance::Import,
-                _ => Allowance::Live,
-            };
+            let allowance = self.wait_for_allowance(pacing_lock).await;
             match self.tokenize_identifiers([identifier], allowance).await {
                 Ok(tokens) => return tokens[0],
+                // Concurrent evaluations may share one request.
+                Err(Rejection::QuotaExceeded)
+                    if allowance == Allowance::Import
+                        && self.may_exceed_import_budget(MAX_CONCURRENT_REPORTS) =>
+                {
+                    self.faults.record_migration_stall(allowance);
+                }
                 Err(rejection) => tracing::debug!(%rejection, "retokenization is waiting"),
             }
+            tokio::time::sleep(MAX_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the allowance of one evaluation. `pacing_lock` serializes the delays of [`Allowance::Live`].
+    async fn wait_for_allowance(&self, pacing_lock: &Mutex<()>) -> Allowance {
+        let _guard = pacing_lock.lock().await;
+        loop {
+            let versions = self.manifests.get_versions();
+            let oprf_per_s = match versions.get_newest().manifest.get_member(self.member) {
+                Some(entry) if entry.quotas.import_per_s > 0 => return Allowance::Import,
+                entry => entry.map_or(1, |entry| entry.quotas.oprf_per_s.max(1)),
+            };
+            if self.has_budget_quorum(|used| used.daily < MAX_DAILY_BUDGET_PERCENT) {
+                tokio::time::sleep(LIVE_INTERVAL_AT_UNIT_RATE / oprf_per_s).await;
+                return Allowance::Live;
+            }
+            self.faults.record_migration_stall(Allowance::Live);
             tokio::time::sleep(MAX_POLL_INTERVAL).await;
         }
     }
