@@ -1,23 +1,20 @@
-# After a loss of values, a brief clock error stopped the committee (partly open)
+# After a loss of values, a brief clock error stops the committee
 
-**Found by** the independent tester of the recovery fixes, a model. No release has the bug.
+**Found by** the independent tester of the recovery fixes, a model. It is open.
 
-**How it showed.** All clocks were 7 s ahead. The decision logs were emptied, and the nodes started with right clocks. Once verdicts resumed, the clocks were a day ahead for 2 s.
-The committee stored a watermark of the next day, and stopped voting.
+**How it shows.** All clocks are 7 s ahead. The decision logs are emptied, and the nodes start with right clocks. Once verdicts resume, the clocks are a day ahead for 2 s.
+The committee stores a watermark of the next day, and stops voting.
 
-**Cause.** [Following a clock correction after a loss](bug-loss-dated-by-wall-clock.md) added `provisional_watermark_ms`, which had no expiry and no bound. So the first forward step
-at any later time counted as that correction.
+**Cause.** [Following a clock correction after a loss](bug-loss-dated-by-wall-clock.md) added `provisional_watermark_ms`, which has no expiry and no bound. So the first forward step
+at any later time counts as that correction. That fix stays, because it prevents a second answer.
 
-**Fix.** No step counts once the lifetime of a query ID, the retention period plus 2 minutes, has passed since the recovery. Corrected clocks then reject every lost ID anyway.
+**Attempts.** Both ended an outage, allowed a second answer, and were removed.
 
-**Tests.** `no_clock_error_raises_the_watermark_of_a_loss_after_the_retention_period`, `lasting_correction_by_a_day_expires_lost_ids_above_an_old_witness`.
+| rule | what it allowed |
+|---|---|
+| A step that exceeds the retention period is stored only after it has lasted 60 s, without votes. | A true correction is forgotten if most aggregators restart, or the clocks step back, within that minute. The second case has the same clock readings as this bug, so no rule avoids both. |
+| No step counts once the retention period plus 2 minutes has passed since the recovery. | A later manifest can raise the retention. Another tester, a model, then got `clear` and `suspicious` for one ID in 4 of 4 runs. |
 
-## What stays open
+The second rule should be safe with the longest retention, 7 days, but would not help before then. That was not tried.
 
-Within the retention period after such a loss, a wrong step still counts as the correction, as in the tester's case. The committee then refuses queries until the wrong time.
-
-**Attempt.** A step that exceeded the retention period was stored only after it had lasted 60 s, without votes. The tester's script passed. But a true correction was then forgotten
-if most aggregators restarted, or the clocks stepped back, within that minute, so a lost ID could get a second answer. That is worse than the outage, and the rule was removed.
-A true correction that is followed by a step back gives the same clock readings as this bug, so no rule avoids both.
-
-`known_issue_a_clock_error_soon_after_a_loss_counts_as_a_correction` and `known_issue_a_brief_clock_error_of_a_day_raises_the_watermark_of_a_loss` are expected to fail.
+**Tests.** `later_clock_error_raises_loss_watermark.py`, and three of the acceptor's `known_issue_` tests.

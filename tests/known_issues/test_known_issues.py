@@ -37,6 +37,7 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
+    expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
     expect_failure("crash_after_new_level_keeps_old_level", is_race=True),

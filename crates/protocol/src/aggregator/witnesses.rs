@@ -82,8 +82,7 @@ pub(super) struct Witnesses {
     highest: BTreeMap<MemberId, Opening>,
     /// Set once values are known to be lost: the watermark that has followed from that so far.
     pub loss_watermark_ms: Option<u64>,
-    /// The same, while it rests only on witnesses because the committee's clock is behind. A correction raises it,
-    /// until every lost ID is older than the retention period.
+    /// The same, while it rests only on witnesses because the committee's clock is behind. A correction raises it.
     pub provisional_watermark_ms: Option<u64>,
 }
 
