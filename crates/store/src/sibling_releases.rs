@@ -16,11 +16,20 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// For each node number, whether its last known connection had [`PROTOCOL_4`].
 pub(crate) type UpgradeStates = BTreeMap<u8, bool>;
 
+/// Like [`UpgradeStates`], with `None` for each configured node whose release is unknown.
+pub(crate) type SavedUpgradeStates = BTreeMap<u8, Option<bool>>;
+
 pub(crate) struct SiblingReleases(Mutex<UpgradeStates>);
 
 impl SiblingReleases {
-    pub(crate) fn load(directory: &DataDirectory) -> Self {
-        Self(Mutex::new(directory.read_upgrade_states()))
+    /// A node that was added to a fully upgraded `group` counts as upgraded until it connects.
+    pub(crate) fn load(directory: &DataDirectory, group: impl Iterator<Item = u8>) -> Self {
+        let mut states = directory.read_upgrade_states();
+        if !states.is_empty() && states.values().all(|&state| state == Some(true)) {
+            states.extend(group.map(|peer| (peer, Some(true))));
+        }
+        let known_states = (states.into_iter()).filter_map(|(peer, state)| Some((peer, state?)));
+        Self(Mutex::new(known_states.collect()))
     }
 }
 
@@ -42,14 +51,18 @@ pub(crate) fn are_all_siblings_upgraded(node: &Node) -> bool {
     (node.group.iter()).all(|peer| states.get(peer) == Some(&true))
 }
 
-/// Records each new connection in the data directory, and asks the connected siblings about unknown ones.
+/// Records each new connection in the data directory, and asks the connected siblings about those that
+/// do not count as upgraded.
 pub(crate) async fn track_sibling_releases(node: &Node) {
-    let mut saved_states = UpgradeStates::new();
+    let mut saved_states = SavedUpgradeStates::new();
     loop {
-        let states = refresh_upgrade_states(node);
-        let has_unknown_sibling = (node.group.iter()).any(|peer| !states.contains_key(peer));
+        let known_states = refresh_upgrade_states(node);
+        let states: SavedUpgradeStates = (node.group.iter())
+            .map(|peer| (*peer, known_states.get(peer).copied()))
+            .collect();
+        let is_upgrade_pending = states.values().any(|&state| state != Some(true));
         let fetch = async {
-            if has_unknown_sibling {
+            if is_upgrade_pending {
                 fetch_upgrade_states(node).await;
             }
         };
@@ -65,12 +78,13 @@ pub(crate) async fn track_sibling_releases(node: &Node) {
         tokio::join!(fetch, save);
         tokio::select! {
             () = node.links.wait_for_connection() => {}
-            () = tokio::time::sleep(RETRY_INTERVAL), if has_unknown_sibling || states != saved_states => {}
+            () = tokio::time::sleep(RETRY_INTERVAL), if is_upgrade_pending || states != saved_states => {}
         }
     }
 }
 
-/// The local node's own observation takes precedence over a response.
+/// The local node's own observation takes precedence over the responses, unless a majority of the
+/// group contradicts it. A sibling cannot have served after a rollback without connecting to one of those.
 async fn fetch_upgrade_states(node: &Node) {
     let send_request =
         |peer| (node.links).call::<UpgradeStates>(peer, Request::UpgradeStates, RETRY_INTERVAL);
@@ -78,10 +92,14 @@ async fn fetch_upgrade_states(node: &Node) {
         .filter(|&peer| node.links.has_protocol_4(peer))
         .map(send_request)
         .collect::<FuturesUnordered<_>>();
+    let mut confirmation_counts = BTreeMap::<u8, usize>::new();
     while let Some(response) = responses.next().await {
         for (peer, is_upgraded) in response.unwrap_or_default() {
             if is_upgraded {
-                node.sibling_releases.0.lock().entry(peer).or_insert(true);
+                let count = confirmation_counts.entry(peer).or_default();
+                *count += 1;
+                let has_majority = *count * 2 > node.group.len();
+                *node.sibling_releases.0.lock().entry(peer).or_insert(true) |= has_majority;
             }
         }
     }

@@ -136,9 +136,9 @@ impl Store {
         let node = Arc::new(Node {
             number,
             api_tokens: TokenCache::new(options.token_timeout_ms, group.len()),
+            sibling_releases: SiblingReleases::load(&directory, group.iter().copied()),
             group,
             options,
-            sibling_releases: SiblingReleases::load(&directory),
             directory: Arc::new(directory),
             links: Arc::new(links),
             lease: Lease::default(),

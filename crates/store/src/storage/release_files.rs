@@ -3,12 +3,12 @@
 use std::{fs, io};
 
 use super::directory::{DataDirectory, create_private_directory, sync_path};
-use crate::sibling_releases::UpgradeStates;
+use crate::sibling_releases::SavedUpgradeStates;
 
 /// Earlier releases take it for a staging directory, and so delete it when they start.
 pub(super) const RELEASE_DIRECTORY: &str = "incoming-release-1";
 const EQUIVALENTS_MARKER: &str = "incoming-release-1/equivalents";
-/// Each line has a node number and `true` or `false`.
+/// Each line has a node number and `true`, `false` or `unknown`.
 const UPGRADE_STATES_FILE: &str = "incoming-release-1/siblings";
 
 impl DataDirectory {
@@ -20,21 +20,24 @@ impl DataDirectory {
         self.replace_release_file(EQUIVALENTS_MARKER, is_present.then_some(""))
     }
 
-    /// Omits the nodes whose line is missing or unreadable.
-    pub(crate) fn read_upgrade_states(&self) -> UpgradeStates {
+    /// Omits the nodes without a line. An unreadable state is unknown.
+    pub(crate) fn read_upgrade_states(&self) -> SavedUpgradeStates {
         let text = fs::read_to_string(self.path.join(UPGRADE_STATES_FILE)).unwrap_or_default();
         let parse_line = |line: &str| {
             let (node, is_upgraded) = line.split_once(' ')?;
-            Some((node.parse().ok()?, is_upgraded.parse().ok()?))
+            Some((node.parse().ok()?, is_upgraded.parse().ok()))
         };
         text.lines().filter_map(parse_line).collect()
     }
 
-    pub(crate) fn write_upgrade_states(&self, states: &UpgradeStates) -> io::Result<()> {
+    pub(crate) fn write_upgrade_states(&self, states: &SavedUpgradeStates) -> io::Result<()> {
         if self.read_upgrade_states() == *states {
             return Ok(());
         }
-        let lines = (states.iter()).map(|(node, is_upgraded)| format!("{node} {is_upgraded}\n"));
+        let lines = (states.iter()).map(|(node, state)| match state {
+            Some(is_upgraded) => format!("{node} {is_upgraded}\n"),
+            None => format!("{node} unknown\n"),
+        });
         self.replace_release_file(UPGRADE_STATES_FILE, Some(&String::from_iter(lines)))
     }
 
@@ -59,10 +62,11 @@ mod tests {
         let parent = root.path().join("incoming-release-1");
         fs::create_dir(&parent).unwrap();
         fs::write(parent.join("equivalents"), "").unwrap();
-        fs::write(parent.join("siblings"), "0 true\n2 false\n3 tr").unwrap();
+        fs::write(parent.join("siblings"), "0 true\n1 unknown\n2 false\n3 tr").unwrap();
         let directory = DataDirectory::open(root.path()).unwrap();
         assert!(directory.has_equivalents_marker());
-        let expected = UpgradeStates::from([(0, true), (2, false)]);
+        let expected =
+            SavedUpgradeStates::from([(0, Some(true)), (1, None), (2, Some(false)), (3, None)]);
         assert_eq!(directory.read_upgrade_states(), expected);
     }
 }
