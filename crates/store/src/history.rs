@@ -59,10 +59,12 @@ impl Store {
     }
 
     /// Records the epoch of a witness that one aggregator has. If that is of a later history, the
-    /// node answers no lookup until it has read the witness again, which needs a majority.
+    /// node refuses lookups and verified reads until it has read the witness again, which needs a majority.
     pub fn record_witness_epoch(&self, epoch: u64) {
         let history = &self.inner.node.history;
-        if (history.get_identity()).is_some_and(|own| get_history_number(epoch) > own.number) {
+        let number = get_history_number(epoch);
+        (history.max_reported_number).fetch_max(number, Ordering::AcqRel);
+        if (history.get_identity()).is_some_and(|own| number > own.number) {
             history.isolation.invalidate_check();
             history.request_recheck();
         }
@@ -90,8 +92,12 @@ impl Store {
     pub async fn check_history_for_read(&self) -> Result<(), StoreError> {
         let node = &self.inner.node;
         match node.wait_for_history_check().await {
+            Ok(()) if self.awaits_witness_after_isolation() && may_be_superseded(node) => {
+                Err(HistoryError::UnverifiedRead.into())
+            }
             Err(HistoryError::NoWitness) => {
-                (holds_every_write(node).then_some(())).ok_or(HistoryError::UnverifiedRead.into())
+                let is_complete = holds_every_write(node) && !may_be_superseded(node);
+                (is_complete.then_some(())).ok_or(HistoryError::UnverifiedRead.into())
             }
             result => Ok(result?),
         }
@@ -299,6 +305,12 @@ impl Store {
             .then_some(outcomes)
             .ok_or(Unavailability::Recovering)
     }
+}
+
+/// Returns whether an aggregator has reported a later history than the applied one.
+fn may_be_superseded(node: &Node) -> bool {
+    let reported_number = node.history.max_reported_number.load(Ordering::Acquire);
+    get_epoch(node).is_ok_and(|epoch| reported_number > get_history_number(epoch))
 }
 
 /// The marker shows only that the disk is unaltered. If the node has since voted on another machine,

@@ -5,7 +5,7 @@
 //! overwrites no other log, and a node whose disk has the entry founds the next generation.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -283,6 +283,8 @@ pub(crate) struct History {
     pub source: SetOnce<WitnessSource>,
     pub settings: OnceLock<HistorySettings>,
     pub isolation: Isolation,
+    /// The highest history number in the witness of any single aggregator.
+    pub max_reported_number: AtomicU64,
     run: Mutex<Run>,
     /// Whether `run.result` is `Ok`, for lookups.
     is_current: AtomicBool,
@@ -297,6 +299,7 @@ impl History {
             source: SetOnce::new(),
             settings: OnceLock::new(),
             isolation: Isolation::default(),
+            max_reported_number: 0.into(),
             run: Mutex::new(Run::new()),
             is_current: false.into(),
             was_behind: false.into(),

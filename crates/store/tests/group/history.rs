@@ -637,6 +637,39 @@ async fn witness_of_a_later_history_at_one_aggregator_stops_lookups_until_a_majo
 }
 
 #[tokio::test]
+async fn witness_of_a_later_history_at_one_aggregator_stops_verified_reads() {
+    let member = Member::start(3).await;
+    let store = member.group.get_store(0);
+    save_with_retries(store, create_reports(100..101)).await;
+    let witness = member.group.witness.send_replace(None);
+    store.record_aggregator_contact();
+    wait_until("the node is isolated", || {
+        store.awaits_witness_after_isolation()
+    })
+    .await;
+    store.record_aggregator_contact();
+    store.check_history_for_read().await.unwrap();
+
+    store.record_witness_epoch(1 << 32);
+    let result = store.check_history_for_read().await;
+    assert!(
+        matches!(
+            result,
+            Err(StoreError::History(HistoryError::UnverifiedRead))
+        ),
+        "{result:?}"
+    );
+
+    member.group.witness.send_replace(witness);
+    wait_until("the history check passes", || {
+        store.record_aggregator_contact();
+        !store.awaits_witness_after_isolation()
+    })
+    .await;
+    store.check_history_for_read().await.unwrap();
+}
+
+#[tokio::test]
 async fn retraction_can_be_repeated_after_its_restore() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);

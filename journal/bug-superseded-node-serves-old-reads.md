@@ -1,0 +1,17 @@
+# An old node served reads after it had learnt of a new history
+
+**Found by** an independent tester of the fixes, a model.
+
+**How it showed.** A member's old node was cut off from committee 0, and a new node started a history and saved a report. The old node learnt of that from committee 1,
+but gave 404 for the report, and 200 for an export without it.
+
+**Cause.** [One aggregator's witness](bug-abandoned-group-answers-live.md) of a later history stopped only lookups.
+
+**Fix.** The store keeps the highest history number that any aggregator has reported. While that exceeds its own, a read needs `unverified=true` until a majority of committee 0
+has confirmed the node's history. An isolation alone still stops no read.
+
+**Cost.** At such a node, a revocation is provisional too.
+
+**Limit.** An old node that reaches no aggregator cannot learn of the new history, and serves reads.
+
+**Test.** `witness_of_a_later_history_at_one_aggregator_stops_verified_reads`.
