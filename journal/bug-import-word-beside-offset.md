@@ -6,6 +6,7 @@
 
 **Cause.** Any word beside an offset was taken for the zone's abbreviation.
 
-**Fix.** It must be a zone's name, have the shape of an abbreviation, or be the same offset. The manual's rule for a misread row applies: retract its report before correcting it.
+**Fix.** It must be a zone's name, have the shape of an abbreviation, or be the same offset. `Eastern` and the other North American names count as zones. The rejection
+[names the former report](bug-import-corrected-row-counts-twice.md).
 
 **Tests.** `only_a_zone_may_stand_beside_an_offset`.

@@ -17,7 +17,7 @@ const FORBIDDEN_CAUSE: &str = "report_id: an earlier release may have saved the 
 const MISREAD_CAUSE: &str =
     "report_id: an earlier release saved the row with a misread category or time zone";
 
-const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, delete the row and report the address alone if the case still counts, and otherwise remove the address's text up to the slash";
+const SIMILAR_REPORT_CAUSE: &str = "ip: a report with the rest of this row was saved before; if release 0.3.0 saved it from this row, clear the address's cell and report the address alone, in a row of its own, if the case still counts, and otherwise remove the address's text up to the slash";
 
 /// Adjusts or rejects the `conversions` of `groups`, so that no identifier counts twice.
 pub(crate) async fn reconcile_reports(

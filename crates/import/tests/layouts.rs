@@ -832,6 +832,9 @@ fn a_field_of_the_report_is_rejected_inside_identifiers() {
     };
     let (rejections, _) = read_row(r#""expires_at":"2030-01-01""#);
     assert!(rejections.unwrap()[0].cause.starts_with("expires_at: "));
+    for entry in [r#""expires_at":"""#, r#""expires_at":null"#] {
+        assert_eq!(read_row(entry).0, None, "{entry}");
+    }
     // An identifier's own ID is usual, and is listed as ignored.
     let (rejections, reader) = read_row(r#""report_id":"i-1""#);
     assert_eq!(rejections, None);

@@ -342,4 +342,8 @@ fn only_a_zone_may_stand_beside_an_offset() {
     ] {
         assert_eq!(parse_time(suffix), Some(expected), "{suffix}");
     }
+    let expected = "2024-01-25T14:30:00Z".parse().unwrap();
+    for suffix in ["-05:00 Eastern", "Eastern -05:00"] {
+        assert_eq!(parse_time(suffix), Some(expected), "{suffix}");
+    }
 }

@@ -9,7 +9,10 @@ use super::{
     DecimalSeparator, DroppedCell, Field, ParsedReport, ReadOptions, Rejection, Row, RowGroup,
     amount::parse_amount,
     category::{find_similar_label, resolve_category},
-    date::{is_no_expiry_text, is_truncated_last_date, parse_former_timestamp, parse_timestamp},
+    date::{
+        DateError, is_no_expiry_text, is_truncated_last_date, parse_former_timestamp,
+        parse_timestamp, parse_with_former_zone,
+    },
     identifiers::RowIdentifiers,
     neighbors::NEIGHBOR_CAUSE,
 };
@@ -18,6 +21,8 @@ use super::{
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
 pub(crate) const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
 pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
+const RETRACTION_ADVICE: &str =
+    "retract that report, unless --dry-run gives the corrected row the same ID";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
@@ -102,13 +107,7 @@ impl RowValues {
         if let Some(defect) = &self.defect {
             return Err(defect.clone());
         }
-        let mut identifiers = RowIdentifiers {
-            version_1: (!self.has_report_id_column).then(Vec::new),
-            ..RowIdentifiers::default()
-        };
-        for values in std::iter::once(self).chain(&self.nested) {
-            values.collect_identifiers(options, &mut identifiers);
-        }
+        let mut identifiers = self.read_identifiers(options);
         if !options.skip_invalid {
             if let Some((cause, _)) = identifiers.invalid.first() {
                 return Err(cause.clone());
@@ -126,34 +125,7 @@ impl RowValues {
         }
         .map_err(|cause| format!("report_id: {cause}"))?;
         let parse_time = |text: &str| parse_timestamp(text, options.date_order, &options.time_zone);
-        let (amount_minor, currency) = self.parse_loss(options)?.unzip();
-        let mut request = ReportRequest {
-            report_id: report_id.to_owned(),
-            identifiers: Vec::new(),
-            category: (self
-                .parse_value(Field::Category, |text| {
-                    resolve_category(text, &options.category_labels)
-                })?
-                .or(options.category))
-            .ok_or("category: the value is missing")?,
-            confirmed_at: (self
-                .parse_value(Field::ConfirmedAt, parse_time)?
-                .or(options.confirmed_at))
-            .ok_or("confirmed_at: the value is missing")?,
-            amount_minor,
-            currency,
-            // Databases write 9999-12-31 for "never".
-            expires_at: self
-                .parse_value(Field::ExpiresAt, parse_time)?
-                .filter(|time| *time != jiff::Timestamp::MAX),
-        };
-        (request.expires_at).take_if(|time| {
-            *time <= request.confirmed_at
-                && (self.get_value(Field::ExpiresAt)).is_some_and(is_truncated_last_date)
-        });
-        let mut report = request
-            .validate_with(identifiers.valid)
-            .map_err(|error| error.to_string())?;
+        let mut report = self.build_report(report_id, identifiers.valid, options, parse_time)?;
         // The node does not check this under the import allowance.
         if let Err(error) = report.check_confirmation_time(jiff::Timestamp::now().as_millisecond())
         {
@@ -197,6 +169,71 @@ impl RowValues {
             misread_report_ids,
             cause_if_new: identifiers.cause_if_new,
         })
+    }
+
+    fn read_identifiers(&self, options: &ReadOptions) -> RowIdentifiers {
+        let mut identifiers = RowIdentifiers {
+            version_1: (!self.has_report_id_column).then(Vec::new),
+            ..RowIdentifiers::default()
+        };
+        for values in std::iter::once(self).chain(&self.nested) {
+            values.collect_identifiers(options, &mut identifiers);
+        }
+        identifiers
+    }
+
+    fn build_report(
+        &self,
+        report_id: &str,
+        identifiers: Vec<NormalizedIdentifier>,
+        options: &ReadOptions,
+        parse_time: impl Fn(&str) -> Result<jiff::Timestamp, DateError> + Copy,
+    ) -> Result<ValidReport, String> {
+        let (amount_minor, currency) = self.parse_loss(options)?.unzip();
+        let mut request = ReportRequest {
+            report_id: report_id.to_owned(),
+            identifiers: Vec::new(),
+            category: (self
+                .parse_value(Field::Category, |text| {
+                    resolve_category(text, &options.category_labels)
+                })?
+                .or(options.category))
+            .ok_or("category: the value is missing")?,
+            confirmed_at: (self
+                .parse_value(Field::ConfirmedAt, parse_time)?
+                .or(options.confirmed_at))
+            .ok_or("confirmed_at: the value is missing")?,
+            amount_minor,
+            currency,
+            // Databases write 9999-12-31 for "never".
+            expires_at: self
+                .parse_value(Field::ExpiresAt, parse_time)?
+                .filter(|time| *time != jiff::Timestamp::MAX),
+        };
+        (request.expires_at).take_if(|time| {
+            *time <= request.confirmed_at
+                && (self.get_value(Field::ExpiresAt)).is_some_and(is_truncated_last_date)
+        });
+        (request.validate_with(identifiers)).map_err(|error| error.to_string())
+    }
+
+    /// Returns the ID that release 0.4.0 derived for this rejected row, if it may have accepted it.
+    /// `defect` is ignored, because that release detected only some defects.
+    fn derive_former_id(&self, options: &ReadOptions) -> Option<String> {
+        let identifiers = self.read_identifiers(options);
+        let version_1 = [identifiers.version_1?, identifiers.java_addresses].concat();
+        let was_valid = identifiers.invalid.len() == identifiers.formerly_valid_count;
+        if version_1.is_empty() || !(was_valid || options.skip_invalid) {
+            return None;
+        }
+        let (order, time_zone) = (options.date_order, &options.time_zone);
+        let parse_time = |text: &str| {
+            parse_timestamp(text, order, time_zone)
+                .or_else(|error| parse_with_former_zone(text, order, time_zone).ok_or(error))
+        };
+        let report = (self.build_report("derived", Vec::new(), options, parse_time)).ok()?;
+        let content = self.apply_former_readings(&report, options);
+        Some(derive_report_id(&content, version_1))
     }
 
     /// Returns `report` with the category and times that release 0.4.0 read, and without identifiers.
@@ -251,6 +288,22 @@ impl RowGroup {
     /// Returns the group's report, or one rejection for each row. Without `skip_invalid` a report
     /// is never saved in part, because the corrected report would then conflict with it.
     pub(crate) fn convert(&self, options: &ReadOptions) -> Result<ParsedReport, Vec<Rejection>> {
+        self.merge_rows(options).map_err(|mut rejections| {
+            for (row, Rejection { cause, .. }) in self.rows.iter().zip(&mut rejections) {
+                // A damaged row keeps its cause in the file of rejected rows.
+                if !cause.contains(RETRACTION_ADVICE)
+                    && let Some(former_id) = row.values.derive_former_id(options)
+                {
+                    *cause = format!(
+                        "{cause}; an earlier release may have saved the row as {former_id}; {RETRACTION_ADVICE}"
+                    );
+                }
+            }
+            rejections
+        })
+    }
+
+    fn merge_rows(&self, options: &ReadOptions) -> Result<ParsedReport, Vec<Rejection>> {
         let convert_row = |row: &Row| match row.values.convert(row.line, options) {
             result if !self.may_lack_row || row.values.defect.is_some() => result,
             Ok(_) => Err(NEIGHBOR_CAUSE.to_owned()),

@@ -96,13 +96,28 @@ pub(super) fn parse_former_timestamp(
         return None;
     }
     let parts = DATE_AND_TIME.captures(text)?;
-    let zone = match split_suffix(&parts).1[..] {
+    match split_suffix(&parts).1[..] {
+        [offset, _] if offset.starts_with(['+', '-']) => None,
+        [] | [_, _] => parse_with_former_zone(text, order, time_zone),
+        _ => None,
+    }
+}
+
+/// Parses a date with a time under the rules of release 0.4.0 for zones. They accept some text that
+/// now gives [`DateError::UnknownZone`].
+pub(super) fn parse_with_former_zone(
+    text: &str,
+    order: Option<DateOrder>,
+    time_zone: &TimeZone,
+) -> Option<Timestamp> {
+    let parts = DATE_AND_TIME.captures(text)?;
+    let zone = match &split_suffix(&parts).1[..] {
         [] => time_zone.clone(),
-        [name, offset] if !name.starts_with(['+', '-']) => {
-            let rule = [name, offset].concat().to_ascii_uppercase();
+        [offset, _] if offset.starts_with(['+', '-']) => parse_zone(offset).ok()?,
+        words => {
+            let rule = words.concat().to_ascii_uppercase();
             parse_zone(&rule).or_else(|_| TimeZone::posix(&rule)).ok()?
         }
-        _ => return None,
     };
     zone.to_timestamp(parse_date_time(&parts, order).ok()?).ok()
 }
@@ -185,6 +200,7 @@ fn parse_zone_words(words: &[&str]) -> Result<TimeZone, DateError> {
 /// as `PM`, `CH` and `nachm.`.
 fn is_zone_abbreviation(word: &str) -> bool {
     word == "Uhr"
+        || ["Atlantic", "Eastern", "Central", "Mountain", "Pacific"].contains(&word)
         || word.starts_with("GMT")
         || word.starts_with("UTC")
         || word.ends_with(['T', 't'])

@@ -22,6 +22,8 @@ pub(super) struct RowIdentifiers {
     pub valid: Vec<NormalizedIdentifier>,
     /// The cause and the text of each invalid cell.
     pub invalid: Vec<(String, String)>,
+    /// How many of `invalid` release 0.4.0 accepted.
+    pub formerly_valid_count: usize,
     /// What normalization version 1 read from the cells, if the row's report ID is derived.
     pub version_1: Option<Vec<NormalizedIdentifier>>,
     /// The same for IP addresses in Java's form, which were invalid in release 0.3.0.
@@ -93,6 +95,7 @@ impl RowValues {
             }
             if identifier_type == IdentifierType::Device {
                 cell.check_not_rounded()
+                    .inspect_err(|_| identifiers.formerly_valid_count += 1)
                     .map_err(|cause| format!("device: {cause}"))?;
             } else if is_rounded_number(text) {
                 return Err(format!(
@@ -116,7 +119,11 @@ impl RowValues {
                             .get_or_insert(format!("{cause}; {REBUILD_ADVICE}"));
                         Ok(identifier)
                     }
-                    _ => Err(cause),
+                    _ => {
+                        let former = Rules::Release0_4.normalize(identifier_type, &value, country);
+                        identifiers.formerly_valid_count += usize::from(former.is_ok());
+                        Err(cause)
+                    }
                 }
             })?;
         identifiers.valid.push(identifier);

@@ -1,5 +1,6 @@
 //! Import, backup and restore against an in-memory member.
 
+mod reruns;
 mod round_trips;
 
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
@@ -36,6 +37,8 @@ struct Member {
     is_replacement_behind: bool,
     store_number: u32,
     refuses_acceptance: bool,
+    /// Whether reading a report is forbidden, as with a `submit` token.
+    forbids_reads: bool,
     is_behind: bool,
     /// Whether the status has no `generation_id`, and a store that is behind refuses reads.
     is_release_0_4: bool,
@@ -96,6 +99,7 @@ async fn get_report(
     let member = member.lock();
     assert!(!(member.is_behind && member.is_release_0_4));
     let (status, code) = match member.reports.get(&report_id).cloned() {
+        _ if member.forbids_reads => (StatusCode::FORBIDDEN, ProblemCode::Forbidden),
         Some(Some(report)) => {
             return Ok(Json(ReportRecord {
                 report,

@@ -25,7 +25,7 @@ fn create_report(report_id: &str, identifier_type: IdentifierType, value: &str) 
 }
 
 /// Returns the summary, and the file of rejected rows.
-async fn import_text(client: &Client, content: impl AsRef<[u8]>) -> (ImportSummary, String) {
+pub async fn import_text(client: &Client, content: impl AsRef<[u8]>) -> (ImportSummary, String) {
     let directory = TempDir::new().unwrap();
     let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
     fs::write(&job.input_path, content).unwrap();
