@@ -13,7 +13,7 @@ example numbers without their last digit, 22 are still accepted, and 39 were bef
 
 | Value | Why |
 |---|---|
-| `+49 30 12345` | It is an assigned number itself. |
+| `+49 30 12345` | It is an assigned number itself, as are 21 of those 22, so its owner's query has the same bytes. Refusing every number that is assigned with one more digit would refuse 23 of the 482 complete examples, including those of Germany, Austria, Italy and Sweden. |
 | `+49 30 123456 6543` | A rule for four digits after six was built and removed: it refused `030 231250 1234`, a switchboard with an extension. |
 | `R58M123ABCD ZY-2F4` | It has the form of a serial number and a model's name, which is one device. |
 

@@ -27,6 +27,7 @@ mod placeholders;
 mod text;
 mod types;
 
+pub use aliases::may_be_phone_alias;
 pub use equivalents::add_equivalents;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;
@@ -123,6 +124,7 @@ impl Rules {
                     equivalents::check_accepted_form(preferred.value())?;
                     device_text::check_single_serial_number(preferred.value())?;
                     device_text::check_unaltered_id(preferred.value())?;
+                    placeholders::check_not_pending(preferred.value())?;
                 }
                 IdentifierType::Ip => {
                     ip::check_single_host(spelling, preferred.value())?;

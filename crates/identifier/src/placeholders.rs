@@ -86,6 +86,21 @@ pub(crate) fn check_not_marker(canonical: &str) -> Result<(), InvalidIdentifier>
     Ok(())
 }
 
+/// Rejects the `canonical` form of a device ID that marks a value as not yet known.
+pub(crate) fn check_not_pending(canonical: &str) -> Result<(), InvalidIdentifier> {
+    const MARKERS: [&[u8]; 5] = [
+        b"pending",
+        b"tba",
+        b"tbc",
+        b"tobeconfirmed",
+        b"tobedetermined",
+    ];
+    if match_word(canonical, |word| MARKERS.contains(&word)) {
+        return Err(InvalidIdentifier::StandIn);
+    }
+    Ok(())
+}
+
 /// Returns whether `text` is what a database, spreadsheet, programming language or person writes
 /// for a missing value: `NULL`, `#N/A`, `<NA>`, `(blank)`, `--` and similar.
 pub fn is_missing_value(text: &str) -> bool {

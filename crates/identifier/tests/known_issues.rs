@@ -1,4 +1,5 @@
-//! Open bugs: values that are accepted as another identifier than the reported one, and so are `clear`.
+//! Open bugs: values that are accepted as another identifier than the reported one, and so are `clear`,
+//! and valid values that are rejected.
 
 use nilhaven_identifier::{
     IdentifierType::{self, Device, Phone},
@@ -31,4 +32,10 @@ fn known_issue_two_phone_numbers_are_read_as_one() {
 #[should_panic(expected = "is accepted as another identifier")]
 fn known_issue_a_truncated_phone_number_is_accepted() {
     assert_matches_or_rejected(Phone, "+49 30 123456", "+49 30 12345");
+}
+
+#[test]
+#[should_panic(expected = "DeviceLetterCase")]
+fn known_issue_a_capitalized_prefix_of_hexadecimal_letters_is_rejected() {
+    normalize(Device, "Acc-12345678", None).unwrap();
 }

@@ -328,3 +328,11 @@ fn an_ipv6_address_is_rejected_if_a_possible_port_changes_its_network() {
     ];
     assert_unchanged(Ip, None, &values);
 }
+
+#[test]
+fn a_marker_of_a_pending_value_is_no_device() {
+    for value in ["pending", "(Pending)", "tbc", "T.B.A.", "To be confirmed"] {
+        assert_rejected(Device, value, None, StandIn);
+    }
+    assert_unchanged(Device, None, &["pending-17", "TBC4711"]);
+}

@@ -396,7 +396,7 @@ fn a_row_that_was_misread_has_the_id_of_its_content_and_lists_its_former_id() {
             expected
         );
     }
-    for never in ["31-DEC-99", "253402300799", "253402300799999"] {
+    for never in ["01-JAN-70", "31-DEC-99", "253402300799", "253402300799999"] {
         assert_eq!(
             read_report(&format!("other,2024-01-25T09:30:00Z,{never}")),
             expected
@@ -734,10 +734,36 @@ fn an_id_that_keeps_its_quotes_is_rejected() {
 }
 
 #[test]
+fn a_total_with_a_common_label_is_rejected_among_any_devices() {
+    for label in ["Gesamt", "Summe:", "Total général", "ИТОГО", "合计"] {
+        for device in ["4711", "kiosk"] {
+            let content = format!("analyst,device\nAnn,{device}\n{label},12\n");
+            let quote_cells = |line: &str| format!("\"{}\"\n", line.replace(',', "\",\""));
+            for content in [&content, &content.lines().map(quote_cells).collect()] {
+                assert_lines(content, &[device], &[3], &[]);
+            }
+        }
+        assert_lines(&format!("device\nd-1\n{label}\n"), &["d-1"], &[3], &[]);
+        assert_lines(&format!("device\n4711\n{label} 1\n"), &["4711"], &[3], &[]);
+    }
+    for row in [
+        "Bo,12,",
+        "Suma,\"12\",",
+        "Suma,12,other",
+        "Suma Rao,12,",
+        "17,12,",
+    ] {
+        let content = format!("analyst,device,category\nAnn,4711,\n{row}\n");
+        assert_lines(&content, &["4711", "12"], &[], &[]);
+    }
+    assert_lines("analyst,device\nSuma,d-1\n", &["d-1"], &[], &[]);
+}
+
+#[test]
 #[should_panic(expected = r#"left: (["4711", "12"], [])"#)]
-fn known_issue_a_total_among_short_numeric_devices_is_saved() {
+fn known_issue_a_total_with_an_unlisted_label_among_short_numeric_devices_is_saved() {
     assert_lines(
-        "analyst,device\nAnn,4711\nGesamt,12\n",
+        "analyst,device\nAnn,4711\nCyfanswm,12\n",
         &["4711"],
         &[3],
         &[],
@@ -857,10 +883,94 @@ fn known_issue_a_list_of_devices_whose_first_row_has_names_of_fields_is_refused(
 }
 
 #[test]
-#[should_panic(expected = "a column's name is saved as a device")]
-fn known_issue_a_header_without_known_names_below_a_title_is_a_report() {
-    let content = "Case,Device\nref,fingerprint_v2\nc1,fp_8Kq2Wd41\n";
-    let reader = open_reader(content, create_options(&[])).unwrap();
-    let report_count = reader.filter(|result| matches!(result, Ok(Ok(_)))).count();
-    assert!(report_count < 2, "a column's name is saved as a device");
+fn a_header_without_known_names_below_a_title_is_rejected() {
+    for header in [
+        "ref,fingerprint_v2",
+        "REF,FINGERPRINT_V2",
+        "Fall-Nr.,Gerät",
+        "Column1,device_sha256",
+        "\"ref\",\"fingerprint\"",
+    ] {
+        let content = format!("Case,Device\n{header}\nc1,fp_8Kq2Wd41\n");
+        assert_lines(&content, &["fp_8Kq2Wd41"], &[2], &[]);
+    }
+    assert_lines("Device\nfingerprint\nd-1\n", &["d-1"], &[2], &[]);
+}
+
+#[test]
+fn a_first_row_that_resembles_the_next_or_has_a_category_is_no_header() {
+    for (rows, values) in [
+        ("Ann,\"kiosk\",\nBo,d-1,\n", ["kiosk", "d-1"]),
+        ("Ann,kiosk,other\nBo,d-1,\n", ["kiosk", "d-1"]),
+        ("c-17,kiosk,\nc-18,d-1,\n", ["kiosk", "d-1"]),
+        ("c1,kiosk,\nc2,d-1,\n", ["kiosk", "d-1"]),
+        ("Ann,kiosk,\nBo,tablet,\n", ["kiosk", "tablet"]),
+        ("Ann,dev_9,\nBo,dev_10,\n", ["dev_9", "dev_10"]),
+        ("Ann,Pixel7,\nBo,d-1,\n", ["Pixel7", "d-1"]),
+        ("Ann,fp_qwhz,\nBo,fp_k3x9,\n", ["fp_qwhz", "fp_k3x9"]),
+        ("Ann,qwhzplmt,\nBo,k3x9q2mv,\n", ["qwhzplmt", "k3x9q2mv"]),
+        ("Ann,qWHzplmt,\nBo,k-x9q2mv,\n", ["qWHzplmt", "k-x9q2mv"]),
+    ] {
+        assert_lines(&format!("owner,device,category\n{rows}"), &values, &[], &[]);
+    }
+}
+
+#[test]
+fn a_split_name_with_punctuation_is_not_a_device() {
+    for name in [
+        "O'Neil, Mary-Ann",
+        "O’Neil,Mary-Ann",
+        "van der Berg,Mary J.",
+        "O'NEIL, MARY-ANN",
+    ] {
+        assert_lines(&format!("name,device,note\n{name},d-1\n"), &[], &[2], &[]);
+    }
+    assert_lines(
+        "name,device\nAnn,d-1\nO'Neil, Mary-Ann\n",
+        &["d-1"],
+        &[3],
+        &[],
+    );
+    for (row, device) in [
+        ("\"O'Neil, Mary-Ann\",d-1,C-17", "d-1"),
+        ("O'Neil,\"Mary-Ann\",C-17", "Mary-Ann"),
+        ("O'Neil,FRONT-DESK,C-17", "FRONT-DESK"),
+        ("O'Neil, kiosk, C-17", "kiosk"),
+        ("O'Neil, d-1,C-17", "d-1"),
+    ] {
+        assert_lines(&format!("name,device,note\n{row}\n"), &[device], &[], &[]);
+    }
+}
+
+/// The rows are those of `known_issue_a_shift_of_every_row_makes_other_text_the_device`.
+#[test]
+fn a_device_may_resemble_the_id_in_the_previous_column() {
+    let content = "replaces,device,note\nc-1,c-2,d-1\nc-3,c-4,d-2\n";
+    assert_lines(content, &["c-2", "c-4"], &[], &[]);
+}
+
+#[test]
+#[should_panic(expected = "the row has only words")]
+fn known_issue_a_word_among_device_ids_is_rejected() {
+    assert_lines(
+        "analyst,device\nAnn,d-1\nBo,Pixel7\n",
+        &["d-1", "Pixel7"],
+        &[],
+        &[],
+    );
+}
+
+#[test]
+#[should_panic(expected = "all digits after the 15th are 0")]
+fn known_issue_a_device_that_looks_rounded_in_an_export_of_release_0_4_is_rejected() {
+    let content = "report_id,type,value,category,confirmed_at,amount_minor,currency,expires_at
+a,device,8812345678901230000,other,2024-01-05T00:00:00Z,,,
+";
+    assert_lines(content, &["8812345678901230000"], &[], &[]);
+}
+
+#[test]
+#[should_panic(expected = r#"left: (["terminal", "4711"], [])"#)]
+fn known_issue_a_header_below_a_title_and_above_short_numbers_is_a_report() {
+    assert_lines("Case,Device\nref,terminal\nc1,4711\n", &["4711"], &[2], &[]);
 }

@@ -167,6 +167,7 @@ impl RowValues {
             former_report_id,
             is_former_id_shared: false,
             misread_report_ids,
+            equivalent_report_ids: Vec::new(),
             cause_if_new: identifiers.cause_if_new,
         })
     }
@@ -337,6 +338,7 @@ impl RowGroup {
             former_report_id,
             is_former_id_shared,
             misread_report_ids,
+            equivalent_report_ids,
             mut cause_if_new,
         } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
@@ -384,6 +386,7 @@ impl RowGroup {
             former_report_id,
             is_former_id_shared,
             misread_report_ids,
+            equivalent_report_ids,
             cause_if_new,
         };
         if !self.rows[0].values.has_report_id_column {

@@ -26,7 +26,7 @@ const HEADER_SEARCH_ROWS: usize = 50;
 pub(super) const JSON_COLUMN: &str = "row";
 
 /// Column names that have a digit, such as `Column1` and `device_sha256`.
-static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
+pub(super) static NUMBERED_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?i-u)^((column|col|field)[ _]?\d{1,2}|[a-z_ ]*(sha[_-]?\d{1,3}|md5)[a-z_ ]*)$";
     Regex::new(pattern).expect("the pattern is valid")
 });

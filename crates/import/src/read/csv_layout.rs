@@ -69,6 +69,8 @@ pub(super) struct CsvLayout {
     /// The indexes of the columns that accept nearly any text as an identifier.
     pub device_columns: Vec<usize>,
     pub first_device_row: Option<FirstDeviceRow>,
+    /// The line of the first row, if that may be a header without a known name.
+    unnamed_header_line: Option<u64>,
     /// Whether a row shows that the delimiter at the end of the rows does not come from their amounts.
     has_whole_amount: bool,
     /// Whether the header is the one that `export` writes.
@@ -117,6 +119,7 @@ impl CsvLayout {
             omits_empty_cells: false,
             has_marked_ids: false,
             first_device_row: None,
+            unnamed_header_line: None,
             has_whole_amount: false,
             device_columns: (0..fields.len()).filter(is_device_column).collect(),
             is_export: record.cells == CSV_HEADER && record.quoted_indexes.is_empty(),
@@ -168,6 +171,7 @@ impl CsvLayout {
                 })
         });
         self.first_device_row = self.find_first_device_row(&rows);
+        self.unnamed_header_line = self.find_unnamed_header_line(&rows);
         self.check_no_index_column(&rows)
     }
 
@@ -249,7 +253,9 @@ impl CsvLayout {
         damage.or_else(|| {
             self.has_only_words(record).then(|| Defect::Words("the row has only words, and may be a header or the rest of a cell with a line break; quote its device if it is data".to_owned()))
         }).or_else(|| {
-            self.has_shape_of_total(record).then(|| Defect::Words("the row has only a label and numbers, and may be a total; delete it, or give it a category if it is data".to_owned()))
+            (self.has_shape_of_total(record) || self.has_total_label(record)).then(|| Defect::Words("the row has only a label and numbers, and may be a total; delete it, or give it a category if it is data".to_owned()))
+        }).or_else(|| {
+            (self.unnamed_header_line == Some(record.line)).then(|| Defect::Words("the row has only words, and may be the header below a title; delete the title and pass --column, or give the row a category if it is data".to_owned()))
         })
     }
 
@@ -346,7 +352,7 @@ impl CsvLayout {
     }
 
     /// Returns whether the two cells of `pair` look like `Lind, Bo` or `Lind\,Bo`.
-    fn is_split_text(&self, pair: &[String]) -> bool {
+    pub fn is_split_text(&self, pair: &[String]) -> bool {
         pair[0].ends_with('\\')
             || matches!(self.delimiter, b',' | b';')
                 && pair[1].starts_with(' ')

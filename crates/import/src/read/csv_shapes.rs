@@ -5,12 +5,38 @@ use std::sync::LazyLock;
 use nilhaven_identifier::{IdentifierType, is_missing_value, normalize};
 use regex::Regex;
 
-use super::{Field, category::resolve_category, csv_layout::CsvLayout, csv_records::Record};
+use super::{
+    Field, category::resolve_category, csv_header::NUMBERED_NAME, csv_layout::CsvLayout,
+    csv_records::Record,
+};
 
 /// Words, such as a person's or a column's name. The last one may have a digit: `analyst1`.
 static WORDS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\p{Lu}?\p{Ll}+[ _]?)+(?:ID)?[0-9]?$").expect("the pattern is valid")
 });
+
+/// A part of a person's name, such as `O'Neil`, `Mary-Ann`, `van der Berg` or `Mary J.`.
+static PERSONAL_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?:\p{Ll}+ )*(?:(?:\p{L}['’])?\p{Lu}\p{Ll}+[ -]?)+(?: \p{Lu}\.?)?$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A column's name, such as `Case-No.`, `deviceHash` or `FINGERPRINT_V2`. Only a version has a digit.
+static COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?:(?:\p{Lu}?[\p{Ll}\p{Lo}\p{M}]{2,}[ _.-]*)+(?:ID|Id|N[or]\.?)?|(?:\p{Lu}{2,}[ _.-]*)+)(?:[ _][Vv][0-9])?$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// The words in the labels of totals in common languages, in lower case.
+#[rustfmt::skip]
+const TOTAL_WORDS: &[&str] = &[
+    "total", "grand", "sum", "count", "général", "general", "geral", "somme", "suma", "soma",
+    "totale", "complessivo", "somma", "gesamt", "gesamtsumme", "gesamtergebnis", "insgesamt",
+    "summe", "zwischensumme", "ergebnis", "anzahl", "totaal", "eindtotaal", "totalt", "summa",
+    "totalsumma", "yhteensä", "razem", "celkem", "spolu", "összesen", "ukupno", "toplam", "genel",
+    "jumlah", "σύνολο", "итого", "итог", "общий", "всего", "всього", "разом", "общо", "المجموع",
+    "الإجمالي", "कुल", "รวม", "合计", "总计", "合計", "總計", "総計", "합계", "총합계",
+];
 
 /// A word of any script. A random ID has digits or mixed case.
 static LABEL_WORD: LazyLock<Regex> = LazyLock::new(|| {
@@ -139,6 +165,44 @@ impl CsvLayout {
             && !self.has_checked_identifier(record)
     }
 
+    /// Returns whether `record` has only [`TOTAL_WORDS`] and quantities, whatever the other rows have.
+    pub(super) fn has_total_label(&self, record: &Record) -> bool {
+        let is_label = |term: &str| TOTAL_WORDS.contains(&&*term.to_lowercase());
+        let mut terms = (record.list_filled_cells()).flat_map(|(_, cell)| split_terms(cell));
+        !self.device_columns.is_empty()
+            && terms.next().is_some_and(is_label)
+            && terms.all(|term| is_label(term) || QUANTITY.is_match(term))
+            && self.has_unconfirmed_device(record)
+    }
+
+    /// Returns the line of the first of `rows` if it may be the header, and this layout's header a
+    /// title: its cells look like column names, and the next device is an ID of another format.
+    pub(super) fn find_unnamed_header_line(&self, rows: &[&Record]) -> Option<u64> {
+        let (record, later_rows) = rows.split_first()?;
+        let next = self.find_first_device_row(later_rows)?;
+        let device = record.get_text(next.index);
+        // Some random IDs have no digit.
+        let has_same_format = match &next.shape {
+            IdShape::Prefix(prefix) => device.starts_with(prefix),
+            IdShape::Layout(_, length) => device.len() == *length,
+        };
+        let is_name = |text: &str| COLUMN_NAME.is_match(text) || NUMBERED_NAME.is_match(text);
+        (!has_same_format
+            && (record.list_filled_cells()).all(|(_, cell)| is_name(cell.trim()))
+            && self.has_unconfirmed_device(record))
+        .then_some(record.line)
+    }
+
+    /// Returns whether `record` has a device, and no quotes, category or other identifier that mark it as data.
+    fn has_unconfirmed_device(&self, record: &Record) -> bool {
+        let is_fully_quoted = record.quoted_indexes.len() >= record.cells.len().max(2);
+        (self.device_columns.iter()).any(|&index| {
+            !is_missing_value(record.get_text(index))
+                && (is_fully_quoted || !record.is_quoted(index))
+        }) && !self.has_valid_category(record)
+            && !self.has_checked_identifier(record)
+    }
+
     fn has_valid_category(&self, record: &Record) -> bool {
         record.list_filled_cells().any(|(index, cell)| {
             self.fields.get(index) == Some(&Some(Field::Category))
@@ -164,20 +228,37 @@ impl CsvLayout {
     }
 
     /// Returns whether `record` has cells like `Lind,Bo,d-1`, where `Bo` is in a device column and
-    /// the others are ignored.
+    /// the others are ignored. `Lind, Bo` needs no ID after it if the first row has one as its device.
     pub(super) fn has_split_name(&self, record: &Record) -> bool {
         let is_name = |index: usize| {
             let text = record.get_text(index);
-            !record.is_quoted(index) && text.starts_with(char::is_uppercase) && WORDS.is_match(text)
+            text.starts_with(char::is_uppercase) && WORDS.is_match(text)
+                || PERSONAL_NAME.is_match(text)
+        };
+        let is_padded =
+            |index: usize| (record.cells.get(index)).is_some_and(|cell| cell.starts_with(' '));
+        let continues_text = |index: usize| {
+            let text = record.get_text(index);
+            is_padded(index)
+                && !is_padded(index + 1)
+                && self.is_split_text(&record.cells[index - 1..=index])
+                && !is_missing_value(text)
+                && !text.contains(char::is_numeric)
         };
         let is_ignored = |index: usize| self.fields.get(index) == Some(&None);
         (self.device_columns.iter()).any(|&index| {
             index > 0
                 && is_ignored(index - 1)
-                && is_ignored(index + 1)
-                && is_name(index - 1)
-                && is_name(index)
-                && IdShape::from_text(record.get_text(index + 1)).is_some()
+                && !record.is_quoted(index - 1)
+                && !record.is_quoted(index)
+                && match (is_name(index - 1) && is_name(index), continues_text(index)) {
+                    (false, false) => false,
+                    (true, true) if self.find_unusual_device(record).is_some() => true,
+                    _ => {
+                        is_ignored(index + 1)
+                            && IdShape::from_text(record.get_text(index + 1)).is_some()
+                    }
+                }
         })
     }
 

@@ -6,6 +6,15 @@ const FORMER_FILE: &str = include_str!("../data/accepted-by-0.4.0.csv");
 /// The output of release 0.4.0 for `import --dry-run` of [`FORMER_FILE`].
 const FORMER_REPORTS: &str = include_str!("../data/accepted-by-0.4.0.jsonl");
 
+fn insert_reports(member: &SharedMember, json_lines: &str) -> Vec<ReportRequest> {
+    let parse_report = |line| serde_json::from_str::<ReportRequest>(line).unwrap();
+    let reports = Vec::from_iter(json_lines.lines().map(parse_report));
+    for report in &reports {
+        (member.lock().reports).insert(report.report_id.clone(), Some(report.clone()));
+    }
+    reports
+}
+
 fn count_live_reports(member: &SharedMember) -> usize {
     member.lock().reports.values().flatten().count()
 }
@@ -13,11 +22,7 @@ fn count_live_reports(member: &SharedMember) -> usize {
 #[tokio::test]
 async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
     let (client, member) = start_member().await;
-    let parse_report = |line| serde_json::from_str::<ReportRequest>(line).unwrap();
-    let reports = Vec::from_iter(FORMER_REPORTS.lines().map(parse_report));
-    for report in &reports {
-        (member.lock().reports).insert(report.report_id.clone(), Some(report.clone()));
-    }
+    let reports = insert_reports(&member, FORMER_REPORTS);
     let mut content = FORMER_FILE.to_owned();
     // The second iteration imports the file of rejected rows.
     for _ in 0..2 {
@@ -41,6 +46,9 @@ async fn the_rejection_of_a_row_that_release_0_4_saved_names_its_report() {
         ("MSK+03", "+03"),
         ("Acc-", "ACC-"),
         ("Lind,", "Lind "),
+        ("O'Neil,", "O'Neil "),
+        ("pending", ""),
+        ("tbc", ""),
     ] {
         corrected = corrected.replace(text, replacement);
     }
@@ -90,4 +98,112 @@ async fn the_advice_for_a_java_address_keeps_the_other_identifiers_in_the_file()
     let (rebuilt_client, rebuilt_member) = start_member().await;
     import_text(&rebuilt_client, &corrected).await;
     assert_eq!(rebuilt_member.lock().reports, member.lock().reports);
+}
+
+#[tokio::test]
+async fn a_header_or_total_that_release_0_4_saved_counts_once_and_can_be_retracted() {
+    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
+    let reports = insert_reports(&member, include_str!("../data/labels-saved-by-0.4.0.jsonl"));
+    let job = ImportJob::new(&directory.path().join("input"), "m00".to_owned());
+    let content = "Case,Device\nref,fingerprint_v2\nc1,d-1\nGesamt,12\n";
+    fs::write(&job.input_path, content).unwrap();
+    let options = ReadOptions {
+        category: Some(Category::Other),
+        confirmed_at: Some(reports[0].confirmed_at),
+        ..ReadOptions::default()
+    };
+    let reader = ReportReader::open(&job.input_path, options).unwrap();
+    let summary = import_file(&client, reader, &job, |_, _, _| {}).await;
+    let rejections = summary.unwrap().first_rejections;
+    assert_eq!((count_live_reports(&member), rejections.len()), (3, 2));
+    for Rejection { line, cause } in rejections {
+        let report_id = &reports[line as usize - 2].report_id;
+        assert!(cause.contains(report_id), "{cause}");
+        client.retract_report(report_id).await.unwrap();
+    }
+    assert_eq!(count_live_reports(&member), 1);
+}
+
+/// A column, a preferred value, and an alias of it whose derived ID differs.
+const ALIASES: [(&str, &str, &str); 6] = [
+    ("device", "", "<NA>"),
+    ("device", "356938035643809", "35693803564380"),
+    ("email", "payee@yandex.ru", "payee@ya.ru"),
+    ("phone", "+55 11 98765-4321", "+55 11 8765-4321"),
+    ("phone", "(11) 98765-4321", "(11) 8765-4321"),
+    ("ip", "198.51.100.1", "2002:c633:6401::1"),
+];
+
+fn format_file(column: &str, values: &[&str]) -> String {
+    let format_row = |value| format!("{value},a@example.com,BR,other,2024-01-05\n");
+    let rows = String::from_iter(values.iter().map(format_row));
+    format!("{column},email,country,category,confirmed_at\n{rows}")
+}
+
+/// Imports a file with each of `files` in `column`, and returns the number of live reports.
+async fn count_imported_reports(column: &str, files: &[&[&str]]) -> usize {
+    let (client, member) = start_member().await;
+    for values in files {
+        assert_eq!(
+            import_text(&client, format_file(column, values)).await.1,
+            ""
+        );
+    }
+    count_live_reports(&member)
+}
+
+#[tokio::test]
+async fn an_alias_counts_once_beside_or_after_the_preferred_value() {
+    for (column, preferred, alias) in ALIASES {
+        let sequences: [&[&[&str]]; 3] = [
+            &[&[preferred, alias], &[alias, preferred]],
+            &[&[preferred], &[alias]],
+            &[&[preferred], &[preferred, alias]],
+        ];
+        for files in sequences {
+            assert_eq!(count_imported_reports(column, files).await, 1, "{files:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn reordered_aliases_count_once() {
+    let (first, second) = ("payee@ya.ru", "payee@yandex.com");
+    let files: [&[&str]; 2] = [&[first, second], &[second, first]];
+    assert_eq!(count_imported_reports("email", &files).await, 1);
+}
+
+#[tokio::test]
+async fn an_alias_does_not_revive_a_retracted_report() {
+    for (column, preferred, alias) in ALIASES {
+        let (client, member) = start_member().await;
+        import_text(&client, format_file(column, &[preferred])).await;
+        let report_id = member.lock().reports.keys().next().unwrap().clone();
+        client.retract_report(&report_id).await.unwrap();
+        let (summary, _) = import_text(&client, format_file(column, &[alias])).await;
+        assert_eq!(summary.reports.retracted, 1, "{alias}");
+    }
+}
+
+#[tokio::test]
+async fn an_alias_keeps_the_id_of_release_0_4_with_any_token() {
+    for forbids_reads in [false, true] {
+        let (client, member) = start_member().await;
+        // The output of release 0.4.0 for `import --dry-run` of the same files.
+        let expected = SharedMember::default();
+        insert_reports(
+            &expected,
+            include_str!("../data/aliases-saved-by-0.4.0.jsonl"),
+        );
+        for forbids_reads in [forbids_reads, !forbids_reads] {
+            member.lock().forbids_reads = forbids_reads;
+            for (column, _, alias) in ALIASES {
+                assert_eq!(
+                    import_text(&client, format_file(column, &[alias])).await.1,
+                    ""
+                );
+            }
+            assert_eq!(member.lock().reports, expected.lock().reports);
+        }
+    }
 }
