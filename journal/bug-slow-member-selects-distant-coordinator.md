@@ -15,4 +15,5 @@ half a second of queries. It also takes half of a round trip for the submission,
 
 **Test.** `slow_members_do_not_make_gateways_prefer_a_slow_aggregator` in the simulator. Up to 91% of its queries had no verdict before.
 
-**Cost.** A coordinator with a round trip of 75 to 100 ms is avoided even if it is the only one that reaches an uncovered member, although it could just answer in time.
+**Cost.** A coordinator with a round trip of 78 to 100 ms is avoided even if it is the only one that reaches an uncovered member, although it could just answer in time.
+At first this [began at 39 ms](bug-near-coordinator-lacks-members.md).

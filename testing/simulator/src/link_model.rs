@@ -40,6 +40,8 @@ const MIN_RETRANSMISSION_TIMEOUT: Micros = 200 * MILLISECOND;
 pub enum RoundTrips {
     /// Each pair draws its own from this inclusive range.
     Uniform([Micros; 2]),
+    /// Aggregator 0's links have the first round trip, and all others the second.
+    OneNearAggregator([Micros; 2]),
     /// The sites of `journal/scale-runs.md`: member i is at site i mod 3, and each aggregator at its own.
     Sites,
 }
@@ -49,6 +51,14 @@ impl RoundTrips {
         use NodeId::{Aggregator, Member};
         let (row, column) = match (self, pair) {
             (Self::Uniform([low, high]), _) => return rng.random_range(low..=high),
+            (Self::OneNearAggregator([near, far]), _) => {
+                let is_near = |node| matches!(node, Aggregator { aggregator: 0, .. });
+                return if pair.into_iter().any(is_near) {
+                    near
+                } else {
+                    far
+                };
+            }
             (
                 _,
                 [

@@ -7,7 +7,7 @@ use nilhaven_crypto::Token;
 use nilhaven_crypto::oprf::{CombinedKey, KeyShare};
 use nilhaven_manifest::testing::generate_consortium;
 use nilhaven_manifest::{
-    AggregatorSecrets, Manifest, MemberId, MemberSecrets, RoutingEntry, SecretKeys,
+    AggregatorSecrets, Manifest, MemberId, MemberSecrets, NamedHolders, RoutingEntry, SecretKeys,
 };
 use nilhaven_protocol::consortium::{Consortium, Version, Versions};
 use nilhaven_publishing::Topology;
@@ -74,6 +74,14 @@ impl Fixture {
         Self::load_cached(scenario, false)
     }
 
+    /// Like [`Self::load`], but `member` has no holders. The result is not cached.
+    pub(crate) fn generate_with_uncovered_member(
+        scenario: Scenario,
+        member: MemberId,
+    ) -> Arc<Self> {
+        Arc::new(Self::generate(scenario, true, Some(member)))
+    }
+
     /// A key ceremony costs more than a whole schedule.
     fn load_cached(scenario: Scenario, authenticates_sums: bool) -> Arc<Self> {
         static FIXTURES: Mutex<BTreeMap<(Scenario, bool), Arc<Fixture>>> =
@@ -81,14 +89,18 @@ impl Fixture {
         let mut fixtures = FIXTURES
             .lock()
             .expect("generating a fixture does not panic");
-        let generate = || Arc::new(Self::generate(scenario, authenticates_sums));
+        let generate = || Arc::new(Self::generate(scenario, authenticates_sums, None));
         fixtures
             .entry((scenario, authenticates_sums))
             .or_insert_with(generate)
             .clone()
     }
 
-    fn generate(scenario: Scenario, authenticates_sums: bool) -> Self {
+    fn generate(
+        scenario: Scenario,
+        authenticates_sums: bool,
+        uncovered_member: Option<MemberId>,
+    ) -> Self {
         // Seven members form cohorts of 2, 2 and 3, which covers every case of the cohort rule.
         let (member_count, cohort_size, min_responders) = match scenario.mode {
             Mode::Registers => (2, 1, 2),
@@ -108,6 +120,10 @@ impl Fixture {
             authenticates_sums,
             ..consortium.manifest
         }];
+        if let Some(member) = uncovered_member {
+            let entry = &mut manifests[0].members[usize::from(member.0)];
+            entry.declaration.holders = Some(NamedHolders::default());
+        }
         for committee in 1..scenario.committee_count {
             let mut manifest = manifests[usize::from(committee) - 1].draft_successor();
             manifest.routing.push(RoutingEntry {

@@ -210,6 +210,54 @@ fn slow_members_do_not_make_gateways_prefer_a_slow_aggregator() {
     });
 }
 
+/// Partitions the only near aggregator from `member_count` members. The others have ordinary round trips.
+#[track_caller]
+fn check_near_aggregator_partition(
+    mut load: Load,
+    member_count: usize,
+    is_expected: fn(&QueryRecord) -> bool,
+) {
+    load.measured.duration = 3 * DETECTION_TIME;
+    load.failure = Failure::PartitionAggregators(1, member_count);
+    load.fails_busiest = true;
+    for round_trip_ms in [40, 50, 60] {
+        let round_trips = [10, round_trip_ms].map(|time| time * MILLISECOND);
+        load.delays.round_trips = RoundTrips::OneNearAggregator(round_trips);
+        let result = run_seeds(&load, 0..1).unwrap().remove(0);
+        let queries = (result.queries.iter())
+            .filter(|query| query.started_at >= result.failed_at + DETECTION_TIME);
+        let query_count = queries.clone().count();
+        let near_count = (queries.clone())
+            .filter(|query| query.attempts.first_coordinator == Some(0))
+            .count();
+        assert_eq!(near_count, 0, "round_trip_ms = {round_trip_ms}");
+        // On longer round trips, seven hops leave too little of the deadline to count every member.
+        if round_trip_ms > 40 {
+            continue;
+        }
+        let expected_count = queries.filter(|query| is_expected(query)).count();
+        assert!(
+            expected_count as f64 > MIN_COMPLETE_FRACTION * query_count as f64,
+            "round_trip_ms = {round_trip_ms}: {expected_count} of {query_count} queries have the expected outcome"
+        );
+    }
+}
+
+/// It reaches 5 of 9 running members with k = 6, which is too many to be suspected.
+#[test]
+fn a_near_aggregator_that_reaches_fewer_than_k_members_is_avoided() {
+    let mut load = create_load([10, 40]);
+    load.absent_member_count = 3;
+    check_near_aggregator_partition(load, 4, |query| query.get_verdict().is_some());
+}
+
+#[test]
+fn a_near_aggregator_that_does_not_reach_an_uncovered_member_is_avoided() {
+    let mut load = create_load([10, 40]);
+    load.uncovered_member = Some(MemberId(MEMBER_COUNT - 1));
+    check_near_aggregator_partition(load, 1, is_complete);
+}
+
 /// Every coordinator reaches k members, but only those of aggregator 2 form whole cohorts.
 #[test]
 #[should_panic(expected = "queries are refused although one coordinator can answer")]

@@ -137,6 +137,8 @@ pub struct Load {
     pub member_count: u16,
     /// How many members stop before the traffic begins, after they have published their tables.
     pub absent_member_count: usize,
+    /// A member without holders. Failures of random members hit it first.
+    pub uncovered_member: Option<MemberId>,
     /// How many other members reply late.
     pub slow_member_count: u16,
     /// How many nodes of each of them do so, from node 0.
@@ -181,6 +183,7 @@ impl Default for Load {
         Self {
             member_count: 40,
             absent_member_count: 0,
+            uncovered_member: None,
             slow_member_count: 0,
             slow_node_count: LOAD_NODES_PER_MEMBER,
             slow_reply_delay: 300 * MILLISECOND,

@@ -85,13 +85,18 @@ impl<'a> Run<'a> {
         let mut rng = SimulationRng::seed_from_u64(seed);
         let mut seeded_load = load.clone();
         seeded_load.delays.scoring.seed = seed;
-        let mut cluster = Cluster::start(Fixture::load(scenario), rng.random(), Some(seeded_load));
+        let fixture = match load.uncovered_member {
+            Some(member) => Fixture::generate_with_uncovered_member(scenario, member),
+            None => Fixture::load(scenario),
+        };
+        let mut cluster = Cluster::start(fixture, rng.random(), Some(seeded_load));
         let mut aggregators = cluster.list_nodes();
         aggregators.retain(|node| matches!(node, NodeId::Aggregator { .. }));
         aggregators.shuffle(&mut rng);
         let mut members = Vec::from_iter(cluster.fixture.list_members());
         members.shuffle(&mut rng);
-        members.sort_by_key(|&member| load.is_slow(member));
+        members
+            .sort_by_key(|&member| (load.is_slow(member), Some(member) != load.uncovered_member));
         // The random part varies the phase of the failure against pings and versions.
         cluster.run_for(START_TIME + rng.random_range(0..SECOND / 2));
         for member in members.drain(..load.absent_member_count) {
