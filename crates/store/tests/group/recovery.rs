@@ -422,10 +422,12 @@ async fn roll_back_node_2(group: &mut Group, on_connection: impl FnOnce(&nilhave
     let store = group.get_store(0);
     let is_connected = || store.get_status().connected_peers.contains(&2);
     wait_until("the upgraded sibling is down", || !is_connected()).await;
-    let connection = dial_with_protocol_2(group, 2);
+    let (endpoint, _events) = dial_with_protocol_2(group, 2);
     wait_until("the sibling is connected", is_connected).await;
     on_connection(store);
-    drop(connection);
+    wait_for_saved_state(group, 0, "2 false").await;
+    // An endpoint that is only dropped keeps dialing.
+    endpoint.set_dial_targets(Vec::new());
     wait_until("the sibling is down", || !is_connected()).await;
 }
 
@@ -457,7 +459,6 @@ async fn absent_sibling_of_an_earlier_release_counts_after_a_restart() {
     let mut group = start_upgraded_group(5).await;
     group.kill_node(4);
     roll_back_node_2(&mut group, |_| {}).await;
-    wait_for_saved_state(&group, 0, "2 false").await;
     group.kill_node(0);
     replace_saved_state(&group, 0, "4 true", "4 unknown");
     group.start_node(0);
