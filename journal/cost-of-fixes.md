@@ -106,3 +106,13 @@ These experiments ran development builds on a busy machine, and found no bug:
 | Saving all nodes' openings at once delays the votes on the shared disk. | 120 synced replacements within 250 ms, beside a loop of `fdatasync` | Its longest sync was 6 to 9 ms, against 3 to 22 ms between the bursts. |
 
 The higher CPU cost of a query may leave too little for ten starts on the same machine. That is not shown.
+
+`peak.toml` then ran for 90 s, three times each against 1f6ebd0, beside a loop of `fdatasync` on the same disk. Both releases lost queries when other tenants took CPU time.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| stolen cores | 0.90, 0.01, 0.13 | 0.02, 1.88, 0.35 |
+| provisional refusals | 419, 0, 66 | 0, 1,545, 174 |
+
+In 11 of the 12 seconds in which the fixes lost queries, 1.5 to 7 cores were stolen. None of their syncs took over 18 ms, so saving the openings did not stall the disk.
+That does not explain the 124 and 584 refusals above, whose runs averaged under 0.05 stolen cores.

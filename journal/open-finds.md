@@ -4,17 +4,14 @@ The [known issues](../README.md#known-issues) list the reproduced bugs. Independ
 
 | part | lead | evidence |
 |---|---|---|
-| tokens | A node that was paused across a revocation served one query on resuming, with a token revoked 3.1 s earlier. | seen once |
-| store | A node that was cut from one of its two siblings failed its reads. | seen once, before the last change of handovers |
+| tokens | An upgraded node gave 401 for valid tokens for 0.3 s. It had two siblings of 0.4.0, and all three ran on old directories. | seen once |
+| store | In a member of five, writes at healthy nodes failed for 6 s while one node's syncs took 1.5 s. | seen once |
+| store | With delays of 300 to 700 ms on a leader's links to its siblings, an expired report counted for 5 to 7 s. | four sums |
+| store | After repeated losses of all of a member's disks, a listed quarantine kept erased identifiers past a compaction, perhaps needlessly. | seen once |
 | store | Restoring 30,000 retractions took 61 s on a current store, and 3 s on one that was behind. | seen once |
-| store | The marker `equivalents-1` may be stale after a rollback to 0.4.0. | read |
-| aggregators | After a sync error of 0.2 s, a node did not vote until two stalled peers of five resumed. | seen once |
-| aggregators | A rebooted node's assumed epochs can be merged as real ones, so that an absent node needs `attest`. | read |
-| aggregators | The limit on a peer's watermark is skipped while the committee's clock is unknown, and follows that peer's clock while only two are known. | read |
+| queries | Lookups that a sibling forwards pass admission control, while local ones are exempt. | read |
 | standby | A few verdicts were incomplete just after a cut between an aggregator and members had ended. | seen twice |
+| status | `nilhaven status` exited with 0 while one member's wrong values caused most queries to be refused. | seen twice |
 | upgrade | A member of 0.4.0 under a manifest of format 3 has its queries refused, while `/readyz` gives 200. | seen once |
-| scoring | A delegated recheck may lower a level if the follower's instance has not polled yet. | read |
-| import | `pending`, `tbc` and an unquoted `O'Neil, Mary-Ann` give devices, and an expiry of `01/01/70` means never. | dry runs |
-| import | Reordering two aliases of one email address changes a row's derived ID. | dry run |
-| import | These are rejected, although they are valid: `Pixel7`, `Acc-12345678`, `-05:00 Eastern`, and a device that looks rounded in an export of 0.4.0. | dry runs |
-| import | Deleting a row with a Java-form address, as its rejection advises, loses its other identifiers in a later rebuild from that file. | read |
+| scoring | A sweep, a new leader or a retried call can commit the fallback level of an instance that has not polled yet. | read |
+| scoring | A node that restarts during a restore's sweep may refuse its service's reads. | read; one try passed |
