@@ -14,6 +14,7 @@ with a delimiter and another `TYPE:`, with status 1. Nodes accept the same input
 both `,TYPE:` and `,TYPE=` needs the API.
 
 **Limit.** `--id` and `--payment-id` still consume an invalid identifier, because it cannot be distinguished from a valid ID such as `card:2291`.
+`known_issue_id_option_consumes_an_invalid_identifier` and `known_issue_payment_id_option_consumes_an_invalid_identifier` are expected to fail.
 
 **Tests.** `an_option_without_its_value_does_not_consume_an_identifier`, `a_device_argument_that_contains_another_identifier_is_rejected` and
 `ids_and_devices_that_resemble_identifier_arguments_stay_usable`.

@@ -12,6 +12,6 @@ A minimum for every rise was rejected: it would show the relays when each intern
 
 **Cost.** Up to two more minimums in each term of a withdrawn member.
 
-**Limit.** By reading, a new leader that has holders signs no minimum until they confirm a version, or it has a write or a change of levels. The witness waits for as long.
+**Unreachable holders.** They do not delay the witness. A session's first read of the store counts as a change of levels, so the new leader withdraws, with its witness.
 
-**Test.** `new_leader_without_holders_replaces_its_inherited_witness_without_a_write`.
+**Tests.** `new_leader_without_holders_replaces_its_inherited_witness_without_a_write` and `new_leader_with_unreachable_holders_replaces_its_inherited_witness`.

@@ -14,4 +14,4 @@ has confirmed the node's history. An isolation alone still stops no read.
 
 **Limit.** An old node that reaches no aggregator cannot learn of the new history, and serves reads.
 
-**Test.** `witness_of_a_later_history_at_one_aggregator_stops_verified_reads`.
+**Tests.** `witness_of_a_later_history_at_one_aggregator_stops_verified_reads` and `witness_of_a_later_history_stops_verified_reads_of_a_restarted_node`.

@@ -11,5 +11,6 @@
 **Cost.** A malformed date or number is redacted too. The error still names the option and the cause.
 
 **Limit.** The cause can quote a value without `TYPE:` that is passed as a time, URL, path or log filter, or any value in `--url=VALUE` and the like.
+`known_issue_an_invalid_time_is_repeated_in_its_error` is expected to fail.
 
 **Test.** `a_usage_error_does_not_repeat_an_identifier`.

@@ -40,6 +40,13 @@ REPRODUCTIONS = [
     expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
+    # An election under load ends the next two faults, and routing decides the third.
+    expect_failure("slow_link_to_one_sibling_blocks_saves", is_race=True),
+    expect_failure("follower_cut_from_leader_fails_reads", is_race=True),
+    expect_failure("old_release_ignores_new_history", is_race=True),
+    expect_failure("restore_conflicts_with_own_backup"),
+    # The spent budget depends on which batches overlap.
+    expect_failure("repeated_identifiers_pass_budget_check", is_race=True),
     expect_failure("crash_after_new_level_keeps_old_level", is_race=True),
     expect_failure("uncovered_member_omits_cohort_mate"),
     expect_failure("holder_restart_ends_cover"),

@@ -157,6 +157,38 @@ fn a_usage_error_does_not_repeat_an_identifier() {
     assert_rejected_arguments("query device:d-1 --country", 2, "a value is required");
 }
 
+/// The IBAN has a wrong checksum. It becomes the ID, so the parser finds no identifier.
+#[test]
+#[should_panic(expected = "required arguments were not provided")]
+fn known_issue_id_option_consumes_an_invalid_identifier() {
+    let arguments = "report --category other --id iban:GB00WEST12345698765432";
+    assert_rejected_arguments(arguments, 2, "'--id' requires a value");
+}
+
+#[test]
+#[should_panic(expected = "required arguments were not provided")]
+fn known_issue_payment_id_option_consumes_an_invalid_identifier() {
+    let arguments = "query --payment-id iban:GB00WEST12345698765432";
+    assert_rejected_arguments(arguments, 2, "'--payment-id' requires a value");
+}
+
+#[test]
+#[should_panic(expected = "the error repeats the card number")]
+fn known_issue_an_invalid_time_is_repeated_in_its_error() {
+    const CARD_NUMBER: &str = "4111111111111111";
+    let output = build_command(&["query", "--payment-id", "p-1", "device:d-1"])
+        .args(["--created-at", CARD_NUMBER])
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2), "{stderr}");
+    // The error has the first eight digits as a date, and the rest as unparsed input.
+    assert!(
+        !stderr.contains(&CARD_NUMBER[8..]),
+        "the error repeats the card number"
+    );
+}
+
 #[test]
 fn a_device_argument_that_contains_another_identifier_is_rejected() {
     for command in ["query", "report --category other", "report search"] {

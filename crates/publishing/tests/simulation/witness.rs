@@ -184,3 +184,24 @@ fn new_leader_without_holders_replaces_its_inherited_witness_without_a_write() {
     assert_eq!(witness, Some(first_position.into()));
     assert_eq!(commit_entry().1, witness);
 }
+
+#[test]
+fn new_leader_with_unreachable_holders_replaces_its_inherited_witness() {
+    let relays = Vec::from_iter((0..RELAY_COUNT).map(get_relay));
+    for (stopped_relays, commit_delay) in [(&[][..], 0), (&[], 5 * SECOND), (&relays, 5 * SECOND)] {
+        let mut cluster = Cluster::start(11);
+        for kind in [HolderKind::Table, HolderKind::Key] {
+            cluster.kill_nodes(&cluster.list_holder_nodes(kind));
+        }
+        cluster.kill_nodes(stopped_relays);
+        cluster.kill_nodes(&list_nodes(OWNER)[..1]);
+        cluster.elect_leader(1);
+        cluster.run_for(commit_delay);
+
+        // Like a revocation, this entry changes no level. It passes no write gate.
+        let position = cluster.store.set_level(Token([0; _]).to_hash(), 0);
+        cluster.restart_nodes(stopped_relays);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.read_witness(1, SECOND), Some(position.into()));
+    }
+}

@@ -670,6 +670,24 @@ async fn witness_of_a_later_history_at_one_aggregator_stops_verified_reads() {
 }
 
 #[tokio::test]
+async fn witness_of_a_later_history_stops_verified_reads_of_a_restarted_node() {
+    let mut member = Member::start(3).await;
+    member.group.witness.send_replace(None);
+    member.group.kill_node(0);
+    member.group.start_node(0);
+    let store = member.group.get_store(0);
+    let first_read = async {
+        while store.check_history_for_read().await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), first_read).await;
+    result.expect("the restarted node serves no read");
+    store.record_witness_epoch(1 << 32);
+    assert!(store.check_history_for_read().await.is_err());
+}
+
+#[tokio::test]
 async fn retraction_can_be_repeated_after_its_restore() {
     let mut member = Member::start(3).await;
     member.replace_disks(false);
