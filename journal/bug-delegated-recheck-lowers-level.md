@@ -12,6 +12,10 @@ Letting followers only raise levels would keep a fallback level that is above th
 
 **What stays open.** A sweep, or a new leader, commits the level of an instance that has not polled. That is part of the [known issue](bug-polling-scorer.md).
 
+The independent tester of this fix, a model, found that a follower also does so after a second report or a rescoring, because both clear the token's record.
+No fix was attempted. A record that outlives them could block a correct decrease much later, and would keep an outdated mark that the instance is current.
+`known_issue_delegated_recheck_restores_the_fallback_level_after_a_second_report` is expected to fail.
+
 **Cost.** Up to 5 MB for each node. If a level really returns to its earlier value while the leader's instance is down, and no follower saw the higher one, it waits for that instance or a sweep.
 
 **Tests.** `delegated_recheck_does_not_restore_a_superseded_level`, and the unit tests of `superseded_levels.rs`.

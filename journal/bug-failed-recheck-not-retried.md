@@ -7,7 +7,7 @@
 **Cause.** Only a timeout queued the hashes again.
 
 **Fix.** The leader retries them every second. An instance that has just started may not have its cases yet, so a level that a retry changes gets all rounds again.
-Followers do not retry, because their late replies would overwrite the leader's.
+Followers [commit no retry](bug-recheck-retry-regressions.md), because their late replies would overwrite the leader's.
 
 **Cost.** During an outage of its instance, the leader keeps up to 262,144 failed hashes in memory.
 

@@ -346,8 +346,12 @@ impl ScoringService {
             .machine
             .inspect_progress(Progress::is_in_first_sweep);
         let levels =
-            client.score_around_refusals(&request, forms, candidates, needs_control, error);
-        let results = levels.await?;
+            client.score_around_refusals(&request, forms, candidates, needs_control, error.clone());
+        let results = match levels.await {
+            // The error of a restarting service would hide that the recheck may have crashed it.
+            Err(_) if !isolates_timeout && error.is_disconnection() => return Err(error.into()),
+            results => results?,
+        };
         // The holders still have the right level, which a new history would replace by a provisional one.
         let may_be_transient = |result: &Result<_, ScoringError>| {
             result

@@ -8,16 +8,16 @@ use tokio::time::Instant;
 use super::MAX_BATCH_SIZE;
 use crate::rechecks::MAX_ENTRY_COUNT;
 
-/// A batch that times out is retried in this many parts, so four timeouts isolate one identifier.
+/// A batch that times out or loses its connection is retried in this many parts, so four failures isolate one identifier.
 const PART_COUNT: usize = 8;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy)]
 struct Retry {
     due_at: Instant,
-    /// Below [`MAX_BATCH_SIZE`] exactly if a call with the hash has timed out.
+    /// Below [`MAX_BATCH_SIZE`] exactly if a call with the hash has timed out or lost its connection.
     batch_size: usize,
-    /// Grows while the hash times out alone.
+    /// Grows while that happens to the hash alone.
     delay: Duration,
 }
 
@@ -28,8 +28,8 @@ pub(super) struct FailedRechecks {
 }
 
 impl FailedRechecks {
-    /// Returns whether the service may hang on `hash`, which must then stay out of other batches.
-    pub(super) fn has_timed_out(&self, hash: u64) -> bool {
+    /// Returns whether the service may hang or exit on `hash`, which must then stay out of other batches.
+    pub(super) fn is_excluded(&self, hash: u64) -> bool {
         (self.retries.get(&hash)).is_some_and(|retry| retry.batch_size < MAX_BATCH_SIZE)
     }
 
@@ -43,11 +43,11 @@ impl FailedRechecks {
             .collect()
     }
 
-    /// Records a failed call for `hashes`. `timeout` is its duration if it has timed out.
+    /// Records a failed call for `hashes`. `downtime` is for how long it may have blocked the service.
     pub(super) fn record_failure(
         &mut self,
         hashes: &BTreeSet<u64>,
-        timeout: Option<Duration>,
+        downtime: Option<Duration>,
         now: Instant,
     ) {
         for &hash in hashes {
@@ -56,18 +56,33 @@ impl FailedRechecks {
                 batch_size: MAX_BATCH_SIZE,
                 delay: Duration::ZERO,
             });
-            match timeout {
-                Some(timeout) if retry.batch_size == 1 => {
-                    retry.delay = MAX_RETRY_DELAY.min(2 * retry.delay.max(timeout));
+            retry.due_at = now;
+            match downtime {
+                Some(downtime) if retry.batch_size == 1 => {
+                    retry.delay = MAX_RETRY_DELAY.min(2 * retry.delay.max(downtime));
+                    retry.due_at += retry.delay;
                 }
                 Some(_) => retry.batch_size = hashes.len().div_ceil(PART_COUNT),
-                None => retry.delay = Duration::ZERO,
+                None => {}
             }
-            retry.due_at = now + retry.delay;
-            if self.retries.len() < MAX_ENTRY_COUNT {
-                self.retries.insert(hash, retry);
-                self.due_order.insert((retry.due_at, hash));
+            self.insert_retry(hash, retry);
+        }
+    }
+
+    /// Makes the retries of `hashes` due by `now`. Their next failure still doubles the delay.
+    pub(super) fn advance_retries(&mut self, hashes: &BTreeSet<u64>, now: Instant) {
+        for &hash in hashes {
+            if let Some(mut retry) = self.remove_hash(hash) {
+                retry.due_at = retry.due_at.min(now);
+                self.insert_retry(hash, retry);
             }
+        }
+    }
+
+    fn insert_retry(&mut self, hash: u64, retry: Retry) {
+        if self.retries.len() < MAX_ENTRY_COUNT {
+            self.retries.insert(hash, retry);
+            self.due_order.insert((retry.due_at, hash));
         }
     }
 
@@ -87,6 +102,22 @@ impl FailedRechecks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn delay_keeps_doubling_after_an_advanced_retry_of_an_unavailable_service() {
+        let (mut failed, now) = (FailedRechecks::default(), Instant::now());
+        let (hashes, downtime) = (BTreeSet::from([7]), Duration::from_secs(10));
+        failed.record_failure(&hashes, Some(downtime), now);
+        failed.record_failure(&hashes, Some(downtime), now);
+        assert!(failed.select_due_batch(now).is_empty());
+        failed.advance_retries(&hashes, now);
+        assert_eq!(failed.select_due_batch(now), hashes);
+        failed.record_failure(&hashes, None, now);
+        assert_eq!(failed.select_due_batch(now), hashes);
+        failed.record_failure(&hashes, Some(downtime), now);
+        assert!(failed.select_due_batch(now + 3 * downtime).is_empty());
+        assert_eq!(failed.select_due_batch(now + 4 * downtime), hashes);
+    }
 
     #[test]
     fn four_timeouts_isolate_a_hash_whose_delay_then_doubles() {
@@ -109,6 +140,6 @@ mod tests {
         assert_eq!(sizes[..4], [125, 16, 2, 1]);
         let delays_s = Vec::from_iter(ages_s[3..].windows(2).map(|pair| pair[1] - pair[0]));
         assert_eq!(delays_s, [20, 40, 80, 160, 320, 600]);
-        assert!((0..1_000).all(|hash| failed.has_timed_out(hash) == (hash == HANGING_HASH)));
+        assert!((0..1_000).all(|hash| failed.is_excluded(hash) == (hash == HANGING_HASH)));
     }
 }

@@ -27,6 +27,8 @@ use crate::storage::schema::Progress;
 const MAX_DELEGATED_COUNT: usize = 1 << 14;
 /// How long a follower follows its own schedule after it has scored a change in place of the leader.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1024);
+/// The assumed downtime of a service that has exited during a call.
+const RESTART_DURATION: Duration = Duration::from_secs(10);
 
 pub(super) struct Rechecker {
     /// The size of a batch that is not a retry. It is halved after a timeout.
@@ -106,10 +108,10 @@ impl Rechecker {
         false
     }
 
-    /// Takes queued and due hashes. Those on which this node's instance may hang are left to the
+    /// Takes queued and due hashes. Those on which this node's instance may hang or exit are left to the
     /// retries and the peers.
     async fn take_new_hashes(
-        &self,
+        &mut self,
         service: &ScoringService,
         node: &Node,
         replica: &Replica,
@@ -120,7 +122,8 @@ impl Rechecker {
             hashes.extend(take_due_hashes(replica, self.batch_size - hashes.len()));
         }
         let (excluded_hashes, hashes) =
-            (hashes.into_iter()).partition(|&hash| self.failed_rechecks.has_timed_out(hash));
+            (hashes.into_iter()).partition(|&hash| self.failed_rechecks.is_excluded(hash));
+        (self.failed_rechecks).advance_retries(&excluded_hashes, Instant::now());
         if replica.raft.is_leader() {
             delegate_rechecks(node, excluded_hashes).await;
         }
@@ -175,6 +178,11 @@ impl Rechecker {
         match &result {
             Err(BatchError::Service(ScoringError::Timeout { .. })) => {
                 failed.record_failure(hashes, Some(now - started_at), now);
+            }
+            Err(BatchError::Service(error))
+                if error.is_disconnection() && replica.raft.is_leader() =>
+            {
+                failed.record_failure(hashes, Some(RESTART_DURATION), now);
             }
             Err(BatchError::Service(_)) if replica.raft.is_leader() => {
                 failed.record_failure(hashes, None, now);
@@ -244,6 +252,10 @@ impl ScoringService {
         let mut levels = call.await?;
         // The leader's levels always apply, because no other instance is asked while its own works.
         if !replica.raft.is_leader() {
+            // The leader may have newer levels by now, so a follower's retry only ends the exclusion.
+            if is_retry {
+                return Ok(());
+            }
             let superseded_levels = &mut state.rechecks.lock().superseded_levels;
             let current_levels = batch.levels.iter().flat_map(|(_, levels)| levels);
             for (level, &(token, current_level)) in levels.iter_mut().zip(current_levels) {

@@ -769,6 +769,16 @@ async fn follower_takes_over_rechecks_while_the_service_of_the_leader_is_unavail
 
 #[tokio::test]
 async fn delegated_recheck_does_not_restore_a_superseded_level() {
+    check_level_after_delegated_recheck(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a follower restores the fallback level")]
+async fn known_issue_delegated_recheck_restores_the_fallback_level_after_a_second_report() {
+    check_level_after_delegated_recheck(true).await;
+}
+
+async fn check_level_after_delegated_recheck(has_second_report: bool) {
     const FALLBACK_LEVEL: u32 = 2;
     let service_levels = [FALLBACK_LEVEL; 3].map(|level| Arc::new(AtomicU32::new(level)));
     let call_counts = [0; 3].map(|count| Arc::new(AtomicU32::new(count)));
@@ -795,6 +805,11 @@ async fn delegated_recheck_does_not_restore_a_superseded_level() {
     let leader = group.find_leader().await;
     service_levels[leader].store(4, Ordering::Relaxed);
     group.wait_for_level(0, 4).await;
+    if has_second_report {
+        let store = group.get_store(leader);
+        save_with_retries(store, vec![create_report("second", &[0])]).await;
+        wait_until("all are scored", || store.get_status().unscored_count == 0).await;
+    }
     let follower_call_count = &call_counts[(leader + 1) % 3];
     follower_call_count.store(0, Ordering::Relaxed);
     service_levels[leader].store(0, Ordering::Relaxed);
@@ -803,7 +818,8 @@ async fn delegated_recheck_does_not_restore_a_superseded_level() {
         follower_call_count.load(Ordering::Relaxed) >= 2
     })
     .await;
-    assert_eq!(wait_for_lookup(group.get_store(leader), 0).await, 4);
+    let level = wait_for_lookup(group.get_store(leader), 0).await;
+    assert_eq!(level, 4, "a follower restores the fallback level");
 }
 
 #[tokio::test]
@@ -888,6 +904,82 @@ async fn hanging_identifier_is_excluded_from_later_rounds_of_the_others() {
     save_with_retries(group.get_store(0), create_reports(0..2)).await;
     group.wait_for_level(1, 4).await;
     assert_eq!(shared_call_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn recheck_that_crashes_a_slowly_starting_service_is_split() {
+    let (call_count, shared_call_count) = (AtomicU32::new(0), Arc::new(AtomicU32::new(0)));
+    let (is_starting, counter) = (AtomicBool::new(false), shared_call_count.clone());
+    let service = TestService::start(move |request| {
+        let is_polled = call_count.fetch_add(1, Ordering::Relaxed) > 0;
+        let is_unavailable = is_starting.load(Ordering::Relaxed);
+        let is_crashing = is_polled
+            && !is_unavailable
+            && (request.items.iter()).any(|item| item.report_ids == ["report-0"]);
+        is_starting.store(is_crashing, Ordering::Relaxed);
+        counter.fetch_add(
+            (is_crashing && request.items.len() > 1).into(),
+            Ordering::Relaxed,
+        );
+        async move {
+            assert!(!is_crashing, "the handler aborts");
+            match is_unavailable {
+                true => Err(Status::unavailable("")),
+                false => Ok(vec![if is_polled { 4 } else { 2 }; request.items.len()]),
+            }
+        }
+    });
+    let group = start_group_with_service(1, create_config(&service, 86_400)).await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..2)).await;
+    wait_until("report-1 has level 4", || {
+        assert!(shared_call_count.load(Ordering::Relaxed) <= 1);
+        look_up_level(group.get_store(0), 1) == Some(4)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn follower_does_not_commit_the_retry_of_a_recheck() {
+    let leader_index = Arc::new(std::sync::OnceLock::new());
+    let call_counts = [0; 3].map(|count| Arc::new(AtomicU32::new(count)));
+    let services = [0, 1, 2].map(|node| {
+        let (leader_index, call_count) = (leader_index.clone(), call_counts[node].clone());
+        TestService::start(move |request| {
+            let call = (leader_index.get())
+                .map(|&leader| (node == leader, call_count.fetch_add(1, Ordering::Relaxed)));
+            async move {
+                match call {
+                    Some((true, 2)) => Err(Status::unavailable("")),
+                    Some((false, 0)) => std::future::pending().await,
+                    Some((false, 1)) => Ok(vec![2; request.items.len()]),
+                    _ => Ok(vec![4; request.items.len()]),
+                }
+            }
+        })
+    });
+    let mut group = Group::new(3);
+    for (node, service) in services.iter().enumerate() {
+        group.scorers[node] = ScorerConfig::Grpc(ServiceConfig {
+            timeout_ms: 1_000,
+            sweep_interval_s: Some(86_400),
+            ..ServiceConfig::new(service.get_url())
+        });
+    }
+    group.start_all().await;
+    wait_for_first_sweep(&group).await;
+    save_with_retries(group.get_store(0), create_reports(0..1)).await;
+    group.wait_for_level(0, 4).await;
+    let leader = group.find_leader().await;
+    leader_index.set(leader).unwrap();
+    let follower = (leader + 1) % 3;
+    // A node clears its error after any commit.
+    wait_until("the follower's retry ends", || {
+        call_counts[follower].load(Ordering::Relaxed) >= 2
+            && (group.get_store(follower).get_status().scoring_error).is_none()
+    })
+    .await;
+    assert_eq!(wait_for_lookup(group.get_store(leader), 0).await, 4);
 }
 
 #[tokio::test]
