@@ -18,3 +18,6 @@ both `,TYPE:` and `,TYPE=` needs the API.
 
 **Tests.** `an_option_without_its_value_does_not_consume_an_identifier`, `a_device_argument_that_contains_another_identifier_is_rejected` and
 `ids_and_devices_that_resemble_identifier_arguments_stay_usable`.
+
+The tester of this fix, a model, found that `"device: email:X"`, from an empty variable, still passed as one device, because the value was trimmed before it was split.
+`an_identifier_after_an_empty_device_makes_a_list` tests the correction.

@@ -14,6 +14,9 @@ The ID is not looked up, so `--dry-run` and a `submit` token show it too. It is 
 
 The advice for a Java-form address said to delete the row, so a later rebuild from that file lacked its other identifiers. It now says to move the address to its own row.
 
+The tester of this fix, a model, found two regressions, both fixed. The advice exempted only the corrected row's ID, so following it for a commented-out duplicate erased the
+valid row's report. And the longer cause made a corrected `<NA>` row count as damaged in the file of rejected rows.
+
 **Cost.** A rejected row is converted twice.
 
 **Tests.** `the_rejection_of_a_row_that_release_0_4_saved_names_its_report`, whose fixture is the output of that release, and

@@ -16,7 +16,7 @@ new case was still dropped with exit status 0. Now the operator reports the addr
 
 Hashing the current forms was rejected: every row with an alias would need a lookup of its former ID, so a `submit` token could no longer import it.
 
-For different files, phone numbers and IP addresses, see [markers and aliases](bug-import-marker-changes-derived-id.md).
+**Not fixed.** Aliases in different files, and those of phone numbers and IP addresses.
 
 **Cost.** The first pass reads every field of a file without IDs, and keeps an entry for each such row. A file with Java-form addresses is read once more.
 

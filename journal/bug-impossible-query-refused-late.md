@@ -14,3 +14,6 @@ milliseconds. The shares are then still in flight at 186 ms, so the gateway cann
 **Test.** `a_querier_whose_links_exceed_the_deadline_is_refused_with_a_margin` in the simulator.
 
 **Cost.** For up to a ping interval after such links become fast again, a verdict that would arrive in the last 10 ms is refused.
+
+**A further cost,** found by the tester of this fix, a model. The estimate includes the scoring, which a decided ID does not need. With every member at a round trip of 91 ms, 5 to 10 of 60 retries
+got their verdict in time, against all before. The others got provisional refusals. No new query can finish on such links, so the margin stays.

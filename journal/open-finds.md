@@ -15,3 +15,5 @@ The [known issues](../README.md#known-issues) list the reproduced bugs. Independ
 | upgrade | A member of 0.4.0 under a manifest of format 3 has its queries refused, while `/readyz` gives 200. | seen once |
 | scoring | A sweep, a new leader or a retried call can commit the fallback level of an instance that has not polled yet. | read |
 | scoring | A node that restarts during a restore's sweep may refuse its service's reads. | read; one try passed |
+| upgrade | `has_budget_quorum` counts an aggregator that is down as having budget, which could hide a stalled scan. A restart within a page spends that page's budget again. | read |
+| upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once |

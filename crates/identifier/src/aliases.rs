@@ -44,18 +44,6 @@ impl NormalizedIdentifier {
     }
 }
 
-/// Returns whether the phone number `spelling` is in international format, or `country` has aliases.
-/// This is far cheaper than normalizing a national number.
-pub fn may_be_phone_alias(spelling: &str, country: Option<&str>) -> bool {
-    /// The countries of the calling codes in [`resolve_phone`].
-    const COUNTRIES: [&str; 5] = ["AR", "BR", "GA", "IT", "VA"];
-    let country = country.unwrap_or_default().trim();
-    spelling.contains('+')
-        || spelling.starts_with("00")
-        || spelling.starts_with("011")
-        || (COUNTRIES.iter()).any(|code| code.eq_ignore_ascii_case(country))
-}
-
 fn resolve_phone(e164: &str) -> Option<String> {
     match &e164.as_bytes()[1..] {
         // Brazil put a 9 before its 8-digit mobile numbers. Messaging services still omit it.

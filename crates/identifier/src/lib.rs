@@ -27,7 +27,6 @@ mod placeholders;
 mod text;
 mod types;
 
-pub use aliases::may_be_phone_alias;
 pub use equivalents::add_equivalents;
 pub use error::InvalidIdentifier;
 pub use placeholders::is_missing_value;

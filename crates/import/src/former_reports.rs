@@ -31,7 +31,6 @@ pub(crate) async fn reconcile_reports(
             take_export_cause(parsed);
         }
     }
-    adopt_equivalent_ids(uploader, conversions).await?;
     let needs_lookup = |parsed: &ParsedReport| {
         parsed.former_report_id.is_some()
             || !parsed.misread_report_ids.is_empty()
@@ -50,33 +49,6 @@ pub(crate) async fn reconcile_reports(
         });
     let lookups = futures::stream::iter(Vec::from_iter(lookups));
     (lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_collect()).await
-}
-
-/// Gives each new report the first of its `equivalent_report_ids` that is saved or retracted.
-/// With a token that cannot read reports, each keeps its own ID.
-async fn adopt_equivalent_ids(
-    uploader: &Uploader,
-    conversions: &mut [Result<ParsedReport, Vec<Rejection>>],
-) -> Result<(), ClientError> {
-    let lookups = (conversions.iter_mut().flatten())
-        .filter(|parsed| !parsed.equivalent_report_ids.is_empty())
-        .map(|parsed| async move {
-            for equivalent_id in std::mem::take(&mut parsed.equivalent_report_ids) {
-                if read_identifiers(uploader, &equivalent_id).await? != Saved::Nothing {
-                    let report_id = &mut parsed.report.report_id;
-                    if read_identifiers(uploader, report_id).await? == Saved::Nothing {
-                        *report_id = equivalent_id;
-                    }
-                    break;
-                }
-            }
-            Ok::<_, ClientError>(())
-        });
-    let lookups = futures::stream::iter(Vec::from_iter(lookups));
-    match (lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_collect()).await {
-        Err(error) if error.get_problem_code() == Some(ProblemCode::Forbidden) => Ok(()),
-        result => result,
-    }
 }
 
 /// Removes and returns why an exported report is invalid today.

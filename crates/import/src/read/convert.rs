@@ -21,8 +21,7 @@ use super::{
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
 pub(crate) const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
 pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
-const RETRACTION_ADVICE: &str =
-    "retract that report, unless --dry-run gives the corrected row the same ID";
+const RETRACTION_ADVICE: &str = "retract that report, unless --dry-run of your corrected source files lists that ID for any row";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.
@@ -167,7 +166,6 @@ impl RowValues {
             former_report_id,
             is_former_id_shared: false,
             misread_report_ids,
-            equivalent_report_ids: Vec::new(),
             cause_if_new: identifiers.cause_if_new,
         })
     }
@@ -338,7 +336,6 @@ impl RowGroup {
             former_report_id,
             is_former_id_shared,
             misread_report_ids,
-            equivalent_report_ids,
             mut cause_if_new,
         } = parts.next().expect("a group has at least one row");
         let mut identifiers = std::mem::take(&mut merged.identifiers);
@@ -386,7 +383,6 @@ impl RowGroup {
             former_report_id,
             is_former_id_shared,
             misread_report_ids,
-            equivalent_report_ids,
             cause_if_new,
         };
         if !self.rows[0].values.has_report_id_column {

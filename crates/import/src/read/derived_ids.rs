@@ -1,28 +1,23 @@
 //! Finds the rows of one file whose derived IDs depend on each other.
 //!
 //! A derived ID hashes the forms of normalization version 1, and cannot change without counting
-//! saved rows twice. So aliases get one ID only where they are in one file, or where a lookup finds the other.
+//! saved rows twice. So aliases get one ID only where they are in one file.
 
 use std::collections::{HashMap, HashSet};
 
-use nilhaven_identifier::{
-    IdentifierType, NormalizedIdentifier, Rules, is_missing_value, may_be_phone_alias,
-};
+use nilhaven_identifier::{IdentifierType, NormalizedIdentifier, Rules, is_missing_value};
 
 use super::{
     Field, ParsedReport, ReadOptions, ReportReader, RowGroup,
-    convert::{Cell, RowValues, derive_report_id},
+    convert::{Cell, derive_report_id},
     split_reports::compute_hash,
 };
 use crate::ImportError;
 
-/// Bounds the lookups for a row whose content is in a file under many aliases.
-const MAX_ALIAS_IDS: usize = 8;
-
 #[derive(Default)]
 pub(super) struct DerivedIds {
-    /// The IDs of the first rows with an alias, by the hash of their content.
-    alias_ids: HashMap<u64, Vec<String>>,
+    /// The ID of the first row with an alias, by the hash of its content.
+    alias_ids: HashMap<u64, String>,
     /// The hashes of the IDs that rows with a Java-form address have without that address.
     former_ids: HashSet<u64>,
     /// Those of `former_ids` that are the ID of another row.
@@ -33,11 +28,9 @@ impl DerivedIds {
     /// Takes the groups of the file in order.
     pub fn add_group(&mut self, group: &RowGroup, options: &ReadOptions) {
         let row = &group.rows[0].values;
-        let has_relevant_cell = |values: &RowValues| {
-            (values.cells.iter()).any(|cell| may_affect_other_rows(cell, values, options))
-        };
+        let mut cells = (std::iter::once(row).chain(&row.nested)).flat_map(|values| &values.cells);
         if !row.has_report_id_column
-            && (std::iter::once(row).chain(&row.nested)).any(has_relevant_cell)
+            && cells.any(may_affect_other_rows)
             && let Ok(parsed) = group.convert(options)
         {
             self.former_ids
@@ -45,11 +38,7 @@ impl DerivedIds {
             if let Some(content_id) = derive_content_id(&parsed)
                 && content_id != parsed.report.report_id
             {
-                let ids = self.alias_ids.entry(compute_hash(content_id)).or_default();
-                if ids.len() < MAX_ALIAS_IDS && !ids.contains(&parsed.report.report_id) {
-                    ids.reserve_exact(1);
-                    ids.push(parsed.report.report_id);
-                }
+                (self.alias_ids.entry(compute_hash(content_id))).or_insert(parsed.report.report_id);
             }
         }
     }
@@ -78,32 +67,25 @@ impl DerivedIds {
             .is_some_and(|former_id| self.shared_ids.contains(&compute_hash(former_id)));
         if !self.alias_ids.is_empty()
             && let Some(content_id) = derive_content_id(parsed)
-            && let Some(ids) = self.alias_ids.get(&compute_hash(&content_id))
+            && let Some(report_id) = self.alias_ids.get(&compute_hash(content_id))
         {
-            parsed.report.report_id.clone_from(&ids[0]);
-            parsed.equivalent_report_ids = [&[content_id], &ids[1..]].concat();
+            parsed.report.report_id.clone_from(report_id);
         }
     }
 }
 
-/// Returns whether `cell` of `values` may have a Java-form address, an alias, or a marker such as
-/// `<NA>`, which version 1 read as a device.
-fn may_affect_other_rows(cell: &Cell, values: &RowValues, options: &ReadOptions) -> bool {
-    let (text, country) = (&cell.text, values.get_country(options));
-    let cell_type = match cell.field {
-        Field::Identifier(identifier_type) => Some(identifier_type),
-        Field::Value => values.parse_value_type(options).ok(),
-        _ => None,
-    };
-    let identifier_type = match cell_type {
-        Some(IdentifierType::Ip) if text.contains('/') => return true,
-        Some(IdentifierType::Phone) if may_be_phone_alias(text, country) => IdentifierType::Phone,
-        Some(known @ (IdentifierType::Email | IdentifierType::Device | IdentifierType::Ip)) => {
-            known
-        }
+/// Returns whether `cell` may have a Java-form address, an alias of an email address or a device,
+/// or a marker such as `<NA>`, which version 1 read as a device.
+fn may_affect_other_rows(Cell { field, text, .. }: &Cell) -> bool {
+    let identifier_type = match field {
+        Field::Identifier(IdentifierType::Ip) => return text.contains('/'),
+        Field::Identifier(known @ (IdentifierType::Email | IdentifierType::Device)) => *known,
+        Field::Value if text.contains('/') => return true,
+        Field::Value if text.contains('@') => IdentifierType::Email,
+        Field::Value => IdentifierType::Device,
         _ => return false,
     };
-    (Rules::Version1.normalize(identifier_type, text, country)).is_ok_and(|form| {
+    (Rules::Version1.normalize(identifier_type, text, None)).is_ok_and(|form| {
         is_missing_value(text)
             || form.resolve_alias().is_some()
             || !form.list_equivalents().is_empty()

@@ -43,19 +43,10 @@ impl RowValues {
 
     /// Returns whether `value` is a phone number whose reading may depend on a country that is not given.
     pub fn lacks_phone_country(&self, options: &ReadOptions) -> bool {
-        self.parse_value_type(options) == Ok(IdentifierType::Phone)
+        let parsed = self.parse_value(Field::Type, parse_identifier_type);
+        parsed.is_ok_and(|parsed| parsed.or(options.identifier_type) == Some(IdentifierType::Phone))
             && self.get_value(Field::Country).is_none()
             && (self.get_value(Field::Value)).is_some_and(|value| !value.starts_with('+'))
-    }
-
-    /// Returns the identifier type of [`Field::Value`].
-    pub fn parse_value_type(&self, options: &ReadOptions) -> Result<IdentifierType, String> {
-        let parsed = self.parse_value(Field::Type, parse_identifier_type)?;
-        (parsed.or(options.identifier_type)).ok_or_else(|| "type: the value is missing".to_owned())
-    }
-
-    pub fn get_country<'a>(&'a self, options: &'a ReadOptions) -> Option<&'a str> {
-        (self.get_value(Field::Country)).or(options.country.as_deref())
     }
 
     fn collect_cell(
@@ -67,7 +58,14 @@ impl RowValues {
         let (field, text) = (cell.field, cell.text.as_str());
         let (identifier_type, value) = match field {
             Field::Identifier(identifier_type) => (identifier_type, Cow::Borrowed(text)),
-            Field::Value => (self.parse_value_type(options)?, text.into()),
+            Field::Value => {
+                let parsed = self.parse_value(Field::Type, parse_identifier_type)?;
+                let identifier_type = parsed.or(options.identifier_type);
+                (
+                    identifier_type.ok_or("type: the value is missing")?,
+                    text.into(),
+                )
+            }
             Field::SortCode | Field::RoutingNumber | Field::AccountNumber => {
                 match self.join_account(field)? {
                     Some((identifier_type, account)) => (identifier_type, account.into()),
@@ -76,7 +74,9 @@ impl RowValues {
             }
             _ => return Ok(()),
         };
-        let country = self.get_country(options);
+        let country = self
+            .get_value(Field::Country)
+            .or(options.country.as_deref());
         if let Some(version_1) = &mut identifiers.version_1 {
             let is_java_address = identifier_type == IdentifierType::Ip
                 && matches!(

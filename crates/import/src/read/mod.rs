@@ -93,8 +93,6 @@ pub struct ParsedReport {
     pub(crate) is_former_id_shared: bool,
     /// The derived IDs that releases up to 0.4.0 gave the row, if they misread its category or a time.
     pub misread_report_ids: Vec<String>,
-    /// The derived IDs of the same content with other aliases.
-    pub(crate) equivalent_report_ids: Vec<String>,
     /// Why the report is rejected unless the member already has its ID.
     pub(crate) cause_if_new: Option<String>,
 }

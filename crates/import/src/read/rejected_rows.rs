@@ -37,6 +37,6 @@ pub(super) fn strip_rejection(record: &mut Record) -> Option<String> {
     record.is_utf8 &= !(record.cells.iter()).any(|cell| cell.contains(char::REPLACEMENT_CHARACTER));
     let cause = cause.trim().trim_end_matches(CLEARING_ADVICE);
     let is_defect = (DEFECT_PREFIXES.iter()).any(|prefix| cause.starts_with(prefix))
-        && cause != NO_IDENTIFIER_CAUSE;
+        && !cause.starts_with(NO_IDENTIFIER_CAUSE);
     (is_defect || cause.contains(NEIGHBOR_CAUSE)).then(|| format!("{cause}{CLEARING_ADVICE}"))
 }

@@ -472,7 +472,7 @@ async fn rows_that_differ_only_in_a_marker_of_a_missing_device_count_once() {
 #[should_panic(expected = "the row counts twice")]
 async fn known_issue_markers_of_a_missing_device_in_two_files_count_separately() {
     let (client, member) = start_member().await;
-    for cell in ["<NA>", ""] {
+    for cell in ["", "<NA>"] {
         let row = format!("a@example.com,{cell},other,2024-01-05");
         import_text(
             &client,

@@ -54,7 +54,7 @@ fn is_identifier_list(text: &str) -> bool {
         return false;
     };
     let is_delimiter = |character: char| character.is_whitespace() || ",;|".contains(character);
-    (text[index + 1..].trim().split(is_delimiter).skip(1))
+    (text[index + 1..].split(is_delimiter).skip(1))
         .filter_map(|entry| entry.trim_start_matches(['"', '\'']).split_once(separator))
         .any(|(name, _)| name.to_ascii_lowercase().parse::<IdentifierType>().is_ok())
 }
@@ -190,5 +190,11 @@ mod tests {
             format_headline(&verdict),
             "clear, incomplete: only 5 of 6 members counted (4 responders, minimum 4)"
         );
+    }
+
+    #[test]
+    fn an_identifier_after_an_empty_device_makes_a_list() {
+        assert!(is_identifier_list("device: email:payee@example.com"));
+        assert!(!is_identifier_list("device: d-17"));
     }
 }
