@@ -397,3 +397,39 @@ fn form_scan_beyond_the_import_budget_is_a_fault_until_the_budget_rises() {
     wait_for_added_forms(&cluster);
     wait_for_fault_state(false);
 }
+
+#[test]
+fn former_leader_ends_its_form_scan_without_recording_completion() {
+    let cluster = start_with_missing_forms();
+    declare_import_volume(&cluster, "10");
+    cluster.restart_nodes(&[STOPPED_NODE]);
+    // With the import budget spent, exactly the nodes that scan have this fault.
+    let wait_for_scanning_node = |paused_node: Option<&str>| {
+        wait_until("migration_stalled on exactly one node", || {
+            let nodes = Vec::from_iter(MEMBER_NODES.into_iter().filter(|&node| {
+                Some(node) != paused_node
+                    && (cluster.send(node, "GET", "/v1/status", "").text)
+                        .contains("migration_stalled")
+            }));
+            match nodes[..] {
+                [node] => Ok(node),
+                _ => Err(nodes),
+            }
+        })
+    };
+    let former_leader = wait_for_scanning_node(None);
+    cluster.processes.pause_node(former_leader).unwrap();
+    wait_for_scanning_node(Some(former_leader));
+    cluster.processes.resume_node(former_leader).unwrap();
+    wait_for_scanning_node(None);
+    let data_directory = &cluster.file.find_node(former_leader).unwrap().data_dir;
+    let marker = data_directory.join("incoming-release-1/equivalents");
+    assert!(
+        !marker.exists(),
+        "an interrupted scan has created {marker:?}"
+    );
+
+    declare_import_volume(&cluster, "100000");
+    wait_for_added_forms(&cluster);
+    wait_until("the former leader's marker", || std::fs::metadata(&marker));
+}

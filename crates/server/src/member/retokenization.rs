@@ -10,7 +10,7 @@ use nilhaven_api::ReportState;
 use nilhaven_crypto::Token;
 use nilhaven_identifier::{NORMALIZATION_VERSION, NormalizedIdentifier, add_equivalents};
 use nilhaven_protocol::message::{Allowance, Rejection};
-use nilhaven_store::{MAX_EXPORT_PAGE_SIZE, Role, StoreError, StoredReport};
+use nilhaven_store::{MAX_EXPORT_PAGE_SIZE, Role, StoreError, StoredReport, Unavailability};
 use tokio::sync::Mutex;
 
 use crate::member::node::Node;
@@ -140,21 +140,33 @@ impl Node {
         }
     }
 
+    async fn wait_for_leadership_loss(&self) {
+        while self.store.get_status().role == Role::Leader {
+            tokio::time::sleep(MAX_POLL_INTERVAL).await;
+        }
+    }
+
     /// Applies `convert` to every report that is not retracted, and returns how many have changed.
+    /// If this node stops leading, it saves the reports that it has evaluated and returns an error.
     async fn convert_reports(&self, convert: Conversion) -> Result<usize, StoreError> {
         let (mut after, mut report_count) = (None, 0);
         let pacing_lock = Mutex::new(());
         while let Some(page) = self.read_page(after, convert).await? {
             after = Some(page.last_report_id);
+            let change_count = page.changes.len();
             let migrated: Vec<_> = futures::stream::iter(page.changes)
                 .map(|(identifiers, report)| {
                     self.retokenize_report(report, identifiers, &pacing_lock)
                 })
                 .buffer_unordered(MAX_CONCURRENT_REPORTS)
+                .take_until(self.wait_for_leadership_loss())
                 .collect()
                 .await;
             report_count += migrated.len();
             self.store.retokenize_reports(&migrated).await?;
+            if migrated.len() < change_count {
+                return Err(Unavailability::NoLeader.into());
+            }
         }
         Ok(report_count)
     }
