@@ -974,3 +974,38 @@ a,device,8812345678901230000,other,2024-01-05T00:00:00Z,,,
 fn known_issue_a_header_below_a_title_and_above_short_numbers_is_a_report() {
     assert_lines("Case,Device\nref,terminal\nc1,4711\n", &["4711"], &[2], &[]);
 }
+
+/// Checks that every row is read with `device` in place of `{}` in `template`, quoted and unquoted.
+fn assert_device_needs_no_quotes(template: &str, device: &str) {
+    let count_reports = |cell: &str| {
+        let reader = open_reader(template.replace("{}", cell), create_options(&[])).unwrap();
+        reader.flat_map(Result::unwrap).count()
+    };
+    let row_count = template.lines().count() - 1;
+    assert_eq!(count_reports(&format!("\"{device}\"")), row_count);
+    assert_eq!(count_reports(device), row_count, "{device} needs quotes");
+}
+
+#[test]
+#[should_panic(expected = "Front-Desk needs quotes")]
+fn known_issue_a_host_name_after_a_name_is_rejected() {
+    assert_device_needs_no_quotes("owner,device,case\nAnn,{},C-17\n", "Front-Desk");
+}
+
+#[test]
+#[should_panic(expected = "DESKTOP-QKRTMVB needs quotes")]
+fn known_issue_a_first_host_name_without_digits_is_rejected() {
+    assert_device_needs_no_quotes("device\n{}\nLAPTOP-4K2J9Q1\n", "DESKTOP-QKRTMVB");
+}
+
+#[test]
+#[should_panic(expected = "FVFXCDJHJCLF needs quotes")]
+fn known_issue_a_first_serial_number_without_digits_is_rejected() {
+    assert_device_needs_no_quotes("device\n{}\nR58M123ABCD\n", "FVFXCDJHJCLF");
+}
+
+#[test]
+#[should_panic(expected = "4712 needs quotes")]
+fn known_issue_a_short_number_after_general_is_rejected() {
+    assert_device_needs_no_quotes("queue,device\nCards,4711\nGeneral,{}\n", "4712");
+}

@@ -1,5 +1,6 @@
 //! Import, backup and restore against an in-memory member.
 
+mod known_issues;
 mod reruns;
 mod round_trips;
 

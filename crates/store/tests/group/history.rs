@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use nilhaven_api::{Caller, Credential, Scope, ScopeSet, TokenFreshness, TokenSecret};
 use nilhaven_scoring::testing::{Status, TestService};
@@ -295,6 +296,25 @@ async fn two_lost_disks_leave_the_witness_of_a_later_leader_on_the_third() {
     (1..3).for_each(|offset| member.group.erase_disk((survivor + offset) % 3));
     member.group.start_all().await;
     member.group.wait_for_report_count(9, 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the witness omits an acknowledged write")]
+async fn known_issue_the_witness_omits_a_write_while_the_former_leader_is_down() {
+    let mut member = Member::start(3).await;
+    let published_witness = member.group.witness.borrow().unwrap();
+    save_with_retries(member.group.get_store(0), create_reports(10..11)).await;
+    let leader = member.group.find_leader().await;
+    member.group.kill_node(leader);
+    let get_witness =
+        || (member.group.list_running()).find_map(|(_, store)| store.get_leader_witness());
+    wait_until("the next leader has a witness", || get_witness().is_some()).await;
+    let witness_update = wait_until("the witness advances", || {
+        get_witness().is_some_and(|witness| witness != published_witness)
+    });
+    tokio::time::timeout(Duration::from_secs(2), witness_update)
+        .await
+        .expect("the witness omits an acknowledged write");
 }
 
 #[tokio::test]
