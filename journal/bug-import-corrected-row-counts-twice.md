@@ -17,6 +17,10 @@ The advice for a Java-form address said to delete the row, so a later rebuild fr
 The tester of this fix, a model, found two regressions, both fixed. The advice exempted only the corrected row's ID, so following it for a commented-out duplicate erased the
 valid row's report. And the longer cause made a corrected `<NA>` row count as damaged in the file of rejected rows.
 
+A second tester, a model, lost cases under the next wording, which relied on the IDs of a dry run: retracting an ID that was never saved blocks its row, a dry run without the import's
+options lists other IDs, and it omits those of 0.3.0. The advice now applies only after the corrected row has been saved as a new report, and never to a deleted row.
+So a total or header that 0.4.0 saved stays until the user retracts it unprompted.
+
 **Cost.** A rejected row is converted twice.
 
 **Tests.** `the_rejection_of_a_row_that_release_0_4_saved_names_its_report`, whose fixture is the output of that release, and

@@ -15,3 +15,11 @@ has confirmed the node's history. An isolation alone still stops no read.
 **Limit.** An old node that reaches no aggregator cannot learn of the new history, and serves reads.
 
 **Tests.** `witness_of_a_later_history_at_one_aggregator_stops_verified_reads` and `witness_of_a_later_history_stops_verified_reads_of_a_restarted_node`.
+
+## What its tester found
+
+The independent tester of this fix, a model, found two cases. Both are open, and no fix was tried. Each has a script of that name in `tests/known_issues`.
+
+- `restart_forgets_later_history`: `max_reported_number` is only in memory. An old node that restarts without any aggregator serves reads again.
+- `stale_history_number_blocks_reads`, a regression: that number never falls. After a member and committee 0 have lost their disks, another committee still reports the former history,
+  so a current node refuses verified reads whenever it is isolated. The fix stays, because a wrong read is worse.

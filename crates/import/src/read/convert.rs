@@ -21,7 +21,7 @@ use super::{
 const NULL_MARKERS: [&str; 9] = ["", "-", "null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
 pub(crate) const OMITTED_ID_CAUSE: &str = "the row lacks the report_id that other rows have";
 pub(super) const REBUILD_ADVICE: &str = "to keep this exported report as it is, pass --rebuild";
-const RETRACTION_ADVICE: &str = "retract that report, unless --dry-run of your corrected source files lists that ID for any row";
+const RETRACTION_ADVICE: &str = "retract that report only if it exists, no other row has its values, and the corrected row has been saved as a new report; retract nothing for a deleted row";
 pub(super) const NO_IDENTIFIER_CAUSE: &str = "the row has no identifier";
 
 /// A mapped, non-empty value.

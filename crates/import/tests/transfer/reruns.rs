@@ -79,7 +79,13 @@ async fn the_retraction_advice_exempts_the_report_of_another_row() {
     let (_, rejected) = import_text(&client, content).await;
     let report_id = member.lock().reports.keys().next().unwrap().clone();
     assert!(rejected.contains(&report_id), "{rejected}");
-    assert!(rejected.contains("that ID for any row"), "{rejected}");
+    for condition in [
+        "only if it exists",
+        "no other row has",
+        "nothing for a deleted row",
+    ] {
+        assert!(rejected.contains(condition), "{rejected}");
+    }
 }
 
 #[tokio::test]
