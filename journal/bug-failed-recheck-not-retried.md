@@ -6,9 +6,6 @@
 
 **Cause.** Only a timeout queued the hashes again.
 
-**Fix.** The leader retries them every second. An instance that has just started may not have its cases yet, so a level that a retry changes gets all rounds again.
-Followers [commit no retry](bug-recheck-retry-regressions.md), because their late replies would overwrite the leader's.
+**It is open.** [Two attempts](bug-recheck-retry-regressions.md) ended it, caused other wrong levels, and were undone.
 
-**Cost.** During an outage of its instance, the leader keeps up to 262,144 failed hashes in memory.
-
-**Test.** `failed_recheck_is_retried_before_the_next_round`.
+**Test.** The known issue `failed_recheck_is_not_retried.py`.

@@ -6,9 +6,6 @@
 
 **Cause.** A recheck that timed out was halved and queued ahead of all due hashes. Nothing remembered the identifier, so each round isolated it again, and each timeout sent it to all followers.
 
-**Fix.** Hashes that have timed out stay out of other batches (`failed_rechecks.rs`). They are retried in eighths, which alternate with other batches and take at most half of the time.
-One that times out alone waits for a doubling delay. A retry is not delegated. In the same case, the first new report now took 19 s, and 15 later ones 2 to 9 s.
+**It is open.** [Two attempts](bug-recheck-retry-regressions.md) ended it, caused other wrong levels, and were undone.
 
-**Cost.** A node still makes one call at a time, so each of the up to five timeouts of an isolation delays its other calls by `timeout_ms`.
-
-**Tests.** `hanging_identifier_is_excluded_from_later_rounds_of_the_others` and `four_timeouts_isolate_a_hash_whose_delay_then_doubles`.
+**Test.** The known issue `hanging_identifier_blocks_rechecks.py`.

@@ -116,3 +116,7 @@ The higher CPU cost of a query may leave too little for ten starts on the same m
 
 In 11 of the 12 seconds in which the fixes lost queries, 1.5 to 7 cores were stolen. None of their syncs took over 18 ms, so saving the openings did not stall the disk.
 That does not explain the 124 and 584 refusals above, whose runs averaged under 0.05 stolen cores.
+
+## The last comparison
+
+[Performance](../docs/performance.md#release-050) has the runs of 74c1a66. The peak lost no query in any of the three. Under faults, the largest loss of each run is at the ten starts from empty disks.

@@ -37,6 +37,8 @@ def expect_failure(name, is_race=False):
 
 REPRODUCTIONS = [
     # The longest scripts start first.
+    expect_failure("hanging_identifier_blocks_rechecks", is_race=True),
+    expect_failure("failed_recheck_is_not_retried", is_race=True),
     expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("near_coordinator_misses_deadline", is_race=True),
     expect_failure("stale_history_number_blocks_reads", is_race=True),

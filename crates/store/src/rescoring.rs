@@ -2,7 +2,6 @@
 //!
 //! The leader calls its own instance. A follower takes over while the leader makes no progress.
 
-mod failed_rechecks;
 mod rechecker;
 
 use std::collections::{HashMap, VecDeque};
@@ -131,11 +130,6 @@ impl Store {
             .await?
             .is_some_and(|progress| progress.uses_service()))
     }
-}
-
-/// Returns the size that follows a successful call. It grows slowly, so a slow service rarely times out.
-fn grow_batch_size(batch_size: usize) -> usize {
-    MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8))
 }
 
 fn has_work(progress: &Progress) -> bool {
@@ -346,12 +340,8 @@ impl ScoringService {
             .machine
             .inspect_progress(Progress::is_in_first_sweep);
         let levels =
-            client.score_around_refusals(&request, forms, candidates, needs_control, error.clone());
-        let results = match levels.await {
-            // The error of a restarting service would hide that the recheck may have crashed it.
-            Err(_) if !isolates_timeout && error.is_disconnection() => return Err(error.into()),
-            results => results?,
-        };
+            client.score_around_refusals(&request, forms, candidates, needs_control, error);
+        let results = levels.await?;
         // The holders still have the right level, which a new history would replace by a provisional one.
         let may_be_transient = |result: &Result<_, ScoringError>| {
             result
@@ -394,7 +384,7 @@ impl ScoringService {
             .score_items(node, replica, state, items, &forms, true)
             .await;
         cursor.batch_size = match result {
-            Ok(_) => grow_batch_size(batch_size),
+            Ok(_) => MAX_BATCH_SIZE.min(batch_size + batch_size.div_ceil(8)),
             Err(BatchError::Service(ScoringError::Timeout { .. })) => {
                 batch.levels.len().div_ceil(2)
             }

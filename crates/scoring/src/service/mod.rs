@@ -26,7 +26,7 @@ pub use self::reported_forms::ReportedForm;
 use crate::{Level, ScorerConfigError};
 
 /// Failure to score a batch. Its identifiers keep their levels.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScoringError {
     /// The service did not reply in time.
     #[error("the scoring service did not reply within timeout_ms = {timeout_ms}")]

@@ -46,11 +46,6 @@ impl ScoringError {
         )
     }
 
-    /// Returns whether the service may have received the call, and reset it or exited.
-    pub fn is_disconnection(&self) -> bool {
-        matches!(self, Self::Unreachable { was_connected, .. } if *was_connected)
-    }
-
     /// Returns whether a single item can have caused the failure of a call with `item_count` items.
     pub fn may_be_refusal(&self, item_count: usize) -> bool {
         match self {

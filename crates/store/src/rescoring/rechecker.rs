@@ -10,10 +10,9 @@ use futures::future::join_all;
 use nilhaven_scoring::ScoringError;
 use tokio::time::Instant;
 
-use super::failed_rechecks::FailedRechecks;
 use super::{
-    BatchError, MAX_BATCH_SIZE, POLL_INTERVAL, ScoringService, commit_answers, grow_batch_size,
-    read_sample, record_answers,
+    BatchError, MAX_BATCH_SIZE, POLL_INTERVAL, ScoringService, commit_answers, read_sample,
+    record_answers,
 };
 use crate::error::Unavailability;
 use crate::network::messages::Request;
@@ -27,17 +26,10 @@ use crate::storage::schema::Progress;
 const MAX_DELEGATED_COUNT: usize = 1 << 14;
 /// How long a follower follows its own schedule after it has scored a change in place of the leader.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1024);
-/// The assumed downtime of a service that has exited during a call.
-const RESTART_DURATION: Duration = Duration::from_secs(10);
 
 pub(super) struct Rechecker {
-    /// The size of a batch that is not a retry. It is halved after a timeout.
+    /// Halved after a timeout, which also isolates an identifier for which the service never replies.
     batch_size: usize,
-    failed_rechecks: FailedRechecks,
-    /// Failed retries take at most half of the time.
-    next_retry_at: Instant,
-    /// Retries alternate with other batches.
-    was_retry: bool,
     takeover_ends_at: Instant,
     /// When and why the latest call failed, unless the service has answered since.
     failure: Option<(Instant, String)>,
@@ -47,9 +39,6 @@ impl Rechecker {
     pub(super) fn new() -> Self {
         Self {
             batch_size: MAX_BATCH_SIZE,
-            failed_rechecks: FailedRechecks::default(),
-            next_retry_at: Instant::now(),
-            was_retry: false,
             takeover_ends_at: Instant::now(),
             failure: None,
         }
@@ -77,134 +66,46 @@ impl Rechecker {
             self.failure = None;
             return false;
         }
-        let retry_hashes = match self.next_retry_at <= Instant::now() {
-            true => self.failed_rechecks.select_due_batch(Instant::now()),
-            false => BTreeSet::new(),
-        };
-        if std::mem::take(&mut self.was_retry) || retry_hashes.is_empty() {
-            let hashes = self.take_new_hashes(service, node, replica).await;
-            if !hashes.is_empty() {
-                return self.run_new_batch(service, node, replica, hashes).await;
-            }
-        }
-        if !retry_hashes.is_empty() {
-            self.was_retry = true;
-            let started_at = Instant::now();
-            let result = self
-                .score_hashes(service, node, replica, &retry_hashes, true)
-                .await;
-            if result.is_err() {
-                self.next_retry_at = started_at + POLL_INTERVAL.max(2 * started_at.elapsed());
-            }
-            return result.is_ok();
-        }
-        // A probe that hangs would use up the time that a failed retry leaves to other calls.
-        if self.next_retry_at <= Instant::now()
-            && (self.failure.as_ref())
-                .is_some_and(|(failed_at, _)| failed_at.elapsed() >= POLL_INTERVAL)
-        {
-            self.record_result(&service.probe_service(node, replica).await);
-        }
-        false
-    }
-
-    /// Takes queued and due hashes. Those on which this node's instance may hang or exit are left to the
-    /// retries and the peers.
-    async fn take_new_hashes(
-        &mut self,
-        service: &ScoringService,
-        node: &Node,
-        replica: &Replica,
-    ) -> BTreeSet<u64> {
         let queued = std::iter::from_fn(|| service.queued_rechecks.lock().pop_front());
         let mut hashes = BTreeSet::from_iter(queued.take(self.batch_size));
         if replica.raft.is_leader() || Instant::now() < self.takeover_ends_at {
             hashes.extend(take_due_hashes(replica, self.batch_size - hashes.len()));
         }
-        let (excluded_hashes, hashes) =
-            (hashes.into_iter()).partition(|&hash| self.failed_rechecks.is_excluded(hash));
-        (self.failed_rechecks).advance_retries(&excluded_hashes, Instant::now());
-        if replica.raft.is_leader() {
-            delegate_rechecks(node, excluded_hashes).await;
-        }
-        hashes
-    }
-
-    /// Returns whether it has scored `hashes`.
-    async fn run_new_batch(
-        &mut self,
-        service: &ScoringService,
-        node: &Node,
-        replica: &Replica,
-        mut hashes: BTreeSet<u64>,
-    ) -> bool {
-        match self
-            .score_hashes(service, node, replica, &hashes, false)
-            .await
-        {
-            Ok(()) => {
-                self.batch_size = grow_batch_size(self.batch_size);
-                return true;
+        let result = match &self.failure {
+            _ if !hashes.is_empty() => {
+                (service.recheck_identifiers(node, replica, hashes.clone())).await
             }
-            Err(BatchError::Service(error)) => {
-                if matches!(error, ScoringError::Timeout { .. }) && hashes.len() > 1 {
-                    self.batch_size = hashes.len().div_ceil(2);
-                }
-                if replica.raft.is_leader() {
-                    let due_hashes = take_due_hashes(replica, MAX_DELEGATED_COUNT);
-                    hashes.extend(&due_hashes);
-                    service.queue_rechecks(due_hashes);
-                    delegate_rechecks(node, hashes).await;
-                }
+            Some((failed_at, _)) if failed_at.elapsed() >= POLL_INTERVAL => {
+                service.probe_service(node, replica).await
             }
-            Err(_) => service.queue_rechecks(hashes),
-        }
-        false
-    }
-
-    /// Scores `hashes`, and schedules their retry if the service fails.
-    async fn score_hashes(
-        &mut self,
-        service: &ScoringService,
-        node: &Node,
-        replica: &Replica,
-        hashes: &BTreeSet<u64>,
-        is_retry: bool,
-    ) -> Result<(), BatchError> {
-        let started_at = Instant::now();
-        let result = (service.recheck_identifiers(node, replica, hashes.clone(), is_retry)).await;
-        self.record_result(&result);
-        let (failed, now) = (&mut self.failed_rechecks, Instant::now());
-        match &result {
-            Err(BatchError::Service(ScoringError::Timeout { .. })) => {
-                failed.record_failure(hashes, Some(now - started_at), now);
-            }
-            Err(BatchError::Service(error))
-                if error.is_disconnection() && replica.raft.is_leader() =>
-            {
-                failed.record_failure(hashes, Some(RESTART_DURATION), now);
-            }
-            Err(BatchError::Service(_)) if replica.raft.is_leader() => {
-                failed.record_failure(hashes, None, now);
-            }
-            // A follower leaves the retry to the leader.
-            Ok(()) | Err(BatchError::Service(_)) => failed.remove_hashes(hashes),
-            Err(_) => {}
-        }
-        result
-    }
-
-    fn record_result(&mut self, result: &Result<(), BatchError>) {
+            _ => return false,
+        };
         match result {
-            Ok(()) => self.failure = None,
+            Ok(()) => {
+                self.failure = None;
+                self.batch_size = MAX_BATCH_SIZE.min(2 * self.batch_size);
+                return !hashes.is_empty();
+            }
             Err(BatchError::Service(error)) => {
                 let failure = (Instant::now(), error.to_string());
                 if self.failure.replace(failure).is_none() {
                     tracing::warn!(%error, "cannot score recently changed identifiers again");
                 }
+                if matches!(error, ScoringError::Timeout { .. }) && hashes.len() > 1 {
+                    self.batch_size = hashes.len().div_ceil(2);
+                    service.queue_rechecks(hashes.clone());
+                }
+                if replica.raft.is_leader() {
+                    hashes.extend(take_due_hashes(replica, MAX_DELEGATED_COUNT));
+                    delegate_rechecks(node, hashes).await;
+                }
             }
-            Err(error) => tracing::debug!(%error, "the store cannot complete a recheck"),
+            Err(error) => {
+                tracing::debug!(%error, "the store cannot complete a recheck");
+                service.queue_rechecks(hashes);
+            }
         }
+        false
     }
 }
 
@@ -216,6 +117,7 @@ fn take_due_hashes(replica: &Replica, limit: usize) -> BTreeSet<u64> {
         .take_due_hashes(limit, Instant::now().into_std())
 }
 
+/// If no peer scores `hashes` either, the schedule's next round repeats the call.
 async fn delegate_rechecks(node: &Node, hashes: BTreeSet<u64>) {
     let peers = (node.links.list_connected_peers().into_iter())
         .filter(|&peer| !hashes.is_empty() && node.links.has_protocol_4(peer));
@@ -240,7 +142,6 @@ impl ScoringService {
         node: &Node,
         replica: &Replica,
         hashes: BTreeSet<u64>,
-        is_retry: bool,
     ) -> Result<(), BatchError> {
         let AppliedState { state, progress } = replica.storage.machine.get_current();
         let read_state = state.clone();
@@ -252,10 +153,6 @@ impl ScoringService {
         let mut levels = call.await?;
         // The leader's levels always apply, because no other instance is asked while its own works.
         if !replica.raft.is_leader() {
-            // The leader may have newer levels by now, so a follower's retry only ends the exclusion.
-            if is_retry {
-                return Ok(());
-            }
             let superseded_levels = &mut state.rechecks.lock().superseded_levels;
             let current_levels = batch.levels.iter().flat_map(|(_, levels)| levels);
             for (level, &(token, current_level)) in levels.iter_mut().zip(current_levels) {
@@ -266,13 +163,6 @@ impl ScoringService {
         }
         let answers = record_answers(&mut batch, levels);
         batch.levels.retain(|(_, levels)| !levels.is_empty());
-        if is_retry {
-            // The instance may just have started without its cases, so a changed level gets all rounds again.
-            let mut schedule = state.rechecks.lock();
-            for &(hash, _) in &batch.levels {
-                schedule.add_hash(hash, Instant::now().into_std());
-            }
-        }
         commit_answers(node, replica, &progress, batch, &answers, None).await?;
         Ok(())
     }
