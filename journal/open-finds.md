@@ -19,3 +19,4 @@ The [known issues](../README.md#known-issues) list the reproduced bugs. Independ
 | upgrade | At `import_per_s` 20, a scan retried without a pause: about 57,000 refused elements for 500 reports. | seen once |
 | command line | `device:device:d-1` and `"device: email=X"` each pass as one device. | seen once |
 | tokens | A superseded node still serves `GET /v1/tokens`, perhaps with an old list. | seen once |
+| standby | A ready member withdrew its cover for 3.7 s, 15 s after a run's last fault. The cause was not traced. | seen once |
