@@ -18,7 +18,8 @@ has confirmed the node's history. An isolation alone still stops no read.
 
 ## What its tester found
 
-The independent tester of this fix, a model, found two cases. Both are open, and no fix was tried. Each has a script of that name in `tests/known_issues`.
+The independent tester of this fix, a model, found two cases. Both are open, and no fix was tried. Only the second has a script in `tests/known_issues`.
+The first one's often failed its set-up, because the new node had not opened all connections before the partition. Waiting for them timed out in 5 of 6 runs, for an untraced reason.
 
 - `restart_forgets_later_history`: `max_reported_number` is only in memory. An old node that restarts without any aggregator serves reads again.
 - `stale_history_number_blocks_reads`, a regression: that number never falls. After a member and committee 0 have lost their disks, another committee still reports the former history,

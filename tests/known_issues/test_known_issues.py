@@ -42,7 +42,6 @@ REPRODUCTIONS = [
     expect_failure("later_clock_error_raises_loss_watermark", is_race=True),
     expect_failure("near_coordinator_misses_deadline", is_race=True),
     expect_failure("stale_history_number_blocks_reads", is_race=True),
-    expect_failure("restart_forgets_later_history", is_race=True),
     expect_failure("first_start_with_clocks_ahead"),
     expect_failure("expired_report_of_covered_member"),
     # An election under load ends the next two faults, and routing decides the third.
