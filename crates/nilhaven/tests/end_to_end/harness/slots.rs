@@ -1,7 +1,6 @@
 //! Limits how many clusters run at once, so that each can meet the 200 ms deadline.
 
 use std::fs::File;
-use std::path::Path;
 use std::time::Duration;
 
 const CORES_PER_CLUSTER: usize = 4;
@@ -17,8 +16,7 @@ impl ClusterSlot {
         let core_count = std::thread::available_parallelism().unwrap().get();
         loop {
             for index in 0..core_count.div_ceil(CORES_PER_CLUSTER) {
-                let path =
-                    Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("slot-{index}.lock"));
+                let path = std::env::temp_dir().join(format!("nilhaven-cluster-slot-{index}.lock"));
                 let file = File::create(path).unwrap();
                 if file.try_lock().is_ok() {
                     return Self { _lock: file };
