@@ -95,13 +95,13 @@ fn main() {
         );
         relay_ids
             .into_iter()
-            .for_each(|relay| state.handle_connect(relay, WireVersion::V3));
+            .for_each(|relay| state.handle_connect(relay));
         state
     });
     let mut relays = relay_ids.map(|id| {
         let verifier = Arc::new(HashAuthenticator(MemberId(u16::MAX)));
         let mut state = StandbyAggregator::new(id, verifier, topology.clone(), rand::random(), 0);
-        (member_ids.into_iter()).for_each(|node| state.handle_connect(node, WireVersion::V3));
+        (member_ids.into_iter()).for_each(|node| state.handle_connect(node));
         state
     });
     let (replies, reply_receiver) = mpsc::channel();

@@ -101,7 +101,7 @@ fn payload_that_is_padded_with_macs_does_not_open() {
 }
 
 #[test]
-fn standby_frames_match_the_version_1_fixture() {
+fn standby_frames_match_the_version_4_fixture() {
     let (_, topology, payload) = seal_sample_payload();
     let minimum = Minimum {
         min_responders: 3,
@@ -125,7 +125,12 @@ fn standby_frames_match_the_version_1_fixture() {
         versions: vec![(STAMP, id)],
     };
     let member_messages = [
-        MemberMessage::Inventory([(owner, list)].into()),
+        MemberMessage::InventoryChanges(InventoryChanges {
+            sequence: 7,
+            is_whole: false,
+            linked_siblings: 6,
+            owners: vec![(owner, Some((1, list))), (MemberId(1), None)],
+        }),
         MemberMessage::Publish(payload.clone()),
         MemberMessage::Receipt {
             publisher: node,
@@ -142,6 +147,10 @@ fn standby_frames_match_the_version_1_fixture() {
         },
         MemberMessage::CheckSession(STAMP.session),
     ];
+    let announcement = EpochAnnouncement {
+        own_epoch: 7,
+        highest_epochs: [(0, 5), (1, 7), (2, 300)].into(),
+    };
     let relay_messages = [
         RelayMessage::Status(Status {
             reachable: HolderCounts { table: 4, key: 3 },
@@ -150,7 +159,7 @@ fn standby_frames_match_the_version_1_fixture() {
         }),
         RelayMessage::Payload {
             receipt_node: Some(1),
-            payload,
+            payload: payload.clone(),
         },
         RelayMessage::Receipt { holder, receipt },
         RelayMessage::Fetch {
@@ -160,6 +169,19 @@ fn standby_frames_match_the_version_1_fixture() {
         },
         RelayMessage::MinimumStored { request_id },
         RelayMessage::Superseded(signed.clone()),
+        RelayMessage::SharedPayload {
+            receipt_node: 1,
+            siblings: 6,
+            payload: payload.clone(),
+        },
+        RelayMessage::RequestInventory,
+        RelayMessage::Queued(vec![id]),
+        RelayMessage::Assessment(Assessment {
+            maintenance: Some(Maintenance::QueriesRefused),
+            is_catching_up: false,
+        }),
+        RelayMessage::Epochs(announcement.clone()),
+        RelayMessage::OutdatedVersions([(holder, id)].into()),
     ];
     let peer_messages = [
         PeerMessage::Read {
@@ -171,46 +193,7 @@ fn standby_frames_match_the_version_1_fixture() {
             is_recovered: true,
             minimums: vec![signed],
         }),
-    ];
-    let lines: String = (member_messages.iter().map(encode_value))
-        .chain(relay_messages.iter().map(encode_value))
-        .chain(peer_messages.iter().map(encode_value))
-        .map(|frame| format!("{frame:x}\n"))
-        .collect();
-    assert_eq!(WIRE_PROTOCOL, "nilhaven-standby/1");
-    assert!(
-        lines == include_str!("../tests/fixtures/v1-frames.hex"),
-        "the frames differ from v1-frames.hex:\n{lines}"
-    );
-}
-
-#[test]
-fn standby_frames_match_the_version_2_fixture() {
-    let (_, _, payload) = seal_sample_payload();
-    let (owner, id) = (OWNER, ID);
-    let list = VersionList {
-        kind: HolderKind::Table,
-        versions: vec![(STAMP, id)],
-    };
-    let member_messages = [MemberMessage::InventoryChanges(InventoryChanges {
-        sequence: 7,
-        is_whole: false,
-        linked_siblings: 6,
-        owners: vec![(owner, Some((1, list))), (MemberId(1), None)],
-    })];
-    let relay_messages = [
-        RelayMessage::SharedPayload {
-            receipt_node: 1,
-            siblings: 6,
-            payload: payload.clone(),
-        },
-        RelayMessage::RequestInventory,
-        RelayMessage::UnlinkedSiblings(3),
-        RelayMessage::Queued(vec![id]),
-        RelayMessage::Assessment(Assessment {
-            maintenance: Some(Maintenance::QueriesRefused),
-            is_catching_up: false,
-        }),
+        PeerMessage::Epochs(announcement),
     ];
     let sibling_messages = [
         SiblingMessage::Payload(payload),
@@ -231,34 +214,14 @@ fn standby_frames_match_the_version_2_fixture() {
     ];
     let lines: String = (member_messages.iter().map(encode_value))
         .chain(relay_messages.iter().map(encode_value))
+        .chain(peer_messages.iter().map(encode_value))
         .chain(sibling_messages.iter().map(encode_value))
         .chain(link_messages.iter().map(LinkMessage::encode_frame))
         .map(|frame| format!("{frame:x}\n"))
         .collect();
-    assert_eq!(WIRE_PROTOCOL_2, "nilhaven-standby/2");
+    assert_eq!(WIRE_PROTOCOL, "nilhaven-standby/4");
     assert!(
-        lines == include_str!("../tests/fixtures/v2-frames.hex"),
-        "the frames differ from v2-frames.hex:\n{lines}"
-    );
-}
-
-#[test]
-fn standby_frames_match_the_version_3_fixture() {
-    let announcement = EpochAnnouncement {
-        own_epoch: 7,
-        highest_epochs: [(0, 5), (1, 7), (2, 300)].into(),
-    };
-    let lines = format!(
-        "{:x}\n{:x}\n{:x}\n",
-        encode_value(&RelayMessage::Epochs(announcement.clone())),
-        encode_value(&PeerMessage::Epochs(announcement)),
-        encode_value(&RelayMessage::OutdatedVersions(
-            [(MemberId(1), PayloadId([7; 16]))].into()
-        ))
-    );
-    assert_eq!(WIRE_PROTOCOL_3, "nilhaven-standby/3");
-    assert!(
-        lines == include_str!("../tests/fixtures/v3-frames.hex"),
-        "the frames differ from v3-frames.hex:\n{lines}"
+        lines == include_str!("../tests/fixtures/v4-frames.hex"),
+        "the frames differ from v4-frames.hex:\n{lines}"
     );
 }

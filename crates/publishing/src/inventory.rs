@@ -6,7 +6,7 @@ use nilhaven_manifest::{MemberId, NodeId};
 use nilhaven_standby::HolderKind;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{MemberMessage, WireVersion};
+use crate::message::MemberMessage;
 use crate::minimum::Stamp;
 use crate::outbox::Outbox;
 use crate::payload::PayloadId;
@@ -97,17 +97,12 @@ impl InventorySender {
         for (&peer, (sequence, previous)) in
             peers.filter(|(peer, _)| destination.is_none_or(|only| only == **peer))
         {
-            let message = match outbox.get_wire_version(peer) {
-                WireVersion::V1 => MemberMessage::Inventory(inventory.clone()),
-                WireVersion::V2 | WireVersion::V3 => {
-                    MemberMessage::InventoryChanges(InventoryChanges {
-                        sequence: *sequence,
-                        is_whole: previous.is_none(),
-                        linked_siblings,
-                        owners: compute_changes(&previous.take().unwrap_or_default(), inventory),
-                    })
-                }
-            };
+            let message = MemberMessage::InventoryChanges(InventoryChanges {
+                sequence: *sequence,
+                is_whole: previous.is_none(),
+                linked_siblings,
+                owners: compute_changes(&previous.take().unwrap_or_default(), inventory),
+            });
             outbox.push_message(peer, &message);
             (*sequence, *previous) = (*sequence + 1, Some(inventory.clone()));
         }

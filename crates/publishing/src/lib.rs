@@ -32,10 +32,7 @@ pub use aggregator::{DiskEvidence, Readiness, StandbyAggregator};
 pub use assessment::Maintenance;
 pub use coverage::{Coverage, HolderCounts, Uncovered};
 pub use member::StandbyMember;
-pub use message::{
-    FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2, WIRE_PROTOCOL_3,
-    WireVersion,
-};
+pub use message::{FrameError, MemberNodeId, Transmit, WIRE_PROTOCOL};
 pub use minimum::Authenticator;
 pub use payload::PayloadId;
 pub use publisher::{BuiltShard, ShardBuild};

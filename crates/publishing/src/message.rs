@@ -9,29 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::assessment::Assessment;
 use crate::coverage::{Coverage, HolderCounts};
-use crate::inventory::{Inventory, InventoryChanges};
+use crate::inventory::InventoryChanges;
 use crate::minimum::{Session, SignedMinimum, Stamp};
 use crate::payload::{PayloadId, SealedPayload};
 use crate::relay_epochs::EpochAnnouncement;
 
-/// The ALPN name of [`WireVersion::V1`], which every node accepts.
-pub const WIRE_PROTOCOL: &str = "nilhaven-standby/1";
-/// The ALPN name of [`WireVersion::V2`].
-pub const WIRE_PROTOCOL_2: &str = "nilhaven-standby/2";
-/// The ALPN name of [`WireVersion::V3`].
-pub const WIRE_PROTOCOL_3: &str = "nilhaven-standby/3";
-
-/// The messages that a connection may carry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WireVersion {
-    /// Those of release 0.3.0.
-    #[default]
-    V1,
-    /// Also chunks, links between siblings, and the variants that are marked as version 2.
-    V2,
-    /// Also the relays' epochs, outdated versions, and minimums under a retired CA in reads.
-    V3,
-}
+/// The ALPN name of the wire format.
+pub const WIRE_PROTOCOL: &str = "nilhaven-standby/4";
 
 /// One node of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +50,7 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     /// Says that the holder has versions of a higher session, which would evict version `id`. The
-    /// version lists itself as missing, so that no release takes this for a confirmation.
+    /// version lists itself as missing.
     pub fn create_refusal(id: PayloadId) -> Self {
         let missing_shards = vec![id];
         Self { id, missing_shards }
@@ -90,7 +74,7 @@ pub(crate) struct Status {
 /// From a member node to an aggregator node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MemberMessage {
-    Inventory(Inventory),
+    InventoryChanges(InventoryChanges),
     /// For every node of the sender's holders of the payload's kind.
     Publish(SealedPayload),
     Receipt {
@@ -112,8 +96,6 @@ pub(crate) enum MemberMessage {
     },
     /// Asks for [`RelayMessage::Superseded`], if it applies.
     CheckSession(Session),
-    /// Version 2. Replaces [`Self::Inventory`].
-    InventoryChanges(InventoryChanges),
 }
 
 /// Versions, each with its owner.
@@ -144,27 +126,25 @@ pub(crate) enum RelayMessage {
     /// The relay has this minimum, of a higher session than the one that the receiver uses. A node of another
     /// committee sends one for each epoch, whatever the receiver's session.
     Superseded(SignedMinimum),
-    /// Version 2. A [`Self::Payload`] that the receiver passes to the bitmap `siblings`.
+    /// A [`Self::Payload`] that the receiver passes to the bitmap `siblings`.
     SharedPayload {
         receipt_node: u8,
         siblings: u16,
         payload: SealedPayload,
     },
-    /// Version 2. The aggregator lacks the inventory that the receiver's changes apply to.
+    /// The aggregator lacks the inventory that the receiver's changes apply to.
     RequestInventory,
-    /// Version 2. A bitmap of the receiver's siblings that accept a link, and have none to it.
-    UnlinkedSiblings(u16),
-    /// Version 2. Shards that the receiver published or fetched, and that wait for the relay's budget.
+    /// Shards that the receiver published or fetched, and that wait for the relay's budget.
     Queued(Vec<PayloadId>),
-    /// Version 2. Precedes each [`Self::Status`], and is also sent when it changes.
+    /// Precedes each [`Self::Status`], and is also sent when it changes.
     Assessment(Assessment),
-    /// Version 3. The first message of a connection, repeated after a change and before each reply.
+    /// The first message of a connection, repeated after a change and before each reply.
     Epochs(EpochAnnouncement),
-    /// Version 3. The receiver's versions that their owners' minimums do not allow. It replaces the previous list.
+    /// The receiver's versions that their owners' minimums do not allow. It replaces the previous list.
     OutdatedVersions(VersionSet),
 }
 
-/// Between the nodes of one member, in version 2.
+/// Between the nodes of one member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum SiblingMessage {
     Payload(SealedPayload),
@@ -189,7 +169,7 @@ pub(crate) enum PeerMessage {
         known: BTreeMap<MemberId, Stamp>,
     },
     ReadReply(ReadReply),
-    /// Version 3. Like [`RelayMessage::Epochs`].
+    /// Like [`RelayMessage::Epochs`].
     Epochs(EpochAnnouncement),
 }
 

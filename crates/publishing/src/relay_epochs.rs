@@ -24,8 +24,8 @@ pub(crate) struct EpochAnnouncement {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RelayProcess {
     relay: u8,
-    /// `None` if its release announces none.
-    epoch: Option<u64>,
+    /// 0 until its announcement arrives.
+    epoch: u64,
 }
 
 /// The latest announcement of each relay.
@@ -62,7 +62,7 @@ impl RelayEpochs {
 
     /// Returns the process at the other end of the connection to `relay`.
     pub fn get_process(&self, relay: u8) -> RelayProcess {
-        let epoch = self.own_epochs.get(&relay).copied();
+        let epoch = self.own_epochs.get(&relay).copied().unwrap_or(0);
         RelayProcess { relay, epoch }
     }
 
@@ -73,7 +73,7 @@ impl RelayEpochs {
 
     /// Returns whether no relay knows a successor of `process`.
     pub fn is_current(&self, process: RelayProcess) -> bool {
-        (process.epoch).is_none_or(|epoch| epoch >= self.get_highest_epoch(process.relay))
+        process.epoch >= self.get_highest_epoch(process.relay)
     }
 
     /// Returns a bitmap of the relays whose current process is among `processes`.

@@ -10,7 +10,7 @@ use nilhaven_manifest::{MAX_MEMBER_NODES, MemberId};
 
 use crate::message::{MemberNodeId, SiblingMessage, encode_value};
 use crate::outbox::{Lane, Outbox};
-use crate::timing::{Micros, SIBLING_KEEP_ALIVE_INTERVAL, STATUS_TIMEOUT};
+use crate::timing::{Micros, SIBLING_KEEP_ALIVE_INTERVAL};
 
 const _: () = assert!(MAX_MEMBER_NODES as u32 <= u16::BITS);
 
@@ -24,8 +24,6 @@ struct SiblingLink {
 pub(crate) struct Siblings {
     member: MemberId,
     links: BTreeMap<u8, SiblingLink>,
-    /// Until when each node is known to accept a link.
-    announced_until: [Micros; MAX_MEMBER_NODES as usize],
 }
 
 impl Siblings {
@@ -33,7 +31,6 @@ impl Siblings {
         Self {
             member,
             links: BTreeMap::new(),
-            announced_until: Default::default(),
         }
     }
 
@@ -45,21 +42,8 @@ impl Siblings {
         self.links.remove(&node);
     }
 
-    /// Records the bitmap of the siblings that, according to a relay, accept a link.
-    pub fn handle_announcement(&mut self, siblings: u16, now: Micros) {
-        for node in list_nodes(siblings) {
-            self.announced_until[usize::from(node)] = now + STATUS_TIMEOUT;
-        }
-    }
-
     pub fn get_linked_bitmap(&self) -> u16 {
         create_bitmap(self.links.keys().copied())
-    }
-
-    /// Returns a bitmap of the siblings that are linked or announced.
-    pub fn get_linkable_bitmap(&self, now: Micros) -> u16 {
-        let is_announced = |&node: &u8| now < self.announced_until[usize::from(node)];
-        self.get_linked_bitmap() | create_bitmap((0..MAX_MEMBER_NODES).filter(is_announced))
     }
 
     /// Adds `frame`, which has a version, to the batches of the linked nodes of the bitmap `siblings`.

@@ -1,14 +1,14 @@
 //! The store position that a minimum records for its owner, so that an old or empty store is noticed.
 //!
-//! Relays only compare stamps, so the position travels in their low bits. Every relay of protocol
-//! version 1 therefore stores it, and none can read the log index, which would count writes.
+//! Relays only compare stamps, so the position travels in their low bits. No relay can read the log
+//! index, which would count writes.
 //!
 //! | field | bits, from the highest |
 //! |---|---|
 //! | `Session::nonce` | 32: the session count; 32: the leader of the witness when the session started |
 //! | `Stamp::sequence` | 29: the minimum count, from 1; 1: whether the leader is the session's; 34: the masked index |
 //!
-//! A sequence below 2<sup>35</sup> is from release 0.3.0, and shows only the session's leader.
+//! A sequence below 2<sup>35</sup> was stored by release 0.3.0, and shows only the session's leader.
 
 use nilhaven_crypto::envelope::EncryptionSecretKey;
 use nilhaven_manifest::hash_value;

@@ -39,7 +39,7 @@ impl StandbyAggregator {
 
     /// Precedes `status`, so that the receiver never has one without the other.
     pub(super) fn send_assessment(&mut self, receiver: MemberNodeId, status: &Status, now: Micros) {
-        if !self.is_relay() || !self.accepts_version_2(receiver) {
+        if !self.is_relay() {
             return;
         }
         let is_on_sibling = |owner| {

@@ -4,7 +4,7 @@ use nilhaven_manifest::NodeId;
 use rand::RngExt;
 
 use super::StandbyAggregator;
-use crate::message::{PeerMessage, RelayMessage, WireVersion};
+use crate::message::{PeerMessage, RelayMessage};
 use crate::relay_epochs::EpochAnnouncement;
 use crate::timing::Micros;
 use crate::topology::get_relay_index;
@@ -74,7 +74,7 @@ impl StandbyAggregator {
 
     /// Call this also before each reply that counts in a majority, because a full queue drops frames.
     pub(super) fn send_announcement(&mut self, peer: NodeId) {
-        if !self.is_relay() || self.outbox.get_wire_version(peer) < WireVersion::V3 {
+        if !self.is_relay() {
             return;
         }
         let announcement = self.announcement.clone();

@@ -55,15 +55,6 @@ pub(super) struct Listing {
     received_at: Micros,
 }
 
-impl From<Inventory> for Listing {
-    fn from(inventory: Inventory) -> Self {
-        Self {
-            inventory,
-            ..Self::default()
-        }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Inventories(BTreeMap<MemberNodeId, Listing>);
 
@@ -139,7 +130,7 @@ impl Inventories {
 mod tests {
     use super::*;
     use crate::inventory::InventorySender;
-    use crate::message::{MemberMessage, WireVersion, decode_value};
+    use crate::message::{MemberMessage, decode_value};
     use crate::outbox::Outbox;
     use crate::topology::get_relay_id;
 
@@ -148,7 +139,7 @@ mod tests {
         let (relay, member) = (get_relay_id(0), MemberId(0));
         let node = MemberNodeId { member, node: 0 };
         let (mut sender, mut outbox) = (InventorySender::default(), Outbox::default());
-        outbox.handle_connect(relay, WireVersion::V2);
+        outbox.handle_connect(relay);
         let [first, _dropped, third] = [true, true, false].map(|is_whole| {
             if is_whole {
                 sender.reset_peer(relay);

@@ -1,12 +1,12 @@
 //! An aggregator's copy of each owner's highest minimum, and its batched disk syncs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nilhaven_manifest::MemberId;
 
 use crate::message::{MemberNodeId, encode_value};
-use crate::minimum::{Authenticator, Minimum, SignedMinimum, Stamp};
+use crate::minimum::{Minimum, SignedMinimum, Stamp};
 use crate::timing::{Micros, SYNC_INTERVAL};
 use crate::topology::Topology;
 
@@ -21,10 +21,8 @@ pub(super) struct SyncWaiters {
 
 #[derive(Default)]
 pub(super) struct MinimumTable {
+    /// An entry stays in force after the retirement of its signer's CA: it is the only witness of the owner's store.
     entries: BTreeMap<MemberId, SignedMinimum>,
-    /// The owners whose entry fails verification under the current manifest, as after the retirement
-    /// of a CA. Such an entry stays in force, and is the only witness of the owner's store.
-    unverified_owners: BTreeSet<MemberId>,
     pub next_sync: SyncWaiters,
     running_sync: Option<SyncWaiters>,
     earliest_sync_at: Micros,
@@ -39,33 +37,19 @@ impl MinimumTable {
         (self.get_minimum(owner)).is_some_and(|signed| signed.minimum.version_sequence.is_none())
     }
 
-    pub fn is_verified(&self, owner: MemberId) -> bool {
-        !self.unverified_owners.contains(&owner)
-    }
-
     /// Returns whether `signed` supersedes its owner's entry, if there is one.
     pub fn is_higher(&self, signed: &SignedMinimum) -> bool {
         (self.get_minimum(signed.minimum.owner))
             .is_none_or(|current| current.minimum.stamp < signed.minimum.stamp)
     }
 
-    pub fn insert_minimum(&mut self, signed: SignedMinimum, is_verified: bool) {
-        let owner = signed.minimum.owner;
-        self.entries.insert(owner, signed);
-        if is_verified {
-            self.unverified_owners.remove(&owner);
-        } else {
-            self.unverified_owners.insert(owner);
-        }
+    pub fn insert_minimum(&mut self, signed: SignedMinimum) {
+        self.entries.insert(signed.minimum.owner, signed);
     }
 
-    /// Removes the entries of owners that `topology` lacks, and verifies the others again.
-    pub fn apply_topology(&mut self, authenticator: &dyn Authenticator, topology: &Topology) {
+    /// Removes the entries of owners that `topology` lacks.
+    pub fn apply_topology(&mut self, topology: &Topology) {
         (self.entries).retain(|owner, _| topology.owners.contains_key(owner));
-        self.unverified_owners = (self.entries.iter())
-            .filter(|(_, signed)| !signed.is_authentic(authenticator, topology))
-            .map(|(&owner, _)| owner)
-            .collect();
     }
 
     pub fn list_minimums(&self) -> impl Iterator<Item = Minimum> {

@@ -11,12 +11,12 @@ mod reads;
 mod recovery;
 mod relay;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use nilhaven_manifest::{MAX_MEMBER_NODES, MAX_MEMBERS, MemberId, NodeId};
-use nilhaven_standby::{CoverPlan, HolderKind};
+use nilhaven_standby::CoverPlan;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -24,7 +24,7 @@ use crate::coverage::{Coverage, HolderCounts, Uncovered};
 use crate::inventory::Inventory;
 use crate::message::{
     FrameError, MemberMessage, MemberNodeId, PeerMessage, ReadReply, RelayMessage, Status,
-    Transmit, WireVersion, decode_value, encode_value,
+    Transmit, decode_value, encode_value,
 };
 use crate::minimum::{Authenticator, Session, SignedMinimum};
 use crate::outbox::{Lane, Outbox};
@@ -56,8 +56,6 @@ pub struct StandbyAggregator {
     announced_epochs: BTreeMap<MemberNodeId, u64>,
     assessments: Assessments,
     outdated_lists: SentLists,
-    /// The connected relays that run release 0.3.0.
-    version_1_relays: BTreeSet<u8>,
     minimums: MinimumTable,
     reads: Reads,
     next_read_at: Micros,
@@ -88,7 +86,6 @@ impl StandbyAggregator {
             announced_epochs: BTreeMap::new(),
             assessments: Assessments::default(),
             outdated_lists: SentLists::new(),
-            version_1_relays: BTreeSet::new(),
             minimums: MinimumTable::default(),
             reads: Reads::default(),
             next_read_at: now,
@@ -103,9 +100,9 @@ impl StandbyAggregator {
     /// Loads a result of [`Self::poll_sync`] from the disk, before any other call. It may be old.
     pub fn load_minimums(&mut self, contents: &[u8]) -> Result<(), FrameError> {
         for signed in decode_value::<Vec<SignedMinimum>>(contents)? {
-            self.minimums.insert_minimum(signed, false);
+            self.minimums.insert_minimum(signed);
         }
-        (self.minimums).apply_topology(&*self.authenticator, &self.topology);
+        self.minimums.apply_topology(&self.topology);
         Ok(())
     }
 
@@ -118,10 +115,10 @@ impl StandbyAggregator {
             if !self.minimums.is_higher(&signed) {
                 continue;
             }
-            let is_verified = signed.is_authentic(authenticator, topology);
-            if is_verified || (accepts_retired_ca && signed.was_authentic(authenticator, topology))
+            if signed.is_authentic(authenticator, topology)
+                || (accepts_retired_ca && signed.was_authentic(authenticator, topology))
             {
-                self.minimums.insert_minimum(signed, is_verified);
+                self.minimums.insert_minimum(signed);
             } else {
                 is_complete = false;
             }
@@ -131,7 +128,7 @@ impl StandbyAggregator {
 
     /// Applies a newer manifest version, which the authenticator must already use.
     pub fn set_topology(&mut self, topology: Arc<Topology>, now: Micros) {
-        (self.minimums).apply_topology(&*self.authenticator, &topology);
+        self.minimums.apply_topology(&topology);
         self.topology = topology;
         self.choose_versions(now);
     }
@@ -165,7 +162,6 @@ impl StandbyAggregator {
         if let Some(relay) = get_relay_index(peer) {
             self.relay_epochs.reset_connection(relay);
         }
-        (self.version_1_relays).retain(|&relay| get_relay_id(relay) != peer);
         if let NodeId::Member { member, node } = peer {
             self.assessments.sent.remove(&MemberNodeId { member, node });
             self.outdated_lists.remove(&MemberNodeId { member, node });
@@ -215,9 +211,6 @@ impl StandbyAggregator {
         now: Micros,
     ) -> Result<(), FrameError> {
         match message {
-            MemberMessage::Inventory(inventory) => {
-                self.handle_inventory(sender, inventory.into(), now)?
-            }
             MemberMessage::InventoryChanges(changes) => {
                 match self.inventories.apply_changes(sender, changes) {
                     Some(listing) => self.handle_inventory(sender, listing, now)?,
@@ -312,7 +305,6 @@ impl StandbyAggregator {
             (self.outbox).push_message(sender, &RelayMessage::Status(status));
         }
         self.announce_store_epoch(sender);
-        self.announce_siblings(sender, listing.linked_siblings);
         self.inventories.insert_listing(sender, listing, now);
         Ok(())
     }
@@ -356,15 +348,10 @@ impl StandbyAggregator {
         match message {
             PeerMessage::Read { .. } if !self.recovery.has_started(now) => {}
             PeerMessage::Read { request_id, known } => {
-                let mut minimums = self.minimums.list_higher(&known);
-                if self.outbox.get_wire_version(sender) < WireVersion::V3 {
-                    // An earlier release would never count a reply that has an unverified minimum.
-                    minimums.retain(|signed| self.minimums.is_verified(signed.minimum.owner));
-                }
                 let reply = PeerMessage::ReadReply(ReadReply {
                     request_id,
                     is_recovered: self.recovery.counts_in_reads(now),
-                    minimums,
+                    minimums: self.minimums.list_higher(&known),
                 });
                 if sender == self.local {
                     self.handle_peer_message(sender, reply, now);
@@ -409,17 +396,11 @@ impl StandbyAggregator {
     }
 
     fn choose_versions(&mut self, now: Micros) {
-        // An acceptor of 0.3.0 gives no vote to a cover by a former key holder. Only a relay has
-        // connections to all other nodes of its committee, and so knows their releases.
-        let uses_former_key_holders = self.is_relay() && self.version_1_relays.is_empty();
         let choices = self.topology.owners.keys().filter_map(|&owner| {
             let mut nodes = self.inventories.list_holder_nodes(owner, &self.topology);
-            nodes.retain_mut(|node| {
-                let assigned_kind = std::mem::replace(&mut node.kind, node.held_kind);
-                uses_former_key_holders
-                    || node.kind == assigned_kind
-                    || node.kind == HolderKind::Table
-            });
+            for node in &mut nodes {
+                node.kind = node.held_kind;
+            }
             let minimum = self
                 .minimums
                 .get_minimum(owner)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use nilhaven_manifest::MemberId;
 
 use super::StandbyAggregator;
-use crate::message::{MemberNodeId, RelayMessage, VersionSet, WireVersion};
+use crate::message::{MemberNodeId, RelayMessage, VersionSet};
 use crate::minimum::Stamp;
 use crate::timing::{Micros, STATUS_INTERVAL};
 
@@ -30,10 +30,10 @@ impl StandbyAggregator {
 
     /// Sends each of `nodes` its list, if that has changed or would soon expire there.
     pub(super) fn send_outdated_versions(&mut self, nodes: Vec<MemberNodeId>, now: Micros) {
+        if !self.is_relay() {
+            return;
+        }
         for node in nodes {
-            if !self.is_relay() || self.outbox.get_wire_version(node) < WireVersion::V3 {
-                continue;
-            }
             let versions: VersionSet = (self.inventories.list_versions(node))
                 .filter(|&(owner, stamp, _)| self.is_outdated(owner, stamp, now))
                 .map(|(owner, _, id)| (owner, id))

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::StandbyAggregator;
 use super::inventories::{HolderNode, group_by_member};
-use crate::message::{MemberNodeId, Receipt, RelayMessage, WireVersion, encode_value};
+use crate::message::{MemberNodeId, Receipt, RelayMessage, encode_value};
 use crate::outbox::{Lane, Ticket};
 use crate::payload::{PayloadId, SealedPayload};
 use crate::siblings::create_bitmap;
@@ -37,11 +37,8 @@ fn select_entry_node<'a>(group: &[HolderNode<'a>], now: Micros) -> HolderNode<'a
 
 impl StandbyAggregator {
     /// Handles a new connection to `peer`.
-    pub fn handle_connect(&mut self, peer: NodeId, wire_version: WireVersion) {
-        self.outbox.handle_connect(peer, wire_version);
-        if wire_version == WireVersion::V1 {
-            self.version_1_relays.extend(get_relay_index(peer));
-        }
+    pub fn handle_connect(&mut self, peer: NodeId) {
+        self.outbox.handle_connect(peer);
         if let Some(relay) = get_relay_index(peer) {
             self.relay_epochs.reset_connection(relay);
         }
@@ -76,25 +73,9 @@ impl StandbyAggregator {
             }
         }
         for (requester, ids) in ids_by_requester {
-            if let Some(requester) = requester.filter(|&node| self.accepts_version_2(node)) {
+            if let Some(requester) = requester {
                 (self.outbox).push_message(requester, &RelayMessage::Queued(ids));
             }
-        }
-    }
-
-    pub(super) fn accepts_version_2(&self, node: MemberNodeId) -> bool {
-        self.outbox.get_wire_version(node) >= WireVersion::V2
-    }
-
-    /// Tells `receiver` which of its siblings, other than the bitmap `linked`, would accept a link.
-    pub(super) fn announce_siblings(&mut self, receiver: MemberNodeId, linked: u16) {
-        let member = receiver.member;
-        // The higher number dials.
-        let nodes = (0..receiver.node)
-            .filter(|&node| self.accepts_version_2(MemberNodeId { member, node }));
-        let unlinked = create_bitmap(nodes) & !linked;
-        if unlinked != 0 && self.is_relay() && self.accepts_version_2(receiver) {
-            (self.outbox).push_message(receiver, &RelayMessage::UnlinkedSiblings(unlinked));
         }
     }
 

@@ -24,11 +24,6 @@ impl StandbyMember {
         self.holder.list_declined_owners().collect()
     }
 
-    /// Returns a bitmap of the siblings that accept a standby link. The others would refuse one.
-    pub fn get_linkable_siblings(&self, now: Micros) -> u16 {
-        self.context.siblings.get_linkable_bitmap(now)
-    }
-
     /// Returns true once after each inventory, discarded table and change of the outdated versions. Coordinators ask only for listed
     /// versions, so a driver need not wake the query path for [`Self::poll_holdings`] at other times.
     pub fn take_holdings_due(&mut self) -> bool {

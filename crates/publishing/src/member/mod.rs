@@ -16,7 +16,7 @@ use crate::coverage::{Coverage, Uncovered};
 use crate::holder::Holder;
 use crate::inventory::InventorySender;
 use crate::message::{
-    FrameError, MemberMessage, RelayMessage, Transmit, WireVersion, decode_value, encode_value,
+    FrameError, MemberMessage, RelayMessage, Transmit, decode_value, encode_value,
 };
 use crate::minimum::{Authenticator, Session};
 use crate::outbox::Outbox;
@@ -206,8 +206,8 @@ impl StandbyMember {
     }
 
     /// Handles a new connection to `peer`, which is an aggregator node or a sibling.
-    pub fn handle_connect(&mut self, peer: NodeId, wire_version: WireVersion) {
-        self.context.outbox.handle_connect(peer, wire_version);
+    pub fn handle_connect(&mut self, peer: NodeId) {
+        self.context.outbox.handle_connect(peer);
         if let Some(node) = self.find_sibling(peer) {
             return self.context.siblings.handle_connect(node);
         }
@@ -315,9 +315,6 @@ impl StandbyMember {
                 now,
             ),
             RelayMessage::RequestInventory => self.send_whole_inventory(sender),
-            RelayMessage::UnlinkedSiblings(siblings) => {
-                self.context.siblings.handle_announcement(siblings, now);
-            }
             RelayMessage::Queued(ids) => {
                 ids.iter()
                     .for_each(|&id| self.holder.handle_queued(id, now));

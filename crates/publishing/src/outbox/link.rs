@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{FrameError, WireVersion, encode_value};
+use crate::message::{FrameError, encode_value};
 use crate::timing::{Micros, WINDOW_PROBE_INTERVAL};
 
 /// The first byte of a [`LinkMessage`]. In any other frame that byte is a message's variant index.
@@ -71,7 +71,6 @@ struct LaneState {
 
 #[derive(Default)]
 pub(super) struct Link {
-    pub wire_version: WireVersion,
     /// The bytes of this link's transfers.
     pub queued_bytes: usize,
     /// When the latest shard from the peer started to arrive.
@@ -101,8 +100,7 @@ impl Link {
         now: Micros,
     ) -> Bytes {
         // A shard is always in chunks, which tell the relay its lane.
-        let is_short = lane != Lane::Shard && frame.len() <= CHUNK_BYTES;
-        if self.wire_version == WireVersion::V1 || is_short {
+        if lane != Lane::Shard && frame.len() <= CHUNK_BYTES {
             *offset = frame.len();
             return frame.clone();
         }

@@ -17,7 +17,7 @@ use nilhaven_protocol::time::convert_to_seconds;
 use nilhaven_protocol::timing::TokenBucket;
 use serde::Serialize;
 
-use crate::message::{FrameError, MemberNodeId, Transmit, WireVersion, decode_value, encode_value};
+use crate::message::{FrameError, MemberNodeId, Transmit, decode_value, encode_value};
 use crate::payload::PayloadId;
 use crate::timing::{BURST_DURATION, MAX_SHARD_QUEUE_TIME, MAX_VERSION_QUEUE_TIME, Micros};
 pub(crate) use link::Lane;
@@ -76,19 +76,15 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn handle_connect(&mut self, peer: NodeId, wire_version: WireVersion) {
+    pub fn handle_connect(&mut self, peer: NodeId) {
         self.handle_disconnect(peer);
-        self.links.entry(peer).or_default().wire_version = wire_version;
+        self.links.insert(peer, Link::default());
     }
 
     pub fn handle_disconnect(&mut self, peer: NodeId) {
         self.remove_transfers(|_, transfer| transfer.destination == peer);
         self.links.remove(&peer);
         self.ack_requesters.remove(&peer);
-    }
-
-    pub fn get_wire_version(&self, peer: impl Into<NodeId>) -> WireVersion {
-        (self.links.get(&peer.into())).map_or(WireVersion::V1, |link| link.wire_version)
     }
 
     pub fn list_peers(&self) -> Vec<NodeId> {
@@ -208,12 +204,7 @@ impl Outbox {
     ) -> Result<Option<Received<'a>>, FrameError> {
         self.advance_time(now);
         let Some((&LINK_MESSAGE_TAG, message)) = frame.split_first() else {
-            // Only a peer of version 1 sends a large frame whole, and it is most likely a shard.
-            let lane = match Lane::select_for_version(frame.len()) {
-                Lane::SmallVersion => Lane::SmallVersion,
-                _ => Lane::Shard,
-            };
-            let frame = frame.into();
+            let (frame, lane) = (frame.into(), Lane::SmallVersion);
             return Ok(Some(Received { frame, lane }));
         };
         let link = self.links.entry(sender).or_default();

@@ -20,11 +20,11 @@ struct Pair {
 }
 
 impl Pair {
-    fn connect(wire_version: WireVersion, bytes_per_s: usize) -> Self {
+    fn connect(bytes_per_s: usize) -> Self {
         let (mut relay, mut member) = (Outbox::default(), Outbox::default());
-        relay.handle_connect(PEER, wire_version);
+        relay.handle_connect(PEER);
         relay.set_rate(bytes_per_s as u64, 0);
-        member.handle_connect(get_relay_id(0), wire_version);
+        member.handle_connect(get_relay_id(0));
         Self {
             relay,
             member,
@@ -66,17 +66,15 @@ fn drain_frames(outbox: &mut Outbox) -> Vec<Bytes> {
 
 #[test]
 fn shards_leave_at_the_rate_of_the_budget() {
-    for wire_version in [WireVersion::V1, WireVersion::V2] {
-        let mut pair = Pair::connect(wire_version, 10 * MIB);
-        pair.push_payloads(Lane::Shard, 30, MIB);
-        pair.run_for(2_050 * MILLISECOND);
-        assert!((20..=21).contains(&pair.count_arrivals(MIB)));
-    }
+    let mut pair = Pair::connect(10 * MIB);
+    pair.push_payloads(Lane::Shard, 30, MIB);
+    pair.run_for(2_050 * MILLISECOND);
+    assert!((20..=21).contains(&pair.count_arrivals(MIB)));
 }
 
 #[test]
 fn budget_limits_the_shards_that_a_relay_receives() {
-    let mut pair = Pair::connect(WireVersion::V2, 10 * MIB);
+    let mut pair = Pair::connect(10 * MIB);
     let frame = Bytes::from(vec![1; MIB]);
     for _ in 0..30 {
         (pair.member).push_payload(get_relay_id(0), Lane::Shard, frame.clone(), None);
@@ -87,7 +85,7 @@ fn budget_limits_the_shards_that_a_relay_receives() {
 
 #[test]
 fn messages_and_versions_pass_a_shard_in_transit() {
-    let mut pair = Pair::connect(WireVersion::V2, 10 * MIB);
+    let mut pair = Pair::connect(10 * MIB);
     pair.push_payloads(Lane::Shard, 4, 3 * MIB);
     pair.run_for(50 * MILLISECOND);
     pair.push_payloads(Lane::LargeVersion, 1, MIB);
@@ -102,7 +100,7 @@ fn messages_and_versions_pass_a_shard_in_transit() {
 
 #[test]
 fn shards_get_a_quarter_of_a_budget_that_versions_exceed() {
-    let mut pair = Pair::connect(WireVersion::V2, 10 * MIB);
+    let mut pair = Pair::connect(10 * MIB);
     pair.push_payloads(Lane::Shard, 10, MIB);
     for _ in 0..3 {
         pair.push_payloads(Lane::LargeVersion, 20, 2 * MIB);
@@ -114,7 +112,7 @@ fn shards_get_a_quarter_of_a_budget_that_versions_exceed() {
 
 #[test]
 fn peer_that_does_not_read_gets_one_window_and_a_bounded_queue() {
-    let mut pair = Pair::connect(WireVersion::V2, 1 << 30);
+    let mut pair = Pair::connect(1 << 30);
     pair.push_payloads(Lane::Shard, 100, MIB);
     pair.relay.advance_time(SECOND);
     assert_eq!(drain_frames(&mut pair.relay).len(), MIB / CHUNK_BYTES);
@@ -125,7 +123,7 @@ fn peer_that_does_not_read_gets_one_window_and_a_bounded_queue() {
 
 #[test]
 fn lost_chunks_discard_only_their_frames() {
-    let mut pair = Pair::connect(WireVersion::V2, 1 << 30);
+    let mut pair = Pair::connect(1 << 30);
     pair.push_payloads(Lane::Shard, 1, 2 * MIB);
     pair.push_payloads(Lane::Shard, 1, 2 * MIB + 1);
     pair.now = SECOND;
@@ -142,7 +140,7 @@ fn lost_chunks_discard_only_their_frames() {
 
 #[test]
 fn chunks_beyond_the_size_of_a_frame_are_invalid() {
-    let mut pair = Pair::connect(WireVersion::V2, 1 << 40);
+    let mut pair = Pair::connect(1 << 40);
     pair.push_payloads(Lane::LargeVersion, 1, 17 * MIB);
     pair.relay.advance_time(MILLISECOND);
     let chunks = drain_frames(&mut pair.relay);

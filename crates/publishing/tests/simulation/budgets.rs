@@ -65,26 +65,19 @@ fn owner_that_every_table_holder_declines_acknowledges_writes_and_builds_nothing
 }
 
 #[test]
-fn relay_sends_one_copy_to_a_holder_unless_its_nodes_have_wire_version_1() {
-    let measure_traffic = |version_1_nodes: Vec<NodeId>| {
+fn relay_sends_one_copy_to_a_holder_unless_its_nodes_have_no_link() {
+    let measure_traffic = |has_sibling_links: bool| {
         let mut cluster = Cluster::start(3);
-        cluster.version_1_nodes.extend(version_1_nodes);
+        cluster.has_sibling_links = has_sibling_links;
         cluster.restart_nodes(&list_all_nodes());
         cluster.elect_leader(0);
         cluster.run_for(10 * SECOND);
         cluster.link_bytes.clear();
         cluster.run_for(SIZING.rotation_period);
         assert_eq!(cluster.count_planned_nodes(OTHER_COMMITTEE), Some(16));
-        let holders = cluster.list_holder_nodes(HolderKind::Table);
-        let inventory_bytes = cluster.link_bytes[&(holders[0], OTHER_COMMITTEE)];
-        (count_relayed_bytes(&cluster, &holders), inventory_bytes)
+        count_relayed_bytes(&cluster, &cluster.list_holder_nodes(HolderKind::Table))
     };
-    let (payload_bytes, inventory_bytes) = measure_traffic(Vec::new());
-    let (old_payload_bytes, old_inventory_bytes) = measure_traffic(list_aggregators());
-    assert!(100 * payload_bytes < 52 * old_payload_bytes);
-    assert!(4 * inventory_bytes < old_inventory_bytes);
-    let first_nodes = list_all_nodes().into_iter().step_by(NODE_COUNT.into());
-    assert!(measure_traffic(first_nodes.collect()).0 > payload_bytes);
+    assert!(100 * measure_traffic(true) < 52 * measure_traffic(false));
 }
 
 #[test]

@@ -142,10 +142,10 @@ pub struct Cluster {
     pub traffic: Vec<(Micros, NodeId, usize)>,
     /// The bytes that each node has sent to each other node.
     pub link_bytes: BTreeMap<(NodeId, NodeId), usize>,
-    /// The nodes whose next connections have wire version 1.
-    pub version_1_nodes: BTreeSet<NodeId>,
-    /// The same for wire version 2.
-    pub version_2_nodes: BTreeSet<NodeId>,
+    /// Whether the relays' announcements of epochs are lost.
+    drops_epochs: bool,
+    /// Whether a node that starts connects to its siblings.
+    pub has_sibling_links: bool,
     pub shard_build_count: usize,
     /// How often an aggregator had no valid version of the owner.
     pub gap_count: usize,
@@ -182,8 +182,8 @@ impl Cluster {
             link_delays: BTreeMap::new(),
             traffic: Vec::new(),
             link_bytes: BTreeMap::new(),
-            version_1_nodes: BTreeSet::new(),
-            version_2_nodes: BTreeSet::new(),
+            drops_epochs: false,
+            has_sibling_links: true,
             epochs: BTreeMap::new(),
             shard_build_count: 0,
             gap_count: 0,
@@ -205,6 +205,15 @@ impl Cluster {
         cluster
     }
 
+    /// Like [`Self::start`], but no node learns the epoch of another relay's process.
+    pub fn start_without_epochs(seed: u64) -> Self {
+        let mut cluster = Self::start(seed);
+        cluster.drops_epochs = true;
+        cluster.restart_nodes(&list_aggregators());
+        cluster.run_for(5 * SECOND);
+        cluster
+    }
+
     pub fn list_holder_nodes(&self, kind: HolderKind) -> Vec<NodeId> {
         let holders = self.consortium.manifest.assign_holders().swap_remove(0);
         let indices = match kind {
@@ -221,19 +230,8 @@ impl Cluster {
         let peers = self.processes.keys().copied();
         Vec::from_iter(peers.filter(|&peer| {
             (peer != node && !(is_member(&peer) && is_member(&node)))
-                || (are_siblings(node, peer)
-                    && self.get_wire_version(node, peer) >= WireVersion::V2)
+                || (self.has_sibling_links && are_siblings(node, peer))
         }))
-    }
-
-    fn get_wire_version(&self, first: NodeId, second: NodeId) -> WireVersion {
-        if self.version_1_nodes.contains(&first) || self.version_1_nodes.contains(&second) {
-            WireVersion::V1
-        } else if self.version_2_nodes.contains(&first) || self.version_2_nodes.contains(&second) {
-            WireVersion::V2
-        } else {
-            WireVersion::V3
-        }
     }
 
     pub fn set_memory_limit(&mut self, node: NodeId, limit_bytes: usize) {
@@ -521,7 +519,7 @@ impl Cluster {
         }
         match input {
             Input::Timeout => state.handle_timeout(now),
-            Input::Connect(peer) => state.handle_connect(peer, self.get_wire_version(node, peer)),
+            Input::Connect(peer) => state.handle_connect(peer),
             Input::Flush => state.start_flush(now),
             Input::MemoryLimit(limit_bytes) => state.set_memory_limit(limit_bytes, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer),
@@ -578,7 +576,7 @@ impl Cluster {
         let now = self.now;
         match input {
             Input::Timeout => state.handle_timeout(now),
-            Input::Connect(peer) => state.handle_connect(peer, self.get_wire_version(node, peer)),
+            Input::Connect(peer) => state.handle_connect(peer),
             Input::Bandwidth(total, queries) => state.set_bandwidth(total, queries, now),
             Input::Disconnect(peer) => state.handle_disconnect(peer, now),
             Input::Frame(peer, frame) => state.handle_frame(peer, &frame, now).unwrap(),
@@ -608,25 +606,13 @@ impl Cluster {
         self.traffic.push((self.now, destination, frame.len()));
         let link = (sender, destination);
         *self.link_bytes.entry(link).or_default() += frame.len();
-        if self.get_wire_version(sender, destination) == WireVersion::V1 {
-            let variant_count = if matches!(sender, NodeId::Member { .. }) {
-                7
-            } else {
-                6
-            };
-            assert!(frame[0] < variant_count, "{link:?} has wire version 1");
-        }
-        if self.get_wire_version(sender, destination) < WireVersion::V3 {
-            let epochs_tag = match (sender, destination) {
-                (NodeId::Member { .. }, _) => None,
-                (_, NodeId::Member { .. }) => Some(11),
-                _ => Some(2),
-            };
-            assert_ne!(
-                Some(frame[0]),
-                epochs_tag,
-                "{link:?} has wire version 1 or 2"
-            );
+        let epochs_tag = match (sender, destination) {
+            (NodeId::Member { .. }, _) => None,
+            (_, NodeId::Member { .. }) => Some(10),
+            _ => Some(2),
+        };
+        if self.drops_epochs && Some(frame[0]) == epochs_tag {
+            return;
         }
         let divisor = if are_siblings(sender, destination) {
             20

@@ -167,7 +167,8 @@ fn three_old_disks_revive_a_stale_version() {
 #[test]
 fn confirmation_from_before_a_recovery_does_not_count() {
     for delay in [1_100 * MILLISECOND, 4 * SECOND] {
-        let mut cluster = Cluster::start(7);
+        // A new epoch would void the confirmation, whatever its timing.
+        let mut cluster = Cluster::start_without_epochs(7);
         let (owner, relays) = (list_nodes(OWNER), list_aggregators());
         block_links(&mut cluster, &owner, &relays[3..]);
         for &relay in &relays[1..3] {
@@ -188,8 +189,6 @@ fn confirmation_from_before_a_recovery_does_not_count() {
         cluster.blocked_links.retain(|link| link.0 != relays[0]);
         block_links(&mut cluster, &owner, &relays[..1]);
         cluster.disks.remove(&relays[0]);
-        // A new epoch would void the confirmation, whatever its timing.
-        cluster.version_2_nodes.insert(relays[0]);
         cluster.restart_nodes(&relays[..1]);
         import_until(&mut cluster, delay - 50 * MILLISECOND);
         block_links(&mut cluster, &relays[1..3], &relays);

@@ -173,12 +173,8 @@ fn absent_owner_stays_covered_when_its_holders_swap_kinds() {
         cluster.restart_nodes(&[node]);
     }
 
-    // The acceptor of a relay with wire version 1 would give such a cover no vote.
     cluster.run_for(5 * SECOND);
-    (cluster.get_aggregator(get_relay(0)))
-        .handle_connect(get_relay(1), nilhaven_publishing::WireVersion::V1);
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.count_planned_nodes(get_relay(0)), Some(0));
+    assert_eq!(cluster.count_planned_nodes(OTHER_COMMITTEE), Some(4));
 
     cluster.restart_nodes(&list_nodes(OWNER));
     cluster.elect_leader(0);

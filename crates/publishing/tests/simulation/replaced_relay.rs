@@ -39,14 +39,11 @@ fn old_process_neither_revives_a_stale_version_nor_hides_the_witness() {
     assert!(witness.index >= cluster.writes[0].position.index);
 }
 
-/// The positive control, and what happens while relays run an earlier release.
+/// The positive control.
 #[test]
 #[should_panic(expected = "lacks the write")]
 fn old_process_revives_a_stale_version_without_epochs() {
-    let mut cluster = Cluster::start(1);
-    cluster.version_2_nodes.extend(list_aggregators());
-    cluster.restart_nodes(&list_aggregators());
-    cluster.run_for(5 * SECOND);
+    let cluster = Cluster::start_without_epochs(1);
     hide_minimum_behind_old_process(cluster).run_for(10 * SECOND);
 }
 

@@ -1,15 +1,15 @@
 //! Connects an aggregator node's [`StandbyAggregator`] to its sockets and its disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context as _;
 use nilhaven_attestation::DiskState;
 use nilhaven_config::{AggregatorConfig, TlsIdentity};
-use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId, NodeId};
+use nilhaven_manifest::{AggregatorSecrets, Manifest, MemberId};
 use nilhaven_protocol::consortium::Versions;
-use nilhaven_publishing::{Maintenance, StandbyAggregator, Topology, WireVersion};
+use nilhaven_publishing::{Maintenance, StandbyAggregator, Topology};
 use nilhaven_standby::CoverPlan;
 use nilhaven_transport::{Endpoint, Event, Faults, Trust};
 use parking_lot::Mutex;
@@ -148,7 +148,6 @@ async fn run_aggregator(
     cover_plan: watch::Sender<CoverPlan>,
 ) {
     let (files, mut syncs) = (Arc::new(Mutex::new(files)), JoinSet::new());
-    let mut outdated_members = BTreeSet::new();
     loop {
         {
             let mut attestation = attestation.lock();
@@ -159,22 +158,8 @@ async fn run_aggregator(
         let next_timeout = convert_to_instant(state.get_next_timeout());
         tokio::select! {
             event = links.receive_event() => match event {
-                Event::Connected(peer) => {
-                    let version = links.get_wire_version(peer);
-                    if version == WireVersion::V1 && matches!(peer, NodeId::Member { .. }) {
-                        // A connection that has already closed has that version too.
-                        if links.endpoint.get_peer_protocol(peer).is_some() {
-                            tracing::warn!(%peer, "a member node of release 0.3.0 can neither score nor save reports; upgrade it");
-                        }
-                        outdated_members.insert(peer);
-                    } else {
-                        outdated_members.remove(&peer);
-                    }
-                    state.handle_connect(peer, version);
-                }
+                Event::Connected(peer) => state.handle_connect(peer),
                 Event::Disconnected(peer) => state.handle_disconnect(peer, read_monotonic()),
-                // It would publish the tables of an empty or old disk.
-                Event::Frame(peer, _) if outdated_members.contains(&peer) => {}
                 Event::Frame(peer, frame) => {
                     let result = state.handle_frame(peer, &frame, read_monotonic());
                     links.check_frame_result(peer, result);

@@ -8,10 +8,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use nilhaven_config::TlsIdentity;
 use nilhaven_manifest::{Manifest, NodeId};
-use nilhaven_publishing::{
-    FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL, WIRE_PROTOCOL_2,
-    WIRE_PROTOCOL_3, WireVersion,
-};
+use nilhaven_publishing::{FrameError, RELAY_COMMITTEE, Topology, Transmit, WIRE_PROTOCOL};
 use nilhaven_transport::signatures::NodeSigner;
 use nilhaven_transport::{Endpoint, EndpointConfig, Event, Faults, Poller, Trust};
 
@@ -49,8 +46,8 @@ fn should_dial(local: NodeId, peer: NodeId) -> bool {
 
 pub struct Links {
     local: NodeId,
-    aggregator_targets: Vec<(NodeId, String)>,
-    sibling_targets: Vec<(NodeId, String)>,
+    /// The nodes of this member that [`Self::apply_manifest`] dials.
+    pub sibling_targets: Vec<(NodeId, String)>,
     pub endpoint: Endpoint,
     pub authenticator: Arc<CertificateAuthenticator>,
     poller: Poller,
@@ -88,11 +85,10 @@ impl Links {
         };
         let (endpoint, poller) = {
             let _context = runtime.enter();
-            Endpoint::start_with_poller(config, &[WIRE_PROTOCOL_3, WIRE_PROTOCOL_2])?
+            Endpoint::start_with_poller(config, &[])?
         };
         let links = Self {
             local,
-            aggregator_targets: Vec::new(),
             sibling_targets: Vec::new(),
             endpoint: endpoint.clone(),
             authenticator,
@@ -127,30 +123,11 @@ impl Links {
         let (local, trust) = (self.local, Trust::from_manifest(manifest));
         self.authenticator.set_trust(trust.clone());
         (self.endpoint).set_trust(trust.with_role_filter(move |peer| may_connect(local, peer)));
-        self.aggregator_targets = list_aggregator_addresses(manifest);
-        (self.aggregator_targets).retain(|&(peer, _)| should_dial(local, peer));
-        self.update_dial_targets();
-        Arc::new(Topology::new(manifest))
-    }
-
-    /// Replaces the nodes of this member to dial.
-    pub fn set_sibling_targets(&mut self, targets: Vec<(NodeId, String)>) {
-        self.sibling_targets = targets;
-        self.update_dial_targets();
-    }
-
-    fn update_dial_targets(&self) {
-        let targets = [&self.aggregator_targets[..], &self.sibling_targets].concat();
+        let mut targets = list_aggregator_addresses(manifest);
+        targets.retain(|&(peer, _)| should_dial(local, peer));
+        targets.extend_from_slice(&self.sibling_targets);
         self.endpoint.set_dial_targets(targets);
-    }
-
-    /// Returns the version of the current connection to `peer`.
-    pub fn get_wire_version(&self, peer: NodeId) -> WireVersion {
-        match self.endpoint.get_peer_protocol(peer) {
-            Some(WIRE_PROTOCOL_3) => WireVersion::V3,
-            Some(WIRE_PROTOCOL_2) => WireVersion::V2,
-            _ => WireVersion::V1,
-        }
+        Arc::new(Topology::new(manifest))
     }
 
     pub fn send_frame(&self, transmit: Transmit) {

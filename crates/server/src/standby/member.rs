@@ -91,10 +91,14 @@ impl MemberStandby {
         let (coverage_sender, coverage) = watch::channel(MemberState::default());
         record_coverage(coverage.borrow().coverage);
         let (member, memory) = (config.member, MemoryMonitor::new(config.standby_memory_mib));
-        let mut siblings = config.store.list_peers();
-        siblings.retain(|&(node, _)| node < config.node);
+        // The higher number dials.
+        let siblings = (config.store.list_peers().into_iter())
+            .filter(|&(node, _)| node < config.node)
+            .map(|(node, address)| (NodeId::Member { member, node }, address))
+            .collect();
         let endpoint =
             Links::spawn_thread(config.node_id(), identity, faults, move |mut links| {
+                links.sibling_targets = siblings;
                 let state = StandbyMember::new(
                     member,
                     encryption_key,
@@ -106,9 +110,6 @@ impl MemberStandby {
                 let driver = Driver {
                     state,
                     links,
-                    member,
-                    siblings,
-                    dialed_siblings: 0,
                     memory,
                     declined_owners: Vec::new(),
                     store_tasks: StoreTasks::new(store),
@@ -169,10 +170,6 @@ impl MemberStandby {
 struct Driver {
     state: StandbyMember,
     links: Links,
-    member: MemberId,
-    /// The numbers and addresses of the siblings that this node may dial, and a bitmap of those that it does.
-    siblings: Vec<(u8, String)>,
-    dialed_siblings: u16,
     memory: MemoryMonitor,
     declined_owners: Vec<MemberId>,
     store_tasks: StoreTasks,
@@ -192,7 +189,6 @@ impl Driver {
         loop {
             self.update_leader_term();
             self.update_memory_limit();
-            self.update_sibling_targets();
             self.deliver_outputs();
             let next_timeout = convert_to_instant(self.state.get_next_timeout());
             tokio::select! {
@@ -230,22 +226,9 @@ impl Driver {
         }
     }
 
-    fn update_sibling_targets(&mut self) {
-        let linkable = self.state.get_linkable_siblings(read_monotonic());
-        if std::mem::replace(&mut self.dialed_siblings, linkable) != linkable {
-            let member = self.member;
-            let targets = (self.siblings.iter())
-                .filter(|(node, _)| linkable & 1 << node != 0)
-                .map(|&(node, ref address)| (NodeId::Member { member, node }, address.clone()));
-            self.links.set_sibling_targets(targets.collect());
-        }
-    }
-
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Connected(peer) => {
-                (self.state).handle_connect(peer, self.links.get_wire_version(peer))
-            }
+            Event::Connected(peer) => self.state.handle_connect(peer),
             Event::Disconnected(peer) => self.state.handle_disconnect(peer),
             Event::Frame(peer, frame) => {
                 let result = self.state.handle_frame(peer, &frame, read_monotonic());

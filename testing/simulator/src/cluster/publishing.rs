@@ -7,7 +7,7 @@ use nilhaven_protocol::time::{Micros, SECOND};
 use nilhaven_publishing::testing::{HashAuthenticator, MemoryStore};
 use nilhaven_publishing::{
     FrameError, LeaderTerm, LogPosition, Sizing, StandbyAggregator, StandbyMember, StoreReply,
-    Transmit, WireVersion,
+    Transmit,
 };
 use nilhaven_standby::Holdings;
 use rand::RngExt as _;
@@ -243,7 +243,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
-            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V3),
+            PublishingInput::Connect(peer) => state.handle_connect(peer),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::LeaderTerm(term) => state.set_leader_term(Some(term), now),
@@ -312,7 +312,7 @@ impl Cluster {
         };
         match input {
             PublishingInput::Timeout => state.handle_timeout(now),
-            PublishingInput::Connect(peer) => state.handle_connect(peer, WireVersion::V3),
+            PublishingInput::Connect(peer) => state.handle_connect(peer),
             PublishingInput::Disconnect(peer) => state.handle_disconnect(peer, now),
             PublishingInput::Packet(peer, bytes) => state.handle_frame(peer, &bytes, now)?,
             PublishingInput::Synced(contents) => {

@@ -56,15 +56,8 @@ impl DialingEndpoint {
             trust: Trust::from_manifest(cluster.processes.get_prepared().manifest.manifest()),
             faults: None,
         };
-        // Aggregators ignore a member node that offers only standby protocol 1.
-        let newer_protocols: &[_] = match protocol {
-            nilhaven_publishing::WIRE_PROTOCOL => &[nilhaven_publishing::WIRE_PROTOCOL_2],
-            _ => &[],
-        };
         let endpoint = runtime
-            .block_on(async {
-                Endpoint::start_with_newer_protocols(config, newer_protocols, handler)
-            })
+            .block_on(async { Endpoint::start(config, handler) })
             .unwrap();
         endpoint.set_dial_targets(targets);
         Self {

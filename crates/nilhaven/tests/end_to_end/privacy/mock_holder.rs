@@ -11,7 +11,7 @@ use nilhaven_manifest::{MemberSecrets, NodeId};
 use nilhaven_protocol::message::*;
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
 use nilhaven_protocol::timing::QUERY_DEADLINE;
-use nilhaven_publishing::{StandbyMember, WireVersion};
+use nilhaven_publishing::StandbyMember;
 use nilhaven_standby::{HolderKind, Holdings};
 use nilhaven_transport::Event;
 
@@ -177,7 +177,7 @@ impl<'a> MockHolder<'a> {
             Ok((_, Event::Frame(peer, frame))) => {
                 self.standby.handle_frame(peer, &frame, now).unwrap()
             }
-            Ok((_, Event::Connected(peer))) => self.standby.handle_connect(peer, WireVersion::V2),
+            Ok((_, Event::Connected(peer))) => self.standby.handle_connect(peer),
             Ok((_, Event::Disconnected(peer))) => self.standby.handle_disconnect(peer),
         }
         self.standby.handle_timeout(now);
