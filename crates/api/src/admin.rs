@@ -62,9 +62,9 @@ pub struct Injection {
     pub sync_delay_ms: Option<u32>,
 }
 
-/// One line of `GET /v1/decisions`: a proposal that the aggregator accepted.
+/// One line of `GET /v1/decisions`: a proposal that the aggregator voted for or copied.
 ///
-/// A value is chosen when a majority of the committee accepted it with one ballot.
+/// A value is chosen when a majority of the committee voted for it with one ballot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DecisionRecord {
     /// Epoch, round and coordinator incarnation.
@@ -80,6 +80,9 @@ pub struct DecisionRecord {
     pub covered: Vec<Cover>,
     /// The querying member's ID and the query ID of each query.
     pub queries: Vec<(u16, Uuid)>,
+    /// Whether a recovery read the proposal from a peer, so that this line is no vote.
+    #[serde(default)]
+    pub copied: bool,
 }
 
 /// A covered member in a [`DecisionRecord`].

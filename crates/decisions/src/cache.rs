@@ -3,10 +3,9 @@
 //! A retry reads its key three times, and a failover retries the keys of a proposal together.
 
 use foldhash::HashMap;
-use nilhaven_protocol::value::Proposal;
 
 use crate::DecisionError;
-use crate::format::Location;
+use crate::format::{Location, StoredProposal};
 use crate::log::{Log, RecordReader};
 
 /// The cache is emptied when it holds this many entries: 1 MB in large proposals, and 10 MB in
@@ -16,7 +15,7 @@ const MAX_ENTRY_COUNT: usize = 16_384;
 #[derive(Default)]
 pub(crate) struct ProposalCache {
     /// By log offset. Records never change.
-    proposals: HashMap<u64, Proposal>,
+    proposals: HashMap<u64, StoredProposal>,
     entry_count: usize,
 }
 
@@ -25,15 +24,15 @@ impl ProposalCache {
         &mut self,
         log: &Log,
         location: Location,
-    ) -> Result<&Proposal, DecisionError> {
+    ) -> Result<&StoredProposal, DecisionError> {
         let offset = location.offset;
         if !self.proposals.contains_key(&offset) {
-            let proposal = RecordReader::new(log).read_proposal(location)?;
+            let stored = RecordReader::new(log).read_proposal(location)?;
             if self.entry_count >= MAX_ENTRY_COUNT {
                 *self = Self::default();
             }
-            self.entry_count += proposal.entries.len();
-            self.proposals.insert(offset, proposal);
+            self.entry_count += stored.proposal.entries.len();
+            self.proposals.insert(offset, stored);
         }
         Ok(&self.proposals[&offset])
     }

@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::version_1::ProposalV1;
 
-/// Version of the segments that are written. Those of version 1 are read too.
-pub const FORMAT_VERSION: u32 = 2;
+/// Version of the segments that are written. Those of versions 1 and 2 are read too.
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Length of a segment's header.
 pub const HEADER_BYTES: usize = 28;
@@ -31,17 +31,42 @@ pub const HEADER_BYTES: usize = 28;
 const SEGMENT_MAGIC: [u8; 8] = *b"NHDECIS\0";
 const SEGMENT_SUFFIX: &str = ".segment";
 /// Lets the parser find the next frame after a corrupt one.
-const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x02];
+const FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x03];
+/// Version 2 has no [`Record::Copy`], and stores copies like votes.
+const VERSION_2_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x02];
 const VERSION_1_FRAME_MARKER: [u8; 4] = [0xd3, 0xc1, 0x5e, 0x9b];
 const FRAME_HEADER_BYTES: usize = 12;
 
 /// The content of one frame.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record<'a> {
-    /// Accepted values.
+    /// Values that the acceptor has voted for.
     Proposal(Cow<'a, Proposal>),
     /// New marks.
     Marks(Marks),
+    /// Values that a recovery has read from a peer.
+    Copy(Cow<'a, Proposal>),
+}
+
+/// The values of one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredProposal {
+    /// The values.
+    pub proposal: Proposal,
+    /// Whether the record is a [`Record::Copy`].
+    pub is_copy: bool,
+}
+
+impl Record<'_> {
+    /// Returns the record's values, if it has any.
+    pub fn into_proposal(self) -> Option<StoredProposal> {
+        let (proposal, is_copy) = match self {
+            Self::Proposal(proposal) => (proposal.into_owned(), false),
+            Self::Copy(proposal) => (proposal.into_owned(), true),
+            Self::Marks(_) => return None,
+        };
+        Some(StoredProposal { proposal, is_copy })
+    }
 }
 
 #[derive(Deserialize)]
@@ -112,7 +137,7 @@ pub fn encode_frame(record: &Record<'_>, offset: u64) -> Vec<u8> {
 /// Decodes the frame at the start of `bytes`, which is at log offset `offset`.
 pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'static>)> {
     let (&marker, rest) = bytes.split_first_chunk()?;
-    if ![FRAME_MARKER, VERSION_1_FRAME_MARKER].contains(&marker) {
+    if ![FRAME_MARKER, VERSION_2_FRAME_MARKER, VERSION_1_FRAME_MARKER].contains(&marker) {
         return None;
     }
     let (length, rest) = rest.split_first_chunk()?;
@@ -122,7 +147,7 @@ pub fn decode_frame(bytes: &[u8], offset: u64) -> Option<(Location, Record<'stat
         return None;
     }
     let length = u32::try_from(FRAME_HEADER_BYTES + body.len()).ok()?;
-    let record = if marker == FRAME_MARKER {
+    let record = if marker != VERSION_1_FRAME_MARKER {
         postcard::from_bytes_exact(body).ok()?
     } else {
         match postcard::from_bytes_exact(body).ok()? {

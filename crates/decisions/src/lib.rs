@@ -10,6 +10,7 @@ pub mod format;
 mod load;
 mod log;
 mod marker;
+mod metadata;
 mod range_reader;
 mod segment_file;
 mod version_1;
@@ -24,7 +25,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, Marks, Sequence, hash_vote,
+    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, LogMetadata, Marks, Sequence,
+    hash_vote,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::{Accepted, Proposal};
@@ -87,6 +89,8 @@ pub struct DiskStore {
     unsealed_buckets: VecDeque<u64>,
     cache: RefCell<ProposalCache>,
     marks: Marks,
+    vote_count: u64,
+    metadata: LogMetadata,
     evidence: DiskEvidence,
     next_offset: u64,
     last_sequence: Sequence,
@@ -135,8 +139,14 @@ impl DiskStore {
                 recovery_epochs: marker.get_summary().recovery_epochs,
             }
         };
-        let marks = loaded.summary.marks;
-        let writer = Writer::new(Arc::clone(&log), locked_directory, options, loaded.summary);
+        let (marks, vote_count) = (loaded.summary.marks, loaded.summary.vote_count);
+        let writer = Writer::new(
+            Arc::clone(&log),
+            locked_directory,
+            options,
+            loaded.summary,
+            loaded.metadata_generation,
+        );
         let sync_thread = thread::Builder::new()
             .name("decision-sync".into())
             .spawn(move || writer.run(on_sync))
@@ -148,6 +158,8 @@ impl DiskStore {
             unsealed_buckets: VecDeque::new(),
             cache: RefCell::default(),
             marks,
+            vote_count,
+            metadata: loaded.metadata,
             evidence,
             next_offset: loaded.next_offset,
             last_sequence: 0,
@@ -178,11 +190,23 @@ impl DiskStore {
             offset: self.next_offset,
             length: frame.len() as u32,
         };
+        self.queue_write(frame, Summary::from_record(record), None)?;
+        Ok(location)
+    }
+
+    fn queue_write(
+        &mut self,
+        frame: Vec<u8>,
+        summary: Summary,
+        metadata: Option<LogMetadata>,
+    ) -> Result<(), DecisionError> {
+        let frame_bytes = frame.len();
         let queued = Arc::new(QueuedRecord {
             offset: self.next_offset,
             sequence: self.last_sequence + 1,
             frame,
-            summary: Summary::from_record(record),
+            metadata,
+            summary,
         });
         let mut state = self.log.state.lock();
         if state.has_failed {
@@ -193,12 +217,12 @@ impl DiskStore {
                 max_queued_bytes: self.max_queued_bytes,
             });
         }
-        state.queued_bytes += queued.frame.len();
+        state.queued_bytes += frame_bytes;
         state.queue.push_back(queued);
         self.log.notify_writer(state);
-        self.next_offset += u64::from(location.length);
+        self.next_offset += frame_bytes as u64;
         self.last_sequence += 1;
-        Ok(location)
+        Ok(())
     }
 
     /// Returns the value of `key`, and the record that holds it.
@@ -209,7 +233,7 @@ impl DiskStore {
         let mut cache = self.cache.borrow_mut();
         // A key's ballots ascend through the log, so its newest record has the highest.
         for location in bucket.find_candidates(self.hasher.hash_key(key)) {
-            let proposal = cache.read_proposal(&self.log, location)?;
+            let proposal = &cache.read_proposal(&self.log, location)?.proposal;
             if let Some(entry) = proposal.entries.iter().find(|entry| entry.key == *key) {
                 let accepted = Accepted {
                     ballot: proposal.ballot,
@@ -220,6 +244,36 @@ impl DiskStore {
             }
         }
         Ok(None)
+    }
+
+    /// Queues `record`, which holds `proposal`, and indexes its keys.
+    fn append_values(&mut self, proposal: &Proposal, record: &Record<'_>) -> io::Result<Sequence> {
+        let keys = proposal.entries.iter().map(|entry| &entry.key);
+        // All reads precede the first insertion, so that none of them can find `proposal` itself.
+        let mut superseded_votes = Vec::with_capacity(keys.len());
+        for key in keys.clone() {
+            let value = self.find_value(key)?;
+            superseded_votes
+                .push(value.map(|(location, value)| (location, hash_vote(key, value.ballot))));
+        }
+        let location = self.queue_record(record)?;
+        for (key, superseded_vote) in keys.zip(superseded_votes) {
+            let (superseded_location, superseded_hash) = superseded_vote.unzip();
+            let number = key.get_bucket();
+            let bucket = self.buckets.entry(number).or_default();
+            bucket.insert_key(
+                number,
+                self.hasher.hash_key(key),
+                location,
+                superseded_location,
+            )?;
+            bucket.digest ^= superseded_hash.unwrap_or(0) ^ hash_vote(key, proposal.ballot);
+            if bucket.is_worth_sealing() && !self.unsealed_buckets.contains(&number) {
+                self.unsealed_buckets.push_back(number);
+            }
+        }
+        self.seal_old_buckets();
+        Ok(self.last_sequence)
     }
 
     fn seal_old_buckets(&mut self) {
@@ -241,31 +295,33 @@ impl DecisionStore for DiskStore {
     }
 
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
-        let keys = proposal.entries.iter().map(|entry| &entry.key);
-        // All reads precede the first insertion, so that none of them can find `proposal` itself.
-        let mut superseded_votes = Vec::with_capacity(keys.len());
-        for key in keys.clone() {
-            let value = self.find_value(key)?;
-            superseded_votes
-                .push(value.map(|(location, value)| (location, hash_vote(key, value.ballot))));
-        }
-        let location = self.queue_record(&Record::Proposal(Cow::Borrowed(proposal)))?;
-        for (key, superseded_vote) in keys.zip(superseded_votes) {
-            let (superseded_location, superseded_hash) = superseded_vote.unzip();
-            let number = key.get_bucket();
-            let bucket = self.buckets.entry(number).or_default();
-            bucket.insert_key(
-                number,
-                self.hasher.hash_key(key),
-                location,
-                superseded_location,
-            )?;
-            bucket.digest ^= superseded_hash.unwrap_or(0) ^ hash_vote(key, proposal.ballot);
-            if bucket.is_worth_sealing() && !self.unsealed_buckets.contains(&number) {
-                self.unsealed_buckets.push_back(number);
-            }
-        }
-        self.seal_old_buckets();
+        self.vote_count += 1;
+        self.append_values(proposal, &Record::Proposal(Cow::Borrowed(proposal)))
+    }
+
+    fn append_copy(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
+        self.append_values(proposal, &Record::Copy(Cow::Borrowed(proposal)))
+    }
+
+    fn is_copy(&self, key: &QueryKey) -> io::Result<bool> {
+        let Some((location, _)) = self.find_value(key)? else {
+            return Ok(false);
+        };
+        let mut cache = self.cache.borrow_mut();
+        Ok(cache.read_proposal(&self.log, location)?.is_copy)
+    }
+
+    fn get_vote_count(&self) -> u64 {
+        self.vote_count
+    }
+
+    fn get_metadata(&self) -> LogMetadata {
+        self.metadata.clone()
+    }
+
+    fn write_metadata(&mut self, metadata: LogMetadata) -> io::Result<Sequence> {
+        self.queue_write(Vec::new(), Summary::default(), Some(metadata.clone()))?;
+        self.metadata = metadata;
         Ok(self.last_sequence)
     }
 
@@ -275,6 +331,9 @@ impl DecisionStore for DiskStore {
 
     fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence> {
         self.queue_record(&Record::Marks(marks))?;
+        if marks.watermark_ms > self.marks.watermark_ms {
+            self.vote_count = 0;
+        }
         self.marks = marks;
         let live_buckets = self.buckets.split_off(&get_first_live_bucket(marks));
         let expired_buckets = std::mem::replace(&mut self.buckets, live_buckets);

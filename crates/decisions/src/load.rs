@@ -8,17 +8,18 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::thread;
 
-use nilhaven_protocol::decision_store::hash_vote;
+use nilhaven_protocol::decision_store::{LogMetadata, hash_vote};
 use rustix::fs::{Advice, fadvise};
 
 use crate::DecisionError;
 use crate::bucket::{Bucket, BucketBuilder, KeyHasher};
 use crate::format::{
-    FORMAT_VERSION, FrameParser, HEADER_BYTES, Record, decode_header, get_segment_path,
+    FORMAT_VERSION, FrameParser, HEADER_BYTES, StoredProposal, decode_header, get_segment_path,
     parse_segment_name,
 };
 use crate::log::{Log, RecordReader, Segment, Summary, get_first_live_bucket};
 use crate::marker::{HEADER_DIGEST, Integrity};
+use crate::metadata::load_metadata;
 use crate::segment_file::{is_skipped_error, read_segment_file};
 
 const MAX_LOAD_THREADS: usize = 8;
@@ -27,6 +28,8 @@ pub(crate) struct LoadedLog {
     pub buckets: BTreeMap<u64, Bucket>,
     pub summary: Summary,
     pub integrity: Integrity,
+    pub metadata: LogMetadata,
+    pub metadata_generation: u64,
     /// A log offset beyond every existing segment.
     pub next_offset: u64,
 }
@@ -101,7 +104,10 @@ pub(crate) fn load_log(log: &Log, hasher: &KeyHasher) -> Result<LoadedLog, Decis
         bucket.digest ^= hash_superseded_votes(log, hasher, number, &bucket)?;
         Ok((number, bucket))
     })?;
+    let (metadata_generation, metadata) = load_metadata(log)?;
     Ok(LoadedLog {
+        metadata,
+        metadata_generation,
         buckets: buckets.into_iter().collect(),
         summary,
         integrity,
@@ -130,7 +136,7 @@ fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
 
 /// Only the last segment can have unsynced pages. After a failed sync Linux marks such pages
 /// clean, so they are also evicted: what is loaded must be what the disk holds.
-fn sync_and_evict(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_and_evict(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
     let result = file.sync_all();
     fadvise(&file, 0, None, Advice::DontNeed)?;
@@ -180,7 +186,7 @@ fn scan_segment(
         );
         integrity.has_interior_damage |= header.is_none() || parser.get_dropped_bytes() > 0;
         segment.summary.merge(&Summary::from_record(&record));
-        let Record::Proposal(proposal) = record else {
+        let Some(StoredProposal { proposal, .. }) = record.into_proposal() else {
             continue;
         };
         for key in proposal.entries.iter().map(|entry| &entry.key) {
@@ -216,7 +222,7 @@ fn hash_superseded_votes(
     for (hash, locations) in bucket.list_repeated_hashes() {
         let mut ballots = BTreeMap::new();
         for location in locations {
-            let proposal = reader.read_proposal(location)?;
+            let proposal = reader.read_proposal(location)?.proposal;
             let keys = proposal.entries.iter().map(|entry| entry.key);
             for key in keys.filter(|key| key.get_bucket() == number && hasher.hash_key(key) == hash)
             {

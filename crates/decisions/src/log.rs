@@ -7,19 +7,22 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use nilhaven_protocol::decision_store::{Marks, Sequence};
-use nilhaven_protocol::value::Proposal;
+use nilhaven_protocol::decision_store::{LogMetadata, Marks, Sequence};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::DecisionError;
 use crate::bucket::Bucket;
-use crate::format::{HEADER_BYTES, Location, Record, decode_frame, get_segment_path};
+use crate::format::{
+    HEADER_BYTES, Location, Record, StoredProposal, decode_frame, get_segment_path,
+};
 use crate::marker::LogMarker;
 
 /// What some records contain, for skipping and deleting segments without reading them.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Summary {
     pub record_count: u64,
+    /// The records of votes after the last rise of the watermark.
+    pub vote_count: u64,
     /// The range of the query timestamps, if there are any.
     pub timestamps_ms: Option<RangeInclusive<u64>>,
     pub marks: Marks,
@@ -28,7 +31,9 @@ pub(crate) struct Summary {
 impl Summary {
     pub fn from_record(record: &Record<'_>) -> Self {
         let (entries, marks) = match record {
-            Record::Proposal(proposal) => (proposal.entries.as_slice(), Marks::default()),
+            Record::Proposal(proposal) | Record::Copy(proposal) => {
+                (proposal.entries.as_slice(), Marks::default())
+            }
             Record::Marks(marks) => ([].as_slice(), *marks),
         };
         let timestamps = entries
@@ -39,12 +44,18 @@ impl Summary {
             .reduce(join_ranges);
         Self {
             record_count: 1,
+            vote_count: matches!(record, Record::Proposal(_)).into(),
             timestamps_ms,
             marks,
         }
     }
 
+    /// Adds the later records of `other`.
     pub fn merge(&mut self, other: &Self) {
+        if other.marks.watermark_ms > self.marks.watermark_ms {
+            self.vote_count = 0;
+        }
+        self.vote_count += other.vote_count;
         self.record_count += other.record_count;
         self.timestamps_ms = self
             .timestamps_ms
@@ -80,7 +91,9 @@ pub(crate) struct Segment {
 pub(crate) struct QueuedRecord {
     pub offset: u64,
     pub sequence: Sequence,
+    /// Empty if the record has `metadata`.
     pub frame: Vec<u8>,
+    pub metadata: Option<LogMetadata>,
     pub summary: Summary,
 }
 
@@ -152,16 +165,16 @@ impl<'a> RecordReader<'a> {
         }
     }
 
-    pub fn read_proposal(&mut self, location: Location) -> Result<Proposal, DecisionError> {
+    pub fn read_proposal(&mut self, location: Location) -> Result<StoredProposal, DecisionError> {
         let offset = location.offset;
         let (queued, base_offset) = {
             let state = self.log.state.lock();
-            let index = state
-                .queue
-                .binary_search_by_key(&offset, |record| record.offset);
+            // Queued metadata has the offset of the frame that follows it.
+            let end = (state.queue).partition_point(|record| record.offset <= offset);
+            let queued = state.queue.range(..end).next_back();
             let segment = state.segments.range(..=offset).next_back();
             (
-                index.ok().map(|index| Arc::clone(&state.queue[index])),
+                queued.filter(|record| record.offset == offset).cloned(),
                 segment.map_or(0, |(base, _)| *base),
             )
         };
@@ -169,12 +182,10 @@ impl<'a> RecordReader<'a> {
             Some(record) => decode_frame(&record.frame, offset),
             None => decode_frame(&self.read_frame(base_offset, location)?, offset),
         };
-        match decoded {
-            Some((_, Record::Proposal(proposal))) => Ok(proposal.into_owned()),
-            _ => Err(DecisionError::Corrupt {
-                path: get_segment_path(&self.log.directory, base_offset),
-            }),
-        }
+        let stored = decoded.and_then(|(_, record)| record.into_proposal());
+        stored.ok_or_else(|| DecisionError::Corrupt {
+            path: get_segment_path(&self.log.directory, base_offset),
+        })
     }
 
     fn read_frame(

@@ -22,6 +22,8 @@ pub(crate) struct SyncedLog {
     /// The marks that were last written into a header in place, which changes no digest.
     pub marks: Marks,
     pub recovery_epochs: Option<RecoveryEpochs>,
+    /// A marker of release 0.5.0 has its zero padding here.
+    pub metadata_generation: u64,
 }
 
 /// A valid header's term of its segment's digest. Each valid frame adds its length and checksum.
@@ -36,8 +38,9 @@ pub(crate) fn verify_log(marker: &mut LogMarker, loaded: &LoadedLog) -> io::Resu
         };
         let marks = loaded.summary.marks;
         let lacks_marks = marks.epoch < synced.marks.epoch || marks.watermark_ms < synced.marks.watermark_ms;
-        synced.marks = marks;
-        if is_altered || lacks_marks {
+        let lacks_metadata = loaded.metadata_generation < synced.metadata_generation;
+        (synced.marks, synced.metadata_generation) = (marks, loaded.metadata_generation);
+        if is_altered || lacks_marks || lacks_metadata {
             tracing::warn!("the decision log lacks data that this node had synced; recovery restores it from peers");
             *state = DiskState::Altered;
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nilhaven_protocol::value::Proposal;
 
 use crate::DecisionError;
-use crate::format::{FrameParser, HEADER_BYTES, Location, Record, get_segment_path};
+use crate::format::{FrameParser, HEADER_BYTES, Location, StoredProposal, get_segment_path};
 use crate::log::{Log, RecordReader, Segment};
 use crate::segment_file::read_segment_file;
 
@@ -22,12 +22,12 @@ impl DecisionReader {
     }
 
     /// Returns the proposals that are synced now, oldest first, each reduced to its entries with a
-    /// query timestamp in `range_ms`. A register appears once for each ballot that it accepted.
+    /// query timestamp in `range_ms`. A register appears once for each vote and each copy.
     /// Expired entries may be missing. The iterator does blocking reads, one segment at a time.
     pub fn read_range(
         &self,
         range_ms: Range<u64>,
-    ) -> impl Iterator<Item = io::Result<Proposal>> + Send + use<> {
+    ) -> impl Iterator<Item = io::Result<StoredProposal>> + Send + use<> {
         let is_in_range = |(_, segment): &(u64, Segment)| {
             let timestamps_ms = segment.summary.timestamps_ms.as_ref();
             timestamps_ms.is_some_and(|stored| {
@@ -60,7 +60,7 @@ pub(crate) fn read_bucket(
     // Reading in log order lets the kernel read ahead.
     let result: Result<Vec<Proposal>, _> = locations
         .iter()
-        .map(|location| reader.read_proposal(*location))
+        .map(|location| Ok::<_, DecisionError>(reader.read_proposal(*location)?.proposal))
         .collect();
     if bucket < log.state.lock().first_retained_bucket {
         return Ok(Vec::new());
@@ -81,7 +81,7 @@ fn read_segment(
     base_offset: u64,
     segment: &Segment,
     range_ms: &Range<u64>,
-) -> Result<Vec<Proposal>, DecisionError> {
+) -> Result<Vec<StoredProposal>, DecisionError> {
     let path = get_segment_path(&log.directory, base_offset);
     let mut bytes = match read_segment_file(log, &path) {
         Ok((bytes, _)) => bytes,
@@ -93,15 +93,15 @@ fn read_segment(
     let mut proposals = Vec::new();
     for (_, record) in FrameParser::new(bytes, base_offset) {
         record_count += 1;
-        let Record::Proposal(proposal) = record else {
+        let Some(mut stored) = record.into_proposal() else {
             continue;
         };
-        let mut proposal = proposal.into_owned();
-        proposal
+        stored
+            .proposal
             .entries
             .retain(|entry| range_ms.contains(&entry.key.query_id.get_timestamp_ms()));
-        if !proposal.entries.is_empty() {
-            proposals.push(proposal);
+        if !stored.proposal.entries.is_empty() {
+            proposals.push(stored);
         }
     }
     if record_count != segment.summary.record_count {

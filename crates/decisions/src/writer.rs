@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use nilhaven_protocol::decision_store::{Marks, Sequence};
+use nilhaven_protocol::decision_store::{LogMetadata, Marks, Sequence};
 
 use crate::format::{HEADER_BYTES, encode_header, get_frame_digest, get_segment_path};
 use crate::log::{Log, QueuedRecord, Segment, Summary, get_first_live_bucket};
 use crate::marker::{HEADER_DIGEST, SyncedLog};
+use crate::metadata::sync_metadata;
 use crate::{DecisionError, DiskOptions};
 
 /// Files are extended with zeros to a multiple of this. Most commits then overwrite allocated
@@ -34,16 +35,24 @@ pub(crate) struct Writer {
     active_segment: Option<ActiveSegment>,
     /// Covers every synced record.
     synced: Summary,
+    metadata_generation: u64,
 }
 
 impl Writer {
-    pub fn new(log: Arc<Log>, directory: File, options: DiskOptions, synced: Summary) -> Self {
+    pub fn new(
+        log: Arc<Log>,
+        directory: File,
+        options: DiskOptions,
+        synced: Summary,
+        metadata_generation: u64,
+    ) -> Self {
         Self {
             log,
             directory,
             options,
             active_segment: None,
             synced,
+            metadata_generation,
         }
     }
 
@@ -70,7 +79,7 @@ impl Writer {
         }
     }
 
-    /// Returns at least one record, or `None` once the store is closed and the queue is empty.
+    /// Returns the leading frames or the leading metadata of the queue, or `None` once the store is closed and the queue is empty.
     fn wait_for_records(&self) -> Option<Vec<Arc<QueuedRecord>>> {
         let mut state = self.log.state.lock();
         while !state.is_commit_due() {
@@ -79,7 +88,10 @@ impl Writer {
             }
             self.log.work_available.wait(&mut state);
         }
-        Some(state.queue.iter().cloned().collect())
+        let has_metadata = state.queue[0].metadata.is_some();
+        let records =
+            (state.queue.iter()).take_while(|record| record.metadata.is_some() == has_metadata);
+        Some(records.cloned().collect())
     }
 
     fn commit_records(&mut self, records: &[Arc<QueuedRecord>]) -> Result<(), DecisionError> {
@@ -89,8 +101,9 @@ impl Writer {
             .for_each(|record| summary.merge(&record.summary));
         let byte_count = records.iter().map(|record| record.frame.len()).sum();
         let newest_offset = self.log.state.lock().segments.keys().next_back().copied();
-        match newest_offset {
-            Some(base_offset) if summary.timestamps_ms.is_none() && self.log.is_full()? => {
+        match (&records[records.len() - 1].metadata, newest_offset) {
+            (Some(metadata), _) => self.replace_metadata(metadata)?,
+            (_, Some(base_offset)) if summary.timestamps_ms.is_none() && self.log.is_full()? => {
                 self.overwrite_header(base_offset, summary.marks)?
             }
             _ => self.append_records(records, &summary, byte_count)?,
@@ -100,6 +113,13 @@ impl Writer {
         state.queue.drain(..records.len());
         state.queued_bytes -= byte_count;
         Ok(())
+    }
+
+    fn replace_metadata(&mut self, metadata: &LogMetadata) -> Result<(), DecisionError> {
+        self.metadata_generation += 1;
+        sync_metadata(&self.log.directory, self.metadata_generation, metadata)?;
+        self.update_marker(|synced| synced.metadata_generation = self.metadata_generation)
+            .map_err(DecisionError::with_path(&self.log.directory))
     }
 
     /// Stores `marks` without free space, in the header of the newest segment at `base_offset`.

@@ -1,11 +1,12 @@
 //! What an acceptor needs of its disk, and an in-memory reference implementation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 pub use nilhaven_attestation::DiskState;
 use serde::{Deserialize, Serialize};
 
+use crate::log_history::{LogHistory, LogPosition};
 use crate::message::RecoveryEpochs;
 use crate::query::QueryKey;
 use crate::value::{Accepted, Ballot, Proposal};
@@ -25,6 +26,22 @@ pub struct Marks {
     /// Query IDs with an earlier timestamp are expired. The store may drop their values, but only
     /// after this watermark is synced.
     pub watermark_ms: u64,
+}
+
+/// What an acceptor keeps on disk besides its values and marks. It is small, changes rarely and never expires.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogMetadata {
+    /// The epoch of the last recovery that has ended on this disk, or 0 for a log of version 1 or 2.
+    pub recovery_epoch: u32,
+    /// The committee's recoveries without a voting quorum.
+    pub history: LogHistory,
+}
+
+impl LogMetadata {
+    /// Adds what a recovery must keep of the metadata of `source`, which is in the local committee.
+    pub fn merge(&mut self, source: &Self) {
+        self.history.merge(&source.history);
+    }
 }
 
 /// What a store records outside its disk, so that it outlives the process but not the machine.
@@ -76,9 +93,35 @@ pub trait DecisionStore {
     /// was opened, is not expired and cannot be read must give an error, never `None`.
     fn get(&self, key: &QueryKey) -> io::Result<Option<Accepted>>;
 
-    /// Stores every entry of `proposal`. The caller guarantees that `proposal.ballot` is higher
-    /// than the stored ballot of each key, and that no key is expired.
+    /// Stores every entry of `proposal` as a vote. The caller guarantees that no key is expired, and that
+    /// `proposal.ballot` is higher than the stored ballot of each key, or equal to that of a copy.
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence>;
+
+    /// Like [`Self::append`], for values that a recovery has read from a peer. They are no votes.
+    fn append_copy(&mut self, proposal: &Proposal) -> io::Result<Sequence>;
+
+    /// Returns whether the value of `key` was last stored by [`Self::append_copy`].
+    fn is_copy(&self, key: &QueryKey) -> io::Result<bool>;
+
+    /// Returns the number of calls of [`Self::append`] since the watermark last rose. Their records are unexpired,
+    /// so the store can count them again when it is opened.
+    fn get_vote_count(&self) -> u64;
+
+    /// Returns the metadata last written, or the default for an empty store.
+    fn get_metadata(&self) -> LogMetadata;
+
+    /// Replaces the metadata.
+    fn write_metadata(&mut self, metadata: LogMetadata) -> io::Result<Sequence>;
+
+    /// Returns the position after the last write, or `None` if the store has never recovered or is known to lack data.
+    fn get_position(&self) -> Option<LogPosition> {
+        let watermark_ms = self.get_marks().watermark_ms;
+        (watermark_ms > 0 && self.get_evidence().state != DiskState::Altered).then(|| LogPosition {
+            recovery_epoch: self.get_metadata().recovery_epoch,
+            watermark_ms,
+            vote_count: self.get_vote_count(),
+        })
+    }
 
     /// Returns the marks last written, or the default for an empty store.
     fn get_marks(&self) -> Marks;
@@ -131,7 +174,10 @@ pub trait DecisionStore {
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
     buckets: BTreeMap<u64, BTreeMap<QueryKey, Accepted>>,
+    copied_keys: BTreeSet<QueryKey>,
     marks: Marks,
+    metadata: LogMetadata,
+    vote_count: u64,
     last_sequence: Sequence,
     /// The store is full while it holds this many buckets.
     pub max_bucket_count: Option<usize>,
@@ -141,6 +187,19 @@ impl MemoryStore {
     /// Returns the sequence number of the last write.
     pub fn get_last_sequence(&self) -> Sequence {
         self.last_sequence
+    }
+
+    fn insert_values(&mut self, proposal: &Proposal) -> Sequence {
+        for entry in &proposal.entries {
+            let accepted = Accepted {
+                ballot: proposal.ballot,
+                basis: proposal.basis.clone(),
+                entry: entry.clone(),
+            };
+            let registers = self.buckets.entry(entry.key.get_bucket()).or_default();
+            registers.insert(entry.key, accepted);
+        }
+        self.take_sequence()
     }
 
     fn take_sequence(&mut self) -> Sequence {
@@ -157,14 +216,31 @@ impl DecisionStore for MemoryStore {
 
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
         for entry in &proposal.entries {
-            let accepted = Accepted {
-                ballot: proposal.ballot,
-                basis: proposal.basis.clone(),
-                entry: entry.clone(),
-            };
-            let registers = self.buckets.entry(entry.key.get_bucket()).or_default();
-            registers.insert(entry.key, accepted);
+            self.copied_keys.remove(&entry.key);
         }
+        self.vote_count += 1;
+        Ok(self.insert_values(proposal))
+    }
+
+    fn append_copy(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
+        (self.copied_keys).extend(proposal.entries.iter().map(|entry| entry.key));
+        Ok(self.insert_values(proposal))
+    }
+
+    fn is_copy(&self, key: &QueryKey) -> io::Result<bool> {
+        Ok(self.copied_keys.contains(key))
+    }
+
+    fn get_vote_count(&self) -> u64 {
+        self.vote_count
+    }
+
+    fn get_metadata(&self) -> LogMetadata {
+        self.metadata.clone()
+    }
+
+    fn write_metadata(&mut self, metadata: LogMetadata) -> io::Result<Sequence> {
+        self.metadata = metadata;
         Ok(self.take_sequence())
     }
 
@@ -173,8 +249,13 @@ impl DecisionStore for MemoryStore {
     }
 
     fn write_marks(&mut self, marks: Marks) -> io::Result<Sequence> {
+        if marks.watermark_ms > self.marks.watermark_ms {
+            self.vote_count = 0;
+        }
         self.marks = marks;
-        self.buckets = self.buckets.split_off(&(marks.watermark_ms / 1000));
+        let first_bucket = marks.watermark_ms / 1000;
+        self.buckets = self.buckets.split_off(&first_bucket);
+        (self.copied_keys).retain(|key| key.get_bucket() >= first_bucket);
         Ok(self.take_sequence())
     }
 

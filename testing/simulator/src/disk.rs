@@ -4,7 +4,8 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use nilhaven_protocol::decision_store::{
-    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, Marks, MemoryStore, Sequence,
+    BucketDigest, BucketSnapshot, DecisionStore, DiskEvidence, LogMetadata, Marks, MemoryStore,
+    Sequence,
 };
 use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::time::Micros;
@@ -49,7 +50,20 @@ impl DiskFault {
 #[derive(Clone)]
 enum Write {
     Proposal(Arc<Proposal>),
+    Copy(Arc<Proposal>),
     Marks(Marks),
+    Metadata(Arc<LogMetadata>),
+}
+
+impl Write {
+    fn apply_to(&self, memory: &mut MemoryStore) -> io::Result<Sequence> {
+        match self {
+            Self::Proposal(proposal) => memory.append(proposal),
+            Self::Copy(proposal) => memory.append_copy(proposal),
+            Self::Marks(marks) => memory.write_marks(*marks),
+            Self::Metadata(metadata) => memory.write_metadata(LogMetadata::clone(metadata)),
+        }
+    }
 }
 
 /// An aggregator node's decisions.
@@ -81,11 +95,7 @@ impl Disk {
         let store = SimulatedStore::default();
         store.lock_state().evidence = self.evidence;
         for write in &self.writes {
-            let memory = &mut store.lock_state().memory;
-            let result = match write {
-                Write::Proposal(proposal) => memory.append(proposal),
-                Write::Marks(marks) => memory.write_marks(*marks),
-            };
+            let result = write.apply_to(&mut store.lock_state().memory);
             result.expect("a memory store does not fail");
         }
         self.open_count += 1;
@@ -151,8 +161,9 @@ impl Disk {
                 self.writes = backup[..rng.random_range(0..=backup.len())].to_vec();
             }
             DiskFault::Damaged => {
-                self.writes
-                    .retain(|write| matches!(write, Write::Marks(_)) || rng.random());
+                self.writes.retain(|write| {
+                    matches!(write, Write::Marks(_) | Write::Metadata(_)) || rng.random()
+                });
             }
             DiskFault::Replaced => self.writes.clear(),
         }
@@ -175,6 +186,27 @@ impl SimulatedStore {
         self.0.lock().expect("no thread has panicked")
     }
 
+    fn log_write(&self, write: Write) -> io::Result<Sequence> {
+        write.apply_to(&mut self.lock_state().memory)?;
+        self.lock_state().writes.push(write);
+        Ok(self.get_last_sequence())
+    }
+
+    /// Checks the caller's guarantees for a vote or a copy.
+    fn check_proposal(&self, proposal: &Proposal, is_vote: bool) -> io::Result<()> {
+        for key in proposal.entries.iter().map(|entry| &entry.key) {
+            let stored_ballot = self.get(key)?.map(|value| value.ballot);
+            if (stored_ballot, !self.is_copy(key)?) >= (Some(proposal.ballot), is_vote)
+                || key.query_id.get_timestamp_ms() < self.get_marks().watermark_ms
+            {
+                return Err(io::Error::other(
+                    "append of an expired key or a ballot that is not higher",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     pub fn get_last_sequence(&self) -> Sequence {
         self.lock_state().writes.len() as Sequence
     }
@@ -186,21 +218,29 @@ impl DecisionStore for SimulatedStore {
     }
 
     fn append(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
-        for entry in &proposal.entries {
-            let stored_ballot = self.get(&entry.key)?.map(|value| value.ballot);
-            if stored_ballot >= Some(proposal.ballot)
-                || entry.key.query_id.get_timestamp_ms() < self.get_marks().watermark_ms
-            {
-                return Err(io::Error::other(
-                    "append of an expired key or a ballot that is not higher",
-                ));
-            }
-        }
-        self.lock_state().memory.append(proposal)?;
-        self.lock_state()
-            .writes
-            .push(Write::Proposal(Arc::new(proposal.clone())));
-        Ok(self.get_last_sequence())
+        self.check_proposal(proposal, true)?;
+        self.log_write(Write::Proposal(Arc::new(proposal.clone())))
+    }
+
+    fn append_copy(&mut self, proposal: &Proposal) -> io::Result<Sequence> {
+        self.check_proposal(proposal, false)?;
+        self.log_write(Write::Copy(Arc::new(proposal.clone())))
+    }
+
+    fn is_copy(&self, key: &QueryKey) -> io::Result<bool> {
+        self.lock_state().memory.is_copy(key)
+    }
+
+    fn get_vote_count(&self) -> u64 {
+        self.lock_state().memory.get_vote_count()
+    }
+
+    fn get_metadata(&self) -> LogMetadata {
+        self.lock_state().memory.get_metadata()
+    }
+
+    fn write_metadata(&mut self, metadata: LogMetadata) -> io::Result<Sequence> {
+        self.log_write(Write::Metadata(Arc::new(metadata)))
     }
 
     fn get_marks(&self) -> Marks {
@@ -214,9 +254,7 @@ impl DecisionStore for SimulatedStore {
                 "write_marks lowers the epoch or the watermark",
             ));
         }
-        self.lock_state().memory.write_marks(marks)?;
-        self.lock_state().writes.push(Write::Marks(marks));
-        Ok(self.get_last_sequence())
+        self.log_write(Write::Marks(marks))
     }
 
     fn get_evidence(&self) -> DiskEvidence {

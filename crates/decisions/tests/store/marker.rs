@@ -7,7 +7,7 @@ use nilhaven_decisions::format::HEADER_BYTES;
 use nilhaven_protocol::decision_store::{DecisionStore, DiskEvidence, DiskState, Marks};
 use tempfile::{TempDir, tempdir};
 
-use crate::support::{TestStore, create_key, create_proposal, list_segments};
+use crate::support::{TestStore, create_key, create_metadata, create_proposal, list_segments};
 
 const INTACT: DiskEvidence = DiskEvidence {
     state: DiskState::Intact,
@@ -125,5 +125,23 @@ fn log_without_a_marker_is_unverified_unless_it_is_visibly_damaged() {
     edit_file(&machine.list_segments()[1], |bytes| {
         bytes[HEADER_BYTES + 20] ^= 1
     });
+    assert_eq!(machine.read_state(), DiskState::Altered);
+}
+
+#[test]
+fn corrupt_metadata_gives_the_previous_one_and_marks_the_log_as_altered() {
+    let machine = Machine::create();
+    for epoch in 1..=3 {
+        let mut disk = machine.open_store();
+        disk.store.write_metadata(create_metadata(epoch)).unwrap();
+    }
+    assert_eq!(machine.read_state(), DiskState::Intact);
+    edit_file(&machine.data.path().join("metadata-1"), |bytes| {
+        bytes[25] ^= 1
+    });
+    assert_eq!(
+        machine.open_store().store.get_metadata(),
+        create_metadata(2)
+    );
     assert_eq!(machine.read_state(), DiskState::Altered);
 }

@@ -6,20 +6,34 @@ use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
 use nilhaven_protocol::query::QueryKey;
 use proptest::prelude::*;
 
-use crate::support::{TestStore, assert_stores_equal, create_key, create_proposal};
+use crate::support::{
+    TestStore, assert_stores_equal, create_key, create_metadata, create_proposal,
+};
 
 const KEY_COUNT: u64 = 60;
 
 #[derive(Clone, Debug)]
 enum Operation {
-    Append(BTreeSet<u64>),
-    AdvanceMarks { epochs: u32, elapsed_ms: u64 },
+    /// Stores a copy, a vote, or both.
+    Append {
+        numbers: BTreeSet<u64>,
+        is_copied: bool,
+        has_vote: bool,
+    },
+    WriteMetadata,
+    AdvanceMarks {
+        epochs: u32,
+        elapsed_ms: u64,
+    },
     Reopen,
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
-        6 => prop::collection::btree_set(0..KEY_COUNT, 0..8).prop_map(Operation::Append),
+        6 => (prop::collection::btree_set(0..KEY_COUNT, 0..8), 0..4).prop_map(|(numbers, kind)| {
+            Operation::Append { numbers, is_copied: kind < 2, has_vote: kind > 0 }
+        }),
+        1 => Just(Operation::WriteMetadata),
         2 => (0..2_u32, 0..1500_u64).prop_map(|(epochs, elapsed_ms)| Operation::AdvanceMarks { epochs, elapsed_ms }),
         1 => Just(Operation::Reopen),
     ]
@@ -40,11 +54,21 @@ proptest! {
         for (round, operation) in (1..).zip(operations) {
             let marks = reference.get_marks();
             match operation {
-                Operation::Append(numbers) => {
+                Operation::Append { numbers, is_copied, has_vote } => {
                     let is_live = |key: &QueryKey| key.query_id.get_timestamp_ms() >= marks.watermark_ms;
                     let proposal = create_proposal(round, numbers.iter().map(|number| keys[*number as usize]).filter(is_live));
-                    disk.store.append(&proposal).unwrap();
-                    reference.append(&proposal).unwrap();
+                    if is_copied {
+                        disk.store.append_copy(&proposal).unwrap();
+                        reference.append_copy(&proposal).unwrap();
+                    }
+                    if has_vote && !proposal.entries.is_empty() {
+                        disk.store.append(&proposal).unwrap();
+                        reference.append(&proposal).unwrap();
+                    }
+                }
+                Operation::WriteMetadata => {
+                    disk.store.write_metadata(create_metadata(round as u32)).unwrap();
+                    reference.write_metadata(create_metadata(round as u32)).unwrap();
                 }
                 Operation::AdvanceMarks { epochs, elapsed_ms } => {
                     let marks = Marks { epoch: marks.epoch + epochs, watermark_ms: marks.watermark_ms + elapsed_ms };
@@ -57,6 +81,7 @@ proptest! {
                 }
             }
             assert_stores_equal(&disk.store, &reference, &keys);
+            assert_eq!(disk.store.get_position(), reference.get_position());
         }
     }
 }
@@ -93,9 +118,13 @@ fn range_reader_returns_each_ballot_of_the_entries_in_range() {
         disk.append_synced(&create_proposal(round, keys.iter().copied()));
     }
     let proposals = disk.store.create_reader().read_range(1000..2000);
-    let actual = std::thread::spawn(|| proposals.map(Result::unwrap).collect::<Vec<_>>())
-        .join()
-        .unwrap();
+    let actual = std::thread::spawn(|| {
+        proposals
+            .map(|stored| stored.unwrap().proposal)
+            .collect::<Vec<_>>()
+    })
+    .join()
+    .unwrap();
     assert_eq!(
         actual,
         [

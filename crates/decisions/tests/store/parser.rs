@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
 
 use nilhaven_crypto::sharing::Nonce;
 use nilhaven_decisions::format::{
@@ -10,11 +11,14 @@ use nilhaven_decisions::format::{
 };
 use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_protocol::decision_store::{DecisionStore, Marks, MemoryStore};
+use nilhaven_protocol::query::QueryKey;
 use nilhaven_protocol::value::Cover;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::support::{TestStore, assert_stores_equal, create_key, create_proposal};
+use crate::support::{
+    TestStore, assert_stores_equal, create_key, create_metadata, create_proposal,
+};
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/v1.segment");
 const FIRST_SEGMENT_NAME: &str = "00000000000000000000.segment";
@@ -129,11 +133,58 @@ fn version_2_fixture_is_readable() {
     );
 }
 
+fn write_version_3_contents(store: &mut impl DecisionStore, keys: &[QueryKey]) {
+    let marks = Marks {
+        epoch: 2,
+        watermark_ms: 1_799_999_000_000,
+    };
+    store.write_marks(marks).unwrap();
+    store
+        .append_copy(&create_proposal(3, keys.iter().copied()))
+        .unwrap();
+    store.append(&create_proposal(3, [keys[1]])).unwrap();
+    store.write_metadata(create_metadata(2)).unwrap();
+}
+
+/// With `NILHAVEN_UPDATE_FIXTURES` set, this first rewrites the fixture, which is allowed only before its release.
+#[test]
+fn version_3_fixture_is_readable() {
+    let keys = [
+        create_key(1_800_000_000_000, 0),
+        create_key(1_800_000_001_000, 3),
+    ];
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v3");
+    let copy_files = |source: &Path, destination: &Path| {
+        for name in [FIRST_SEGMENT_NAME, "metadata-1"] {
+            let mut bytes = fs::read(source.join(name)).unwrap();
+            bytes.truncate(1024);
+            fs::write(destination.join(name), bytes).unwrap();
+        }
+    };
+    if std::env::var_os("NILHAVEN_UPDATE_FIXTURES").is_some() {
+        let directory = tempfile::tempdir().unwrap();
+        write_version_3_contents(&mut TestStore::open(directory.path(), 4096).store, &keys);
+        copy_files(directory.path(), &fixture);
+    }
+    let (directory, mut expected) = (tempfile::tempdir().unwrap(), MemoryStore::default());
+    write_version_3_contents(&mut expected, &keys);
+    copy_files(&fixture, directory.path());
+    let disk = TestStore::open(directory.path(), 4096);
+    assert_stores_equal(&disk.store, &expected, &keys);
+    assert_eq!(disk.store.get_position(), expected.get_position());
+    let records = disk.store.create_reader().read_range(0..u64::MAX);
+    assert!(
+        records
+            .map(|stored| stored.unwrap().is_copy)
+            .eq([true, false])
+    );
+}
+
 #[test]
 fn unknown_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let mut header = FIXTURE[..HEADER_BYTES - 4].to_vec();
-    header[8] = 3;
+    header[8] = 4;
     header.extend(crc32fast::hash(&header).to_le_bytes());
     fs::write(directory.path().join(FIRST_SEGMENT_NAME), header).unwrap();
     let error = DiskStore::open(directory.path(), DiskOptions::default(), drop)

@@ -9,7 +9,8 @@ use std::{fs, io};
 use nilhaven_crypto::sharing::{FieldElement, Nonce};
 use nilhaven_decisions::{DiskOptions, DiskStore};
 use nilhaven_manifest::MemberId;
-use nilhaven_protocol::decision_store::{DecisionStore, Sequence};
+use nilhaven_protocol::decision_store::{DecisionStore, LogMetadata, Sequence};
+use nilhaven_protocol::log_history::{LogPosition, Restart, RestartId, RestartSource};
 use nilhaven_protocol::query::{Fingerprint, QueryId, QueryKey};
 use nilhaven_protocol::value::{Accepted, Ballot, Basis, Entry, Proposal, Scoring};
 
@@ -94,6 +95,32 @@ pub fn create_proposal(round: u64, keys: impl IntoIterator<Item = QueryKey>) -> 
     }
 }
 
+/// Returns the metadata after a restart in `epoch`.
+pub fn create_metadata(epoch: u32) -> LogMetadata {
+    let position = LogPosition {
+        recovery_epoch: 1,
+        watermark_ms: 2,
+        vote_count: 3,
+    };
+    let mut metadata = LogMetadata {
+        recovery_epoch: epoch,
+        ..LogMetadata::default()
+    };
+    metadata.history.insert_restart(&Restart {
+        id: RestartId {
+            epoch,
+            incarnation: 77,
+        },
+        sources: vec![RestartSource {
+            aggregator: 4,
+            incarnation: 78,
+            position: Some(position),
+        }],
+        is_complete: true,
+    });
+    metadata
+}
+
 /// Returns the registers of `proposals`, and asserts that none is repeated.
 pub fn collect_registers(proposals: Vec<Proposal>) -> BTreeMap<QueryKey, Accepted> {
     let mut registers = BTreeMap::new();
@@ -122,9 +149,11 @@ pub fn collect_registers(proposals: Vec<Proposal>) -> BTreeMap<QueryKey, Accepte
 
 pub fn assert_stores_equal(actual: &DiskStore, expected: &impl DecisionStore, keys: &[QueryKey]) {
     assert_eq!(actual.get_marks(), expected.get_marks());
+    assert_eq!(actual.get_metadata(), expected.get_metadata());
     assert_eq!(actual.get_bucket_digests(), expected.get_bucket_digests());
     for key in keys {
         assert_eq!(actual.get(key).unwrap(), expected.get(key).unwrap());
+        assert_eq!(actual.is_copy(key).unwrap(), expected.is_copy(key).unwrap());
     }
     for bucket in expected
         .get_bucket_digests()
@@ -142,7 +171,11 @@ pub fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path())
-        .filter(|path| !path.ends_with("attestation-1"))
+        .filter(|path| {
+            !["attestation-1", "metadata-0", "metadata-1"]
+                .iter()
+                .any(|name| path.ends_with(name))
+        })
         .collect();
     paths.sort();
     paths

@@ -386,6 +386,7 @@ fn build_admin_schemas() -> Value {
         "digest": allow_null(describe_type("string", "The batch digest; null for a refusal.")),
         "answered": {"type": "array", "items": describe_count("A member ID.")},
         "covered": {"type": "array", "items": describe_object(cover, &[])},
+        "copied": describe_type("boolean", "True if a recovery read it from a peer. It is then no vote."),
         "queries": {
             "type": "array",
             "items": {

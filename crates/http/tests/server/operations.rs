@@ -197,12 +197,13 @@ async fn decisions_stream_as_lines_and_a_read_error_aborts_them() {
             key_holder: 0,
         }],
         queries: vec![(1, Uuid::nil())],
+        copied: true,
     };
     *node.backend.decisions.lock() = vec![Ok(record); 100];
     let reply = node
         .send_request("GET /v1/decisions?from_ms=5&to_ms=9", "")
         .await;
-    let line = r#"{"ballot":[1,2,3],"manifest_version":1,"digest":null,"answered":[0,1],"covered":[{"owner":2,"key_holder":0}],"queries":[[1,"00000000-0000-0000-0000-000000000000"]]}"#;
+    let line = r#"{"ballot":[1,2,3],"manifest_version":1,"digest":null,"answered":[0,1],"covered":[{"owner":2,"key_holder":0}],"queries":[[1,"00000000-0000-0000-0000-000000000000"]],"copied":true}"#;
     assert_eq!(reply.text, format!("{line}\n").repeat(100));
     assert_eq!(*node.backend.decision_ranges.lock(), [(5, 9)]);
 
@@ -231,6 +232,7 @@ async fn exports_beyond_four_are_refused_until_a_client_disconnects() {
         answered: Vec::new(),
         covered: Vec::new(),
         queries: vec![(1, Uuid::nil()); 1_000],
+        copied: false,
     };
     *node.backend.decisions.lock() = vec![Ok(record); 2_000];
     let request = format!(

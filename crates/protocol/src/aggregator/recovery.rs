@@ -638,6 +638,7 @@ impl Recovery {
                 if let Some(epoch) = registers.deferred_epoch.take() {
                     registers.raise_epoch(epoch)?;
                 }
+                registers.update_metadata(|metadata| metadata.recovery_epoch = self.epoch)?;
                 registers.raise_watermark(self.watermark_ms.max(1))?;
                 self.final_sequence = Some(registers.last_sequence);
                 // Without a voting quorum, the first round has merged the local assumptions too.

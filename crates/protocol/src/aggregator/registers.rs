@@ -6,7 +6,7 @@ use std::io;
 use foldhash::HashMap;
 
 use super::attestation::Attestor;
-use crate::decision_store::{DecisionStore, Marks, Sequence};
+use crate::decision_store::{DecisionStore, LogMetadata, Marks, Sequence};
 use crate::message::{Prepare, PrepareKind, Promise, PromiseException};
 use crate::query::QueryKey;
 use crate::time::{Micros, SECOND};
@@ -80,6 +80,17 @@ impl<S: DecisionStore> Registers<S> {
                 watermark_ms,
                 ..marks
             })?;
+        }
+        Ok(())
+    }
+
+    /// Applies `change` to the metadata, and writes the result if it differs.
+    pub fn update_metadata(&mut self, change: impl FnOnce(&mut LogMetadata)) -> io::Result<()> {
+        let previous = self.store.get_metadata();
+        let mut metadata = previous.clone();
+        change(&mut metadata);
+        if metadata != previous {
+            self.last_sequence = self.store.write_metadata(metadata)?;
         }
         Ok(())
     }
@@ -187,23 +198,29 @@ impl<S: DecisionStore> Registers<S> {
             votes[index] = proposal.ballot >= self.get_highest_ballot(promised[index], accepted);
             if votes[index] {
                 self.promises.remove(&entry.key);
-                is_new[index] = accepted != Some(proposal.ballot);
+                is_new[index] =
+                    accepted != Some(proposal.ballot) || self.store.is_copy(&entry.key)?;
             }
         }
-        self.append_selected(proposal, &is_new)
+        self.append_selected(proposal, &is_new, S::append)
     }
 
-    /// Stores the entries of a peer's `proposal` whose ballot is higher than the local one.
+    /// Copies the entries of a peer's `proposal` whose ballot is higher than the local one.
     pub fn merge(&mut self, proposal: &Proposal) -> io::Result<()> {
         let mut is_higher = Vec::with_capacity(proposal.entries.len());
         for entry in &proposal.entries {
             let accepted = self.store.get(&entry.key)?.map(|value| value.ballot);
             is_higher.push(!self.is_expired(&entry.key) && accepted < Some(proposal.ballot));
         }
-        self.append_selected(proposal, &is_higher)
+        self.append_selected(proposal, &is_higher, S::append_copy)
     }
 
-    fn append_selected(&mut self, proposal: &Proposal, is_selected: &[bool]) -> io::Result<()> {
+    fn append_selected(
+        &mut self,
+        proposal: &Proposal,
+        is_selected: &[bool],
+        append: fn(&mut S, &Proposal) -> io::Result<Sequence>,
+    ) -> io::Result<()> {
         if !is_selected.contains(&true) {
             return Ok(());
         }
@@ -216,9 +233,9 @@ impl<S: DecisionStore> Registers<S> {
             selected
                 .entries
                 .retain(|_| is_selected.next() == Some(&true));
-            self.store.append(&selected)?
+            append(&mut self.store, &selected)?
         } else {
-            self.store.append(proposal)?
+            append(&mut self.store, proposal)?
         };
         Ok(())
     }

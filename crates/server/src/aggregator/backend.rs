@@ -8,6 +8,7 @@ use nilhaven_api::{
     QueryForecast,
 };
 use nilhaven_attestation::{AttestationError, RecoveryWait};
+use nilhaven_decisions::format::StoredProposal;
 use nilhaven_http::{
     AggregatorBackend, InjectionDisabled, ManifestError, NodeBackend, Unavailable,
 };
@@ -287,14 +288,14 @@ impl AggregatorBackend for Node {
 }
 
 fn create_record(
-    proposal: &Proposal,
+    stored: &StoredProposal,
     versions: &Versions<AggregatorSecrets>,
 ) -> Result<DecisionRecord, Unavailable> {
     let Proposal {
         ballot,
         basis,
         entries,
-    } = proposal;
+    } = &stored.proposal;
     let manifest_version = basis.manifest_version;
     let version = versions.get(manifest_version).ok_or_else(|| {
         Unavailable(format!(
@@ -309,6 +310,7 @@ fn create_record(
     let covers = basis.scoring.iter().flat_map(|scoring| &scoring.covers);
     let get_id = |index: u16| Some(members.get(usize::from(index))?.id.0);
     Ok(DecisionRecord {
+        copied: stored.is_copy,
         ballot: [ballot.epoch.into(), ballot.round, ballot.incarnation],
         manifest_version,
         digest: basis

@@ -751,6 +751,24 @@ fn recovery_copies_no_false_watermark_while_the_clock_is_unknown() {
 }
 
 #[test]
+fn recovered_value_is_a_copy_until_the_acceptor_votes_in_its_ballot() {
+    let mut committee = Committee::start(3);
+    committee.restart_node(2);
+    // The recovery's epoch is usable, and its sources are not yet fenced.
+    committee.run_for(200 * MILLISECOND);
+    let (key, ballot) = (create_key(START_MS), committee.create_ballot());
+    assert_eq!(committee.accept_value(&[0, 2], key, ballot), 1);
+    committee.run_for(SECOND);
+    let is_copy = |committee: &Committee, index: usize| {
+        let store = committee.acceptors[index].get_store();
+        store.is_copy(&key).unwrap()
+    };
+    assert!(!is_copy(&committee, 0) && is_copy(&committee, 2));
+    assert_eq!(committee.accept_value(&[2], key, ballot), 1);
+    assert!(!is_copy(&committee, 2));
+}
+
+#[test]
 fn recovery_replaces_a_source_whose_disk_has_stalled() {
     let mut committee = Committee::start(5);
     committee.stalled = vec![1];

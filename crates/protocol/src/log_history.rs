@@ -1,0 +1,82 @@
+//! The evidence by which a gateway tells whether a committee still holds the values that it has opened.
+//!
+//! Disks cannot show that most of them are old. A recovery without a voting quorum therefore records the position
+//! of each disk that it uses, and member nodes compare those with the positions that they have seen.
+
+use serde::{Deserialize, Serialize};
+
+/// The most restarts in a [`LogHistory`]. A member node that misses more cannot verify the log.
+pub const MAX_RESTARTS: usize = 64;
+
+/// How far a node's disk has got. Unless the disk is rolled back, it only rises. Positions sort by their fields, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// See [`LogMetadata::recovery_epoch`](crate::decision_store::LogMetadata::recovery_epoch).
+    pub recovery_epoch: u32,
+    /// See [`Marks::watermark_ms`](crate::decision_store::Marks::watermark_ms).
+    pub watermark_ms: u64,
+    /// See [`DecisionStore::get_vote_count`](crate::decision_store::DecisionStore::get_vote_count).
+    pub vote_count: u64,
+}
+
+/// Names one attempt of a recovery. Later ones sort higher.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RestartId {
+    /// The epoch that the attempt introduces.
+    pub epoch: u32,
+    /// The recovering acceptor's random number.
+    pub incarnation: u64,
+}
+
+/// One source of a [`Restart`], as it answered the first round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartSource {
+    /// Its number in the committee.
+    pub aggregator: u8,
+    /// Its acceptor's random number.
+    pub incarnation: u64,
+    /// `None` if its disk is empty or damaged.
+    pub position: Option<LogPosition>,
+}
+
+/// A recovery without a quorum of voting sources, which may have lost chosen values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restart {
+    /// Its name.
+    pub id: RestartId,
+    /// Its sources, in ascending order.
+    pub sources: Vec<RestartSource>,
+    /// Whether it is known to have ended in a voting acceptor.
+    pub is_complete: bool,
+}
+
+/// The newest restarts of a committee, in ascending order.
+///
+/// A restart is synced on its sources together with its epoch, and every recovery merges its sources'
+/// histories. Each later run of an acceptor therefore knows of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogHistory(Vec<Restart>);
+
+impl LogHistory {
+    /// Returns the restarts, oldest first.
+    pub fn list_restarts(&self) -> &[Restart] {
+        &self.0
+    }
+
+    /// Adds `restart`. It replaces the earlier attempts of its recovery, which can no longer complete.
+    pub fn insert_restart(&mut self, restart: &Restart) {
+        let get_rank = |restart: &Restart| (restart.id.epoch, restart.is_complete);
+        match (self.0.iter_mut()).find(|known| known.id.incarnation == restart.id.incarnation) {
+            Some(known) if get_rank(known) >= get_rank(restart) => return,
+            Some(known) => known.clone_from(restart),
+            None => self.0.push(restart.clone()),
+        }
+        self.0.sort_by_key(|restart| restart.id);
+        self.0.drain(..self.0.len().saturating_sub(MAX_RESTARTS));
+    }
+
+    /// Adds every restart of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        (other.0.iter()).for_each(|restart| self.insert_restart(restart));
+    }
+}
