@@ -18,7 +18,8 @@ def test_history_file_round_trips(builder, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("version", "covered", "is_pause"), [(1, [], False), (2, [1], False), (3, [1], True)]
+    ("version", "covered", "is_pause"),
+    [(1, [], False), (2, [1], False), (3, [1], True), (4, [1], True)],
 )
 def test_history_fixture_opens(tmp_path, version, covered, is_pause):
     fixture = Path(__file__).parent / f"fixtures/history-v{version}.jsonl"
@@ -27,6 +28,7 @@ def test_history_fixture_opens(tmp_path, version, covered, is_pause):
     assert history.setup.member_count == 4
     assert history.exchanges[0].get_outcome() == "created"
     assert history.decisions[0].covered == covered
+    assert history.decisions[0].is_copy == (version == 4)
     assert history.downtimes[0].is_pause == is_pause
     assert all(len(getattr(history, name)) == 1 for name in RECORD_TYPES)
 

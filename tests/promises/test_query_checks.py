@@ -1,5 +1,7 @@
 """Histories that break P1, P2 or P5, beside the nearest valid ones."""
 
+from dataclasses import replace
+
 import pytest
 from promise_check.check_sets import find_isolated_members
 from promise_check.history import (
@@ -276,6 +278,38 @@ def test_conflict_needs_other_identifiers(builder, subject, expected):
 @pytest.mark.parametrize(("voter_count", "expected"), [(2, set()), (3, {"two_values_chosen"})])
 def test_earlier_value_must_lack_majority(builder, voter_count, expected):
     builder.add_decision("query-10", [0, 1, 6, 7], ballot=0, voter_count=voter_count)
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize(
+    ("third_lines", "expected"),
+    [
+        ([{"is_copy": True}], set()),
+        ([{"is_copy": True}, {}], {"two_values_chosen"}),
+        ([{"is_copy": True}, {"is_on_replaced_disk": True}], {"two_values_chosen"}),
+    ],
+)
+def test_only_a_vote_completes_a_majority(builder, third_lines, expected):
+    builder.add_decision("query-10", [0, 1, 6, 7], ballot=0)
+    third = builder.history.decisions.pop()
+    builder.history.decisions += [replace(third, **fields) for fields in third_lines]
+    assert builder.list_broken_rules() == expected
+
+
+@pytest.mark.parametrize("ballot", [1, 2])
+def test_copy_in_or_above_the_chosen_ballot_must_have_its_value(builder, ballot):
+    chosen = builder.history.decisions[-1]
+    copy = replace(chosen, aggregator="a4", ballot=[1, ballot, 0], digest="other", is_copy=True)
+    builder.history.decisions.append(copy)
+    assert builder.list_broken_rules() == {"two_values_chosen"}
+
+
+@pytest.mark.parametrize(
+    ("field", "expected"), [("is_copy", set()), ("is_on_replaced_disk", {"decision_lost"})]
+)
+def test_copy_retains_a_decision_but_a_replaced_disk_does_not(builder, field, expected):
+    builder.history.phases.append(Phase("audit", 100))
+    setattr(builder.history.decisions[-1], field, True)
     assert builder.list_broken_rules() == expected
 
 

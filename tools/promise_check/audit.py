@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import time
 from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from typing import Any
 from urllib.parse import quote
@@ -17,6 +19,8 @@ from .workload import Workload
 TIMEOUT_S = 20.0
 STATUS_TIMEOUT_S = 60.0
 DECISION_PAGE_MS = 20_000
+RECENT_DECISION_MS = 500
+MAX_TIMESTAMP_MS = 2**48
 
 
 async def run_concurrently(jobs: Iterable[Callable[[], Awaitable[None]]], limit: int) -> None:
@@ -89,20 +93,50 @@ async def export_reports(recorder: Recorder, member: int, node: Node) -> None:
     recorder.history.exports.append(export)
 
 
+async def fetch_decision_page(
+    recorder: Recorder, node: Node, from_ms: int, to_ms: int
+) -> list[Decision]:
+    text = await recorder.client.get_text(node, f"/v1/decisions?from_ms={from_ms}&to_ms={to_ms}")
+    return [
+        Decision(
+            node.name,
+            entry["ballot"],
+            entry["digest"],
+            entry["answered"],
+            [query_id for _, query_id in entry["queries"]],
+            [cover["owner"] for cover in entry["covered"]],
+            entry["copied"],
+        )
+        for entry in map(json.loads, text.splitlines())
+    ]
+
+
+async def fetch_final_votes(recorder: Recorder, nodes: list[Node]) -> None:
+    """Records the logs of the aggregators in `nodes`, which are about to lose their disks.
+
+    A recovery restores only copies. The short second read leaves few votes before the kill.
+    """
+    aggregators = [node for node in nodes if node in recorder.cluster.aggregators]
+    for from_ms in (0, round(time.time() * 1000) - RECENT_DECISION_MS):
+        pages = await asyncio.gather(
+            *(
+                fetch_decision_page(recorder, node, from_ms, MAX_TIMESTAMP_MS)
+                for node in aggregators
+            )
+        )
+        for page in pages:
+            recorder.history.decisions += [replace(line, is_on_replaced_disk=True) for line in page]
+
+
 async def fetch_decisions(recorder: Recorder, query_ids: set[str]) -> None:
     timestamps_ms = (round(get_timestamp_s(query_id) * 1000) for query_id in query_ids)
     page_starts_ms = sorted({time_ms - time_ms % DECISION_PAGE_MS for time_ms in timestamps_ms})
     for node in recorder.cluster.aggregators:
         for from_ms in page_starts_ms:
-            path = f"/v1/decisions?from_ms={from_ms}&to_ms={from_ms + DECISION_PAGE_MS}"
-            for line in (await recorder.client.get_text(node, path)).splitlines():
-                entry = json.loads(line)
-                own_ids = [query_id for _, query_id in entry["queries"] if query_id in query_ids]
-                if own_ids:
-                    proposal = entry["ballot"], entry["digest"], entry["answered"]
-                    covered = [cover["owner"] for cover in entry["covered"]]
-                    decision = Decision(node.name, *proposal, own_ids, covered)
-                    recorder.history.decisions.append(decision)
+            page = await fetch_decision_page(recorder, node, from_ms, from_ms + DECISION_PAGE_MS)
+            for line in page:
+                if own_ids := [query_id for query_id in line.query_ids if query_id in query_ids]:
+                    recorder.history.decisions.append(replace(line, query_ids=own_ids))
 
 
 async def compact_store(recorder: Recorder, nodes: list[Node]) -> None:

@@ -51,6 +51,21 @@ def check_differencing(
             findings.add_violation("P5", "member_isolated", 0, evidence)
 
 
+def has_second_value(decisions: list[Decision], majority: int) -> bool:
+    """Returns whether a ballot has two values, or another value than a chosen lower ballot."""
+    by_ballot: dict[tuple[int, ...], list[Decision]] = {}
+    for decision in decisions:
+        by_ballot.setdefault(tuple(decision.ballot), []).append(decision)
+    chosen = None
+    for _, lines in sorted(by_ballot.items()):
+        expected = (chosen or lines[0]).get_value()
+        if any(line.get_value() != expected for line in lines):
+            return True
+        if len({line.aggregator for line in lines if not line.is_copy}) >= majority:
+            chosen = lines[0]
+    return False
+
+
 def find_chosen_decisions(
     history: History, answers: list[Answer], findings: Findings
 ) -> dict[str, Decision]:
@@ -72,18 +87,14 @@ def find_chosen_decisions(
         was_retained = (
             audit_s and answer.start_s < audit_s < timestamp_s + history.setup.retention_s - 1
         )
-        if was_retained and len({decision.aggregator for decision in decisions}) < majority:
+        holders = {line.aggregator for line in decisions if not line.is_on_replaced_disk}
+        if was_retained and len(holders) < majority:
             evidence = f"{query_id} is only in {decisions}"
             findings.add_violation("P2", "decision_lost", answer.start_s, evidence)
         if not decisions:
             continue
         findings.counts["decisions_compared"] += 1
-        highest = chosen[query_id] = max(decisions, key=lambda decision: decision.ballot)
-        for decision in decisions:
-            if decision.get_value() == highest.get_value():
-                continue
-            voters = {other.aggregator for other in decisions if other.ballot == decision.ballot}
-            if len(voters) >= majority:
-                findings.add_violation("P2", "two_values_chosen", answer.start_s, decisions)
-                break
+        chosen[query_id] = max(decisions, key=lambda decision: decision.ballot)
+        if has_second_value(decisions, majority):
+            findings.add_violation("P2", "two_values_chosen", answer.start_s, decisions)
     return chosen

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 NO_RESPONSE = 0
 NOT_CONNECTED = -1
 PAYMENT_PREFIX = "payment@"
@@ -93,6 +93,8 @@ class Decision:
     answered: list[int]
     query_ids: list[str]
     covered: list[int] = field(default_factory=list)
+    is_copy: bool = False  # a recovery read it from a peer, so it is no vote
+    is_on_replaced_disk: bool = False
 
     def get_value(self) -> tuple[str | None, list[int], list[int]]:
         return self.digest, self.answered, self.covered

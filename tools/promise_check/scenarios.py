@@ -8,7 +8,7 @@ import signal
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import UTC, datetime, timedelta
 
-from .audit import wait_until_covered
+from .audit import fetch_final_votes, wait_until_covered
 from .cluster import Node
 from .padding import pad_log
 from .processes import Processes, replace_boot_id
@@ -82,6 +82,7 @@ class Scenarios:
         await self._processes.back_up_disks(old)
         await asyncio.sleep(4)
         nodes = self._recorder.cluster.list_nodes() if restarts_whole_groups else old + empty
+        await fetch_final_votes(self._recorder, old + empty)
         await self._processes.kill_nodes(nodes)
         for node in old:
             await self._processes.restore_disk(node)
@@ -106,6 +107,7 @@ class Scenarios:
         await self._processes.kill_nodes(lagging)
         await self._processes.back_up_disks(overlapping if restores_disk else [])
         await asyncio.sleep(4)
+        await fetch_final_votes(self._recorder, overlapping if restores_disk else [])
         await self._processes.kill_nodes(overlapping + current)
         for node in overlapping if restores_disk else []:
             await self._processes.restore_disk(node)
@@ -381,6 +383,7 @@ class Scenarios:
         await self._processes.back_up_disks(stale_aggregators)
         self._processes.pause_nodes(holders)
         await asyncio.sleep(OUTAGE_S)
+        await fetch_final_votes(self._recorder, stale_aggregators)
         await self._processes.kill_nodes(owner + self._aggregators)
         for node in stale_aggregators:
             await self._processes.restore_disk(node)

@@ -71,6 +71,7 @@ fn main() -> anyhow::Result<()> {
             covered: Box::default(),
         },
         acceptors: 0b11111,
+        is_copy: false,
         queries: batch.iter().map(|record| record.arrival.into()).collect(),
     };
     let proposals = queries

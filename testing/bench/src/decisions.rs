@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use http::Method;
 use nilhaven_api::{Cover, DecisionRecord};
+use nilhaven_decisions::format::StoredProposal;
+use nilhaven_decisions::{DiskOptions, DiskStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +55,8 @@ pub struct Proposal {
     pub acceptors: u16,
     /// The queries of this run that it decides.
     pub queries: Box<[QueryKey]>,
+    /// Whether `acceptors` have only copied the proposal in a recovery, and so have not voted for it.
+    pub is_copy: bool,
 }
 
 /// Returns the age at which a query's decision is collected during a run: after its last attempt can have been
@@ -112,28 +117,33 @@ impl DecisionCollector {
         std::future::pending().await
     }
 
-    /// Collects what `target` holds now, because its disk is about to be lost. The cursor does not move.
-    pub(crate) async fn collect_before_wipe(&self, target: Target, until_us: u64) {
-        let Some(node) = self.nodes.iter().find(|node| node.target == target) else {
-            return;
+    /// Collects the decision log in `data_directory`, which a fault has taken from `target`. A recovery restores
+    /// only copies, so no other record of its votes remains.
+    pub(crate) fn collect_replaced_disk(
+        &self,
+        target: Target,
+        data_directory: &Path,
+    ) -> io::Result<()> {
+        let Target::Aggregator {
+            aggregator,
+            committee,
+        } = target
+        else {
+            return Ok(());
         };
-        let cursor_us = *node.collected_until_us.lock();
-        for start_us in (cursor_us..until_us).step_by(SLICE_US as usize) {
-            // The kill is not delayed for this, so it may interrupt the transfer.
-            if self
-                .fetch_slice(
-                    node,
-                    Interval {
-                        start_us,
-                        end_us: start_us + SLICE_US,
-                    },
-                )
-                .await
-                .is_err()
-            {
-                return;
-            }
-        }
+        let store = DiskStore::open(
+            data_directory.join("decisions"),
+            DiskOptions::default(),
+            drop,
+        )?;
+        let from_ms = self.query_ids.convert_to_unix_ms(0);
+        store
+            .create_reader()
+            .read_range(from_ms..u64::MAX)
+            .try_for_each(|stored| {
+                let line = serde_json::to_vec(&create_record(stored?))?;
+                self.insert_lines(aggregator, committee, &line)
+            })
     }
 
     /// Collects the rest of the decisions on the queries of `load`, and returns all proposals. A node that stays unreachable
@@ -196,6 +206,11 @@ impl DecisionCollector {
             "",
         );
         let body = node.client.fetch_body(&request, FETCH_TIMEOUT).await?;
+        self.insert_lines(aggregator, committee, &body)
+    }
+
+    /// Adds the lines of an export's `body`.
+    fn insert_lines(&self, aggregator: u8, committee: u8, body: &[u8]) -> io::Result<()> {
         let mut proposals = self.proposals.lock();
         for line in body
             .split(|&byte| byte == b'\n')
@@ -239,6 +254,33 @@ impl DecisionCollector {
             value,
             acceptors: 0,
             queries,
+            is_copy: record.copied,
         }
+    }
+}
+
+/// Returns the line that an export has for `stored`. In a generated cluster, a member's index is its ID.
+fn create_record(StoredProposal { proposal, is_copy }: StoredProposal) -> DecisionRecord {
+    let (ballot, scoring) = (proposal.ballot, &proposal.basis.scoring);
+    let answered = scoring.iter().flat_map(|scoring| scoring.answered.iter());
+    let covers = scoring.iter().flat_map(|scoring| &scoring.covers);
+    let keys = proposal.entries.iter().map(|entry| entry.key);
+    DecisionRecord {
+        ballot: [ballot.epoch.into(), ballot.round, ballot.incarnation],
+        manifest_version: proposal.basis.manifest_version,
+        digest: scoring
+            .as_ref()
+            .map(|scoring| blake3::Hash::from(scoring.digest).to_string()),
+        answered: answered.map(|index| index as u16).collect(),
+        covered: covers
+            .map(|cover| Cover {
+                owner: cover.owner_index,
+                key_holder: cover.key_holder_index,
+            })
+            .collect(),
+        queries: keys
+            .map(|key| (key.member.0, uuid::Uuid::from_bytes(key.query_id.0)))
+            .collect(),
+        copied: is_copy,
     }
 }

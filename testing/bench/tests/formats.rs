@@ -55,6 +55,16 @@ fn history_of_version_2_checks_without_violations() {
     }
 }
 
+#[test]
+fn history_of_version_3_keeps_its_copies() {
+    let mut expected = RunHistory::read_file(&get_fixtures_directory().join("v2.history")).unwrap();
+    let mut copy = expected.proposals[0].clone();
+    copy.is_copy = true;
+    expected.proposals.push(copy);
+    let path = get_fixtures_directory().join("v3.history");
+    assert!(RunHistory::read_file(&path).unwrap() == expected);
+}
+
 /// Asserts that `actual` has every key of `expected`, at any depth, with an equal value.
 fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {

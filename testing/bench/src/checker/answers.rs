@@ -44,18 +44,11 @@ impl AnswerChecker<'_> {
         let mut add_violation = |kind, cause: &str| {
             findings.add_violation(kind, || self.describe_query(cause, responses))
         };
-        let candidates = self.registers.find_candidates(responses[0].arrival.into());
-        if candidates
-            .iter()
-            .filter(|candidate| candidate.is_chosen)
-            .count()
-            > 1
-        {
-            add_violation(
-                ViolationKind::TwoValuesChosen,
-                "a majority accepted each of two values",
-            );
+        let key = responses[0].arrival.into();
+        if let Some(cause) = self.registers.find_conflict(key) {
+            add_violation(ViolationKind::TwoValuesChosen, cause);
         }
+        let candidates = self.registers.find_candidates(key);
         if responses
             .iter()
             .any(|response| response.outcome == Outcome::Malformed)
@@ -339,9 +332,10 @@ impl AnswerChecker<'_> {
         for proposal in self.registers.iter_proposals(arrival.into()) {
             let (committee, ballot, acceptors) =
                 (proposal.committee, proposal.ballot, proposal.acceptors);
+            let kind = if proposal.is_copy { "copies" } else { "votes" };
             let _ = write!(
                 text,
-                "\n  committee {committee}, ballot {ballot:?}, acceptors {acceptors:#b}: {:?}",
+                "\n  committee {committee}, ballot {ballot:?}, {kind} {acceptors:#b}: {:?}",
                 proposal.value
             );
         }

@@ -16,7 +16,7 @@ pub(super) struct Registers<'a> {
 /// A distinct value of one register.
 pub(super) struct Candidate<'a> {
     pub(super) value: &'a Value,
-    /// Whether a majority listed the value under one ballot.
+    /// Whether a majority voted for the value under one ballot.
     pub(super) is_chosen: bool,
 }
 
@@ -49,30 +49,62 @@ impl<'a> Registers<'a> {
         entries.map(|entry| &self.proposals[entry.1 as usize])
     }
 
-    /// Returns the chosen values of `key`. If the records show none, returns every accepted value instead: an acceptor
-    /// may keep only its highest ballot, so the evidence for a chosen value can be overwritten.
+    /// Returns whether a majority has voted for the ballot and the value of `proposal` in register `key`.
+    fn is_chosen(&self, key: QueryKey, proposal: &Proposal) -> bool {
+        let votes = self.iter_proposals(key).filter(|other| {
+            !other.is_copy
+                && (other.committee, other.ballot, &other.value)
+                    == (proposal.committee, proposal.ballot, &proposal.value)
+        });
+        let voters = votes.fold(0, |mask, other| mask | other.acceptors);
+        voters.count_ones() >= self.majority
+    }
+
+    /// Returns the rule of Paxos that the votes and copies of `key` break, if any.
+    pub(super) fn find_conflict(&self, key: QueryKey) -> Option<&'static str> {
+        let proposals = self.iter_proposals(key);
+        let find_cause = |first: &Proposal, second: &Proposal| {
+            let is_same_committee = first.committee == second.committee;
+            if is_same_committee && first.ballot == second.ballot {
+                Some("one ballot has two values")
+            } else if !self.is_chosen(key, first) {
+                None
+            } else if self.is_chosen(key, second) {
+                Some("a majority voted for each of two values")
+            } else {
+                (is_same_committee && second.ballot > first.ballot)
+                    .then_some("a ballot above that of the chosen value has another value")
+            }
+        };
+        proposals.clone().find_map(|first| {
+            let mut rivals = proposals
+                .clone()
+                .filter(|second| second.value != first.value);
+            rivals.find_map(|second| find_cause(first, second))
+        })
+    }
+
+    /// Returns the chosen values of `key`. If the records show none, because some votes could not be collected,
+    /// returns those of each committee's highest ballot: every ballot above a chosen one has its value.
     pub(super) fn find_candidates(&self, key: QueryKey) -> SmallVec<[Candidate<'a>; 2]> {
         let proposals = self.iter_proposals(key);
+        let is_highest = |proposal: &Proposal| {
+            (proposals.clone()).all(|other| {
+                other.committee != proposal.committee || other.ballot <= proposal.ballot
+            })
+        };
         let mut candidates: SmallVec<[Candidate; 2]> = SmallVec::new();
         for proposal in proposals.clone() {
-            let is_same_vote = |other: &&Proposal| {
-                (other.committee, other.ballot, &other.value)
-                    == (proposal.committee, proposal.ballot, &proposal.value)
-            };
-            let votes = proposals.clone().filter(is_same_vote);
-            let is_chosen = votes
-                .fold(0, |mask, other| mask | other.acceptors)
-                .count_ones()
-                >= self.majority;
+            let (value, is_chosen) = (&proposal.value, self.is_chosen(key, proposal));
             match candidates
                 .iter_mut()
-                .find(|candidate| *candidate.value == proposal.value)
+                .find(|candidate| candidate.value == value)
             {
                 Some(candidate) => candidate.is_chosen |= is_chosen,
-                None => candidates.push(Candidate {
-                    value: &proposal.value,
-                    is_chosen,
-                }),
+                None if is_chosen || is_highest(proposal) => {
+                    candidates.push(Candidate { value, is_chosen })
+                }
+                None => {}
             }
         }
         if candidates.iter().any(|candidate| candidate.is_chosen) {

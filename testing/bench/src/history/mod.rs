@@ -1,6 +1,7 @@
 //! The complete record of a run, and its file format.
 
 mod version_1;
+mod version_2;
 
 use std::fs;
 use std::path::Path;
@@ -14,7 +15,7 @@ use crate::{
 
 /// Starts a history file. A postcard-encoded [`RunHistory`] follows. The version also covers the generators in
 /// [`crate::workload`], because the checker regenerates the requests from the seed.
-const FILE_HEADER: &[u8] = b"nilhaven history 2\n";
+const FILE_HEADER: &[u8] = b"nilhaven history 3\n";
 
 /// What determines the requests of a run and their correct answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,8 +75,9 @@ impl RunHistory {
         };
         let bytes = fs::read(path).map_err(BenchError::for_file("read", path))?;
         let is_version_1 = bytes.starts_with(version_1::FILE_HEADER);
-        if !is_version_1 && !bytes.starts_with(FILE_HEADER) {
-            return Err(reject("it is not a history file of version 1 or 2"));
+        let is_version_2 = bytes.starts_with(version_2::FILE_HEADER);
+        if !is_version_1 && !is_version_2 && !bytes.starts_with(FILE_HEADER) {
+            return Err(reject("it is not a history file of version 1 to 3"));
         }
         let payload = bytes
             .split_last_chunk()
@@ -87,8 +89,12 @@ impl RunHistory {
                 postcard::from_bytes_exact(payload).map_err(|error| reject(&error.to_string()))?;
             return history.migrate_history();
         }
-        let history: Self =
-            postcard::from_bytes_exact(payload).map_err(|error| reject(&error.to_string()))?;
+        let history = if is_version_2 {
+            postcard::from_bytes_exact::<version_2::RunHistory>(payload).map(Self::from)
+        } else {
+            postcard::from_bytes_exact(payload)
+        };
+        let history = history.map_err(|error| reject(&error.to_string()))?;
         history.context.workload.validate()?;
         Ok(history)
     }

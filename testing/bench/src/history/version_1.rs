@@ -149,6 +149,7 @@ impl From<Proposal> for crate::Proposal {
             value: proposal.batch.map_or(crate::Value::Refusal, create_batch),
             acceptors: proposal.acceptors,
             queries: proposal.queries,
+            is_copy: false,
         }
     }
 }

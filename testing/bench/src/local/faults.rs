@@ -15,6 +15,7 @@ use nilhaven_cluster::{LocalCluster, NodeInfo};
 use super::directory::BenchDirectory;
 use super::disk::{copy_directory, remove_directory};
 use crate::client::{HttpVersion, NodeClient, Request};
+use crate::decisions::DecisionCollector;
 use crate::deployment::convert_to_target;
 use crate::workload::{Direction, Disk, EventKind, EventPlan, Interval, PlannedEvent, Target};
 use crate::{BenchError, Deployment, RunClock, create_runtime};
@@ -162,6 +163,22 @@ impl<'a> FaultDriver<'a> {
         record
     }
 
+    /// Passes the data directories that the plan replaced to `collector`.
+    pub(super) fn collect_replaced_disks(
+        &self,
+        collector: &DecisionCollector,
+    ) -> Result<(), BenchError> {
+        for node in &self.nodes {
+            let times_us = node.list_change_times_us().into_iter();
+            let paths = times_us.map(|time_us| node.get_replaced_disk_path(time_us));
+            for path in paths.filter(|path| path.exists()) {
+                (collector.collect_replaced_disk(convert_to_target(node.info), &path))
+                    .map_err(BenchError::for_file("read", &path))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the data directories that the plan replaced. Call it after the load has ended.
     pub(super) fn remove_replaced_disks(self) -> Result<(), BenchError> {
         let mut directories = self.nodes.iter().map(|node| &node.spare_directory);
@@ -179,6 +196,10 @@ impl NodeDriver<'_> {
 
     fn get_old_disk_path(&self, time_us: u64) -> PathBuf {
         self.spare_directory.join(format!("old-{time_us}"))
+    }
+
+    fn get_replaced_disk_path(&self, time_us: u64) -> PathBuf {
+        self.spare_directory.join(format!("replaced-{time_us}"))
     }
 
     /// Makes one copy of the data directory for each time at which it is to be replaced by an old one.
@@ -284,10 +305,7 @@ impl NodeDriver<'_> {
         let data_path = &self.info.data_dir;
         let replace = || {
             fs::create_dir_all(&self.spare_directory)?;
-            fs::rename(
-                data_path,
-                self.spare_directory.join(format!("replaced-{time_us}")),
-            )?;
+            fs::rename(data_path, self.get_replaced_disk_path(time_us))?;
             if disk == Disk::Old {
                 fs::rename(self.get_old_disk_path(time_us), data_path)
             } else {

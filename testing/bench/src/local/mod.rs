@@ -15,7 +15,7 @@ use nilhaven_cluster::LocalCluster;
 use self::directory::BenchDirectory;
 use self::faults::FaultDriver;
 use crate::decisions::{DecisionCollector, get_collection_lag_us};
-use crate::workload::{Disk, EventKind, Target, Traffic, Workload};
+use crate::workload::{Traffic, Workload};
 use crate::{
     BenchError, Deployment, LoadOptions, LoadRecord, Monitor, NodeRecord, QueryIds, Rules,
     RunClock, RunContext, RunHistory, create_runtime, read_back_reports, record_machine, run_load,
@@ -29,8 +29,6 @@ const START_DELAY: Duration = Duration::from_millis(300);
 /// Collecting decisions costs the aggregators CPU time, so a run of up to this length collects them afterwards,
 /// unless they could expire first.
 const MAX_DEFERRED_COLLECTION_S: f64 = 300.0;
-/// How long before an aggregator loses its disk its decisions are collected.
-const WIPE_NOTICE_US: u64 = 2_000_000;
 
 /// A running cluster with its history loaded. Dropping it stops the nodes.
 pub struct LocalBench {
@@ -106,6 +104,7 @@ impl LocalBench {
             )
         });
         tracing::debug!(time_us = clock.get_time_us(), "the load has ended");
+        faults.collect_replaced_disks(&collector)?;
         faults.remove_replaced_disks()?;
         let (mut load, mut nodes) = observed?;
         (nodes.downtime, nodes.failures) = (fault_record.downtime, fault_record.failures);
@@ -180,10 +179,9 @@ impl LocalBench {
                 monitor.record_run(clock, measured),
                 disk::record_disk_usage(self.cluster.get_file(), clock, measured),
                 tokio::task::spawn_blocking(move || record_machine(clock, measured)),
-                collect_before_wipes(traffic, clock, collector),
             )
         };
-        let (load, mut nodes, disk_samples, machine_samples, ()) = tokio::select! {
+        let (load, mut nodes, disk_samples, machine_samples) = tokio::select! {
             results = observe => results,
             never = collect_in_long_run => match never {},
         };
@@ -194,28 +192,4 @@ impl LocalBench {
         }
         Ok((load.expect("the load generator panicked")?, nodes))
     }
-}
-
-async fn collect_before_wipes(traffic: &Traffic, clock: RunClock, collector: &DecisionCollector) {
-    let wipes = traffic.plan.events.iter().filter(|event| {
-        matches!(
-            event.kind,
-            EventKind::Kill {
-                disk: Disk::Empty | Disk::Old,
-                ..
-            }
-        )
-    });
-    let wiped_nodes = wipes.flat_map(|event| {
-        event
-            .nodes
-            .iter()
-            .map(|&target| (target, event.interval.start_us))
-    });
-    let collect_from_node = async |(target, kill_us): (Target, u64)| {
-        let time_us = kill_us.saturating_sub(WIPE_NOTICE_US);
-        clock.sleep_until(time_us).await;
-        collector.collect_before_wipe(target, time_us).await;
-    };
-    futures::future::join_all(wiped_nodes.map(collect_from_node)).await;
 }

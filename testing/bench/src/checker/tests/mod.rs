@@ -131,7 +131,13 @@ impl Scenario {
             value,
             acceptors,
             queries: [arrival.into()].into(),
+            is_copy: false,
         });
+    }
+
+    fn add_copy(&mut self, arrival: Arrival, round: u64, acceptors: u16, value: Value) {
+        self.add_proposal(arrival, round, acceptors, value);
+        self.proposals.last_mut().unwrap().is_copy = true;
     }
 
     fn add_decided_query(&mut self, arrival: Arrival, absent: &[u16], outcome: Outcome) -> Arrival {

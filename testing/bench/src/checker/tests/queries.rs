@@ -107,10 +107,10 @@ fn malformed_answer_breaks_p1() {
 }
 
 #[test]
-fn second_chosen_value_breaks_p2_but_a_repeated_or_minority_value_does_not() {
+fn other_value_above_the_chosen_ballot_breaks_p2_but_a_repeated_one_does_not() {
     for (acceptors, value, expected) in [
         (0b11100, create_batch(1, &[]), &[][..]),
-        (0b11000, create_batch(2, &[5]), &[]),
+        (0b11000, create_batch(2, &[5]), &[TwoValuesChosen]),
         (0b11100, create_batch(1, &[5]), &[TwoValuesChosen]),
         (0b11100, create_batch(2, &[]), &[TwoValuesChosen]),
         (0b11100, Value::Refusal, &[TwoValuesChosen]),
@@ -127,8 +127,46 @@ fn votes_count_toward_a_majority_only_within_one_ballot() {
     for (second_round, expected) in [(2, &[TwoValuesChosen][..]), (3, &[])] {
         assert_violations(expected, |scenario| {
             let arrival = scenario.add_query(1.0, 0, &[], create_verdict(8, 0, 0));
+            scenario.proposals[0].ballot[1] = 4;
             scenario.add_proposal(arrival, 2, 0b11000, Value::Refusal);
             scenario.add_proposal(arrival, second_round, 0b00100, Value::Refusal);
+        });
+    }
+}
+
+#[test]
+fn copy_completes_no_majority_but_a_later_vote_in_its_ballot_does() {
+    for (has_vote, expected) in [(false, &[][..]), (true, &[TwoValuesChosen])] {
+        assert_violations(expected, |scenario| {
+            let arrival = scenario.add_query(1.0, 0, &[], create_verdict(8, 0, 0));
+            scenario.add_proposal(arrival, 0, 0b11000, Value::Refusal);
+            scenario.add_copy(arrival, 0, 0b00100, Value::Refusal);
+            if has_vote {
+                scenario.add_proposal(arrival, 0, 0b00100, Value::Refusal);
+            }
+        });
+    }
+}
+
+#[test]
+fn copy_of_another_value_in_or_above_the_chosen_ballot_breaks_p2() {
+    for round in [1, 2] {
+        assert_violations(&[TwoValuesChosen], |scenario| {
+            let arrival = scenario.add_query(1.0, 0, &[], create_verdict(8, 0, 0));
+            scenario.add_copy(arrival, round, 0b10000, Value::Refusal);
+        });
+    }
+}
+
+#[test]
+fn answer_whose_votes_are_partly_missing_must_match_the_highest_ballot() {
+    for (round, expected) in [(0, &[][..]), (2, &[UndecidedAnswer])] {
+        assert_violations(expected, |scenario| {
+            let arrival = scenario.add_query(1.0, 0, &[], create_verdict(8, 0, 0));
+            scenario.proposals[0].acceptors = 0b00011;
+            scenario.add_copy(arrival, 1, 0b00100, create_batch(1, &[]));
+            scenario.add_proposal(arrival, round, 0b11000, Value::Refusal);
+            scenario.add_copy(arrival, round, 0b00100, Value::Refusal);
         });
     }
 }
