@@ -30,5 +30,4 @@ mod status;
 mod store_growth;
 mod token_secret;
 mod unconfirmed_tokens;
-mod upgrade;
 mod verdicts;

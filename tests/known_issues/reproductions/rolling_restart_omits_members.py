@@ -1,19 +1,17 @@
-"""A rolling upgrade from 0.4.0 can give incomplete verdicts, although every member stays up.
+"""A rolling restart can give incomplete verdicts, although every member stays up.
 
-The upgrade tests excuse those near a query of 100 ms, as most are on these links.
 The promise check has seen a few in 10,000 verdicts. The control restarts no node.
 """
 
 import signal
 
-from support.consortium import IS_CONTROL, build_release, run_scenario, start_nodes, stop_nodes
+from support.consortium import IS_CONTROL, run_scenario, start_nodes, stop_nodes
 from support.levels import VerdictRecorder, wait_for_verdict
 
 LINK_DELAYS = "{ seed = 1, rtt_ms = [10.0, 40.0], jitter_ms = 2.0 }"
 
 
 def find_violation(consortium):
-    current_executable, consortium.executable = consortium.executable, build_release("0.4.0")
     consortium.start_cluster(nodes_per_member=3, link_delays=LINK_DELAYS)
     consortium.wait_safe(consortium.members)
     querier = consortium.members[0]
@@ -21,7 +19,6 @@ def find_violation(consortium):
         for node in consortium.list_nodes():
             if not IS_CONTROL:
                 stop_nodes([node], signal.SIGKILL)
-                node.executable = current_executable
                 start_nodes([node])
             wait_for_verdict(querier, responders=6)
     incomplete_count = sum(not verdict["complete"] for verdict in recorder.verdicts)

@@ -1,0 +1,151 @@
+"""Starts NILHAVEN_BINARY on the directories that a whole consortium of each release has left.
+
+No running node can make up for what another's disk has lost. The nodes' wall clocks continue from
+the recording, so that its query IDs are within the retention period.
+"""
+
+import contextlib
+import json
+import os
+import subprocess
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+from port_ranges import lock_ports
+from stored_cluster import MEMBER_COUNT, PORT_COUNT, StoredCluster
+from support.consortium import list_devices, wait_until
+
+DIRECTORY = Path(__file__).parent
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in DIRECTORY.glob("fixtures/*.tar.xz"))
+DOWNTIME_S = 5
+
+
+@pytest.fixture
+def clock_library(tmp_path):
+    path = tmp_path / "wall_clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, DIRECTORY / "wall_clock.c"], check=True)
+    return path
+
+
+def wait_for_ports(base_port):
+    """Returns the locks of the fixture's ports, which a run in another checkout may hold."""
+
+    def try_lock_ports():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as locks:
+            lock_ports(range(base_port, base_port + PORT_COUNT), locks)
+            return locks.pop_all()
+
+    return wait_until(try_lock_ports, f"the ports from {base_port} are free", timeout_s=300)
+
+
+def check_exports(cluster, recording):
+    for index, member in enumerate(recording["members"]):
+        # Release 0.2.0 also exports the content of retracted reports.
+        exported = member["export"]["reports"]
+        expected_reports = [report for report in exported if report["state"] != "retracted"]
+        assert len(expected_reports) > len(member["live"]), "the fixture has no synthetic history"
+        for node in cluster.list_member_nodes(index):
+            export = node.export_reports()
+            assert export["retracted_ids"] == [item["report_id"] for item in member["retracted"]]
+            for report, expected in zip(export["reports"], expected_reports, strict=True):
+                # A later release may add fields.
+                assert {key: report[key] for key in expected} == expected, node.name
+
+
+def check_sums(cluster, recording, gateway):
+    """The first complete verdict must be right: a migration may only omit its member."""
+    for member in recording["members"]:
+        expected = json.loads(member["answer"])["identifiers"]
+        assert cluster.nodes[gateway].get_sums(member["query"]["identifiers"]) == expected
+    results = cluster.nodes[gateway].get_sums(list_devices(recording["other_forms"]))
+    assert {result["flagged_by"] for result in results} == {1}
+
+
+def check_stored_answers(cluster, recording):
+    for index, member in enumerate(recording["members"]):
+        for node in cluster.list_member_nodes(index):
+            answer = node.query_until(member["query"], lambda answer: answer["final"])
+            if '"complete"' in member["answer"]:
+                assert answer == member["answer"], node.name
+            else:
+                # An answer of release 0.2.0 gains the fields about covers.
+                assert json.loads(member["answer"]).items() <= json.loads(answer).items()
+
+
+def check_retried_saves(cluster, recording):
+    for index, member in enumerate(recording["members"]):
+        body = {"reports": member["live"] + member["retracted"]}
+        node = cluster.list_member_nodes(index)[1]
+        results = node.send_request("POST", "/v1/reports/batch", body).json()["results"]
+        expected = ["duplicate"] * len(member["live"]) + ["retracted"] * len(member["retracted"])
+        assert [result.get("outcome") for result in results] == expected, results
+
+
+def check_access(cluster, recording):
+    for node in cluster.list_member_nodes(0):
+        for token, expected in recording["token_statuses"].items():
+            assert node.send_request("GET", "/v1/status", token=token).status_code == expected
+    if expected := recording["manifest_hash"]:
+        for node in cluster.nodes.values():
+            assert node.send_request("GET", "/v1/status").json()["manifest_hash"] == expected
+
+
+def check_retractions(cluster, recording):
+    """Retracts the report of each member whose normalization differs between releases."""
+    reports = [member["live"][1] for member in recording["members"]]
+    for index, report in enumerate(reports):
+        node = cluster.list_member_nodes(index)[2]
+        node.send_request("DELETE", f"/v1/reports/{report['report_id']}").raise_for_status()
+    identifiers = [report["identifiers"][0] for report in reports]
+    gateway = cluster.nodes["m01-0"]
+    wait_until(
+        lambda: all(result["flagged_by"] == 0 for result in gateway.get_sums(identifiers)),
+        "the retracted identifiers are clear",
+    )
+
+
+def check_cover(cluster, recording):
+    owner_nodes = cluster.list_member_nodes(MEMBER_COUNT - 1)
+    get_status = owner_nodes[0].send_request
+    wait_until(
+        lambda: get_status("GET", "/v1/status").json()["coverage"]["maintenance"] == "safe",
+        "the last member is covered",
+    )
+    for node in owner_nodes:
+        node.process.kill()
+        node.process.wait()
+    check_sums(cluster, recording, "m02-0")
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_data_opens_whole(release, tmp_path, clock_library):
+    with tarfile.open(DIRECTORY / f"fixtures/{release}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    recording = json.loads((tmp_path / "recording.json").read_text())
+    offset_s = round(recording["stopped_unix_s"] + DOWNTIME_S - time.time())
+    environment = {"LD_PRELOAD": clock_library, "WALL_CLOCK_OFFSET_S": str(offset_s)}
+    executable = os.environ["NILHAVEN_BINARY"]
+    with (
+        wait_for_ports(recording["base_port"]),
+        tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory,
+        contextlib.closing(StoredCluster(tmp_path)) as cluster,
+    ):
+        cluster.start(executable, Path(runtime_directory), **environment)
+        check_sums(cluster, recording, "m01-1")
+        check_stored_answers(cluster, recording)
+        check_exports(cluster, recording)
+        check_access(cluster, recording)
+        check_retried_saves(cluster, recording)
+        check_cover(cluster, recording)
+
+        # The migrated directories must open too.
+        cluster.close()
+        cluster.start(executable, Path(runtime_directory), **environment)
+        check_sums(cluster, recording, "m03-2")
+        check_exports(cluster, recording)
+        check_access(cluster, recording)
+        check_retractions(cluster, recording)
+        check_stored_answers(cluster, recording)
