@@ -13,8 +13,9 @@ with a delimiter and another `TYPE:`, with status 1. Nodes accept the same input
 **Cost.** An ID that is a valid identifier, such as `device:case-1`, needs `--id=VALUE`. A device such as `a,ip:b` needs `device=a,ip:b`, and one that contains
 both `,TYPE:` and `,TYPE=` needs the API.
 
-**Limit.** `--id` and `--payment-id` still consume an invalid identifier, because it cannot be distinguished from a valid ID such as `card:2291`.
-`known_issue_id_option_consumes_an_invalid_identifier` and `known_issue_payment_id_option_consumes_an_invalid_identifier` are expected to fail.
+**Invalid identifiers.** At first `--id` and `--payment-id` still consumed one, since the manual allowed IDs such as `card:2291`. Now every value with a type's prefix
+needs `--id=VALUE`, except a number of up to six digits. That keeps the documented form, and no account, card or phone number is that short. Requiring `=` for
+every value with a colon was rejected: it would break `case:2291` for no gain. `an_id_option_does_not_consume_an_invalid_identifier` tests it.
 
 **Tests.** `an_option_without_its_value_does_not_consume_an_identifier`, `a_device_argument_that_contains_another_identifier_is_rejected` and
 `ids_and_devices_that_resemble_identifier_arguments_stay_usable`.

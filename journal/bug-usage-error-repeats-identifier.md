@@ -10,7 +10,8 @@
 
 **Cost.** A malformed date or number is redacted too. The error still names the option and the cause.
 
-**Limit.** The cause can quote a value without `TYPE:` that is passed as a time, URL, path or log filter, or any value in `--url=VALUE` and the like.
-`known_issue_an_invalid_time_is_repeated_in_its_error` is expected to fail.
+**Values without `TYPE:`.** The time library quoted its input, and so did the errors for a URL, a path and a log filter. `--created-at` now has its own message.
+The others are replaced in one place, as the error leaves `query` or `report`: a value with a digit, `@` or `:` becomes `<value of --url>`, unless it is a URL with a scheme, or a path
+that starts with `/` or `.`. Removing the value from each message would have hidden which of several URLs failed.
 
-**Test.** `a_usage_error_does_not_repeat_an_identifier`.
+**Tests.** `a_usage_error_does_not_repeat_an_identifier`, `an_error_does_not_repeat_an_identifier_without_a_type`.

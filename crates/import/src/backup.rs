@@ -68,9 +68,6 @@ pub struct BackupSummary {
     pub reports: u64,
     /// Retracted report IDs.
     pub retractions: u64,
-    /// Whether the node's release cannot export API tokens.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub tokens_omitted: bool,
 }
 
 /// The result of a restore.
@@ -96,17 +93,35 @@ pub struct RestoreSummary {
 pub async fn create_backup(
     client: &Client,
     path: &Path,
-    mut on_progress: impl FnMut(u64),
+    on_progress: impl FnMut(u64),
 ) -> Result<BackupSummary, ImportError> {
     let mut file = AtomicFile::create(path)?;
-    let mut previous = PreviousBackup::open(path)?;
+    let previous = PreviousBackup::open(path)?;
+    let summary = write_entries(client, &mut file, previous, on_progress).await?;
+    file.commit()?;
+    Ok(summary)
+}
+
+/// Like [`create_backup`], for a stream. An incomplete backup lacks its checksum.
+pub async fn write_backup(
+    client: &Client,
+    output: &mut impl Write,
+    on_progress: impl FnMut(u64),
+) -> Result<BackupSummary, ImportError> {
+    let summary = write_entries(client, output, None, on_progress).await?;
+    output.flush().map_err(ImportError::Write)?;
+    Ok(summary)
+}
+
+async fn write_entries(
+    client: &Client,
+    output: &mut impl Write,
+    mut previous: Option<PreviousBackup>,
+    mut on_progress: impl FnMut(u64),
+) -> Result<BackupSummary, ImportError> {
     let mut pages = pin!(stream_pages(client).await?);
-    let token_line = TokenLine::fetch(client).await?;
-    let mut summary = BackupSummary {
-        tokens_omitted: token_line.is_none(),
-        ..BackupSummary::default()
-    };
-    let token_line = token_line.filter(TokenLine::has_named_tokens);
+    let token_line = Some(TokenLine::fetch(client).await?).filter(TokenLine::has_named_tokens);
+    let mut summary = BackupSummary::default();
     let mut hasher = blake3::Hasher::new();
     let mut lines = Vec::new();
     let header = Header {
@@ -136,16 +151,14 @@ pub async fn create_backup(
             write_json_line(&mut lines, &entry)?;
         }
         hasher.update(&lines);
-        file.write_all(&lines)
-            .map_err(ImportError::for_file(path))?;
+        output.write_all(&lines).map_err(ImportError::Write)?;
         lines.clear();
         on_progress(summary.reports + summary.retractions);
     }
     write_json_line(
-        &mut file,
+        output,
         &Entry::Blake3(hasher.finalize().to_hex().to_string()),
     )?;
-    file.commit()?;
     Ok(summary)
 }
 
@@ -179,7 +192,7 @@ pub async fn restore_backup(
         }
         let mut is_complete = !store.is_replaced_by(&later) && store.is_behind == later.is_behind;
         if is_complete && store.is_behind {
-            let result = accept_loss(&uploader.client, store.id.clone()).await;
+            let result = accept_loss(&uploader.client, Some(store.id.clone())).await;
             // The advised `accept-loss` does not read the backup, and so would leave `config` valid.
             if let (Err(_), Some(token_line)) = (&result, &token_line) {
                 (token_line.restore_all_tokens(client).await)
@@ -199,7 +212,7 @@ pub async fn restore_backup(
         if let Some(token_line) = token_line {
             let receipt = (token_line.restore_all_tokens(client).await)
                 .map_err(ImportError::RestoreUnfinished)?;
-            summary.tokens = Some(receipt.ok_or(ImportError::TokensNotRestored)?);
+            summary.tokens = Some(receipt);
         }
         return Ok(summary);
     }

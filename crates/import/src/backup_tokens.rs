@@ -1,6 +1,6 @@
 //! The API tokens in a backup.
 
-use nilhaven_api::{CONFIG_TOKEN_NAME, ProblemCode, TokenBackup, TokenRestoreReceipt};
+use nilhaven_api::{CONFIG_TOKEN_NAME, TokenBackup, TokenRestoreReceipt};
 use nilhaven_client::{Client, ClientError};
 use serde::{Deserialize, Serialize};
 
@@ -13,19 +13,10 @@ pub(crate) struct TokenLine {
     pub api_tokens: TokenBackup,
 }
 
-/// Converts the error of a node of release 0.3.0, which has no `/v1/token-backup`, to `None`.
-fn allow_missing_route<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match result {
-        Err(error) if error.get_problem_code() == Some(ProblemCode::NotFound) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl TokenLine {
-    /// Returns the member's tokens, or `None` if the node cannot export them.
-    pub async fn fetch(client: &Client) -> Result<Option<Self>, ClientError> {
-        let tokens = allow_missing_route(client.back_up_tokens().await)?;
-        Ok(tokens.map(|api_tokens| Self { api_tokens }))
+    pub async fn fetch(client: &Client) -> Result<Self, ClientError> {
+        let api_tokens = client.back_up_tokens().await?;
+        Ok(Self { api_tokens })
     }
 
     /// Returns whether the member has created a token, and so may have revoked one.
@@ -40,14 +31,13 @@ impl TokenLine {
         backup
             .tokens
             .retain(|token| token.name != CONFIG_TOKEN_NAME);
-        allow_missing_route(client.restore_tokens(&backup).await).map(drop)
+        client.restore_tokens(&backup).await.map(drop)
     }
 
-    /// Returns `None` if the node cannot restore tokens.
     pub async fn restore_all_tokens(
         &self,
         client: &Client,
-    ) -> Result<Option<TokenRestoreReceipt>, ClientError> {
-        allow_missing_route(client.restore_tokens(&self.api_tokens).await)
+    ) -> Result<TokenRestoreReceipt, ClientError> {
+        client.restore_tokens(&self.api_tokens).await
     }
 }

@@ -25,6 +25,10 @@ pub enum ImportError {
         "the input, the files of rejected rows and dropped cells, and the checkpoint must be different files"
     )]
     PathsNotDistinct,
+    #[error(
+        "this output needs a regular file, and cannot be `-`; for a file of that name, pass ./-"
+    )]
+    StandardOutput,
     #[error("the input is empty")]
     EmptyInput,
     #[error(
@@ -59,10 +63,6 @@ pub enum ImportError {
     DestinationNotBackup(PathBuf),
     #[error("the backup has format version {0}, which this release cannot read")]
     UnsupportedBackupVersion(u32),
-    #[error(
-        "the reports are restored, but the node's release cannot restore API tokens; upgrade the member's nodes, and repeat the restore"
-    )]
-    TokensNotRestored,
     #[error("the revocations of API tokens are not all restored; repeat the restore: {0}")]
     RestoreUnfinished(ClientError),
     #[error(

@@ -167,9 +167,6 @@ enum Saved {
 }
 
 async fn read_identifiers(uploader: &Uploader, report_id: &str) -> Result<Saved, ClientError> {
-    if !uploader.can_read_reports {
-        return Ok(Saved::Nothing);
-    }
     let result = match uploader.is_restore {
         true => uploader.client.get_report_for_restore(report_id).await,
         false => uploader.client.get_report(report_id).await,

@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     pin::pin,
     sync::{Arc, atomic::Ordering},
@@ -65,18 +66,23 @@ impl ImportJob {
 
     /// Returns the input's length. Rejects paths with which the import would overwrite its input.
     fn check_paths(&self) -> Result<u64, ImportError> {
-        let input =
-            fs::canonicalize(&self.input_path).map_err(ImportError::for_file(&self.input_path))?;
-        let metadata = fs::metadata(&input).map_err(ImportError::for_file(&input))?;
+        let metadata =
+            fs::metadata(&self.input_path).map_err(ImportError::for_file(&self.input_path))?;
         if !metadata.is_file() {
             return Err(ImportError::NotRegularFile(self.input_path.clone()));
         }
-        let is_input = |path: &Path| fs::canonicalize(path).is_ok_and(|path| path == input);
+        let is_input = |path: &Path| {
+            fs::metadata(path)
+                .is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
+        };
         let outputs = HashSet::from([
             &self.rejected_path,
             &self.dropped_path,
             &self.checkpoint_path,
         ]);
+        if outputs.iter().any(|path| path.as_os_str() == "-") {
+            return Err(ImportError::StandardOutput);
+        }
         if outputs.len() < 3 || outputs.iter().any(|path| is_input(path)) {
             return Err(ImportError::PathsNotDistinct);
         }
@@ -130,11 +136,10 @@ pub async fn import_file(
     mut on_progress: impl FnMut(&ImportSummary, u64, u64),
 ) -> Result<ImportSummary, ImportError> {
     let input_length = job.check_paths()?;
-    let mut uploader = Uploader::connect(client, job.is_rebuild).await?;
+    let uploader = Uploader::connect(client, job.is_rebuild).await?;
     let options = reader.options.clone();
     let store = uploader.identify_store().await?;
-    uploader.can_read_reports = store.id.is_some() || !store.is_behind;
-    let mut checkpoint = Checkpoint::load(job, &options, store.id.as_deref())?;
+    let mut checkpoint = Checkpoint::load(job, &options, Some(&store.id))?;
     let resume_line = checkpoint.last_line;
     checkpoint.summary.resumed_after_line = (resume_line > 0).then_some(resume_line);
     // Fails before any upload if the directory is not writable.

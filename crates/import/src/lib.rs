@@ -20,7 +20,9 @@ mod spreadsheet;
 mod store_identity;
 mod upload;
 
-pub use backup::{BACKUP_VERSION, BackupSummary, RestoreSummary, create_backup, restore_backup};
+pub use backup::{
+    BACKUP_VERSION, BackupSummary, RestoreSummary, create_backup, restore_backup, write_backup,
+};
 pub use error::ImportError;
 pub use export::export_reports;
 pub use import::{ImportJob, ImportSummary, import_file};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilhaven_api::{HistoryState, StoreState};
+use nilhaven_api::HistoryState;
 use nilhaven_client::Client;
 use tokio::time::{Instant, sleep};
 
@@ -15,8 +15,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// While `id` is unchanged, the store has every upload that it has acknowledged.
 #[derive(Clone, Debug)]
 pub(crate) struct StoreIdentity {
-    /// `None` at a node of release 0.4.0 or earlier.
-    pub id: Option<String>,
+    pub id: String,
     pub is_behind: bool,
 }
 
@@ -30,18 +29,18 @@ impl StoreIdentity {
             let node = client.get_status().await?.node;
             let store = node.store.unwrap_or_default();
             let is_behind = store.history == Some(HistoryState::Behind);
-            let is_refused = is_behind && !is_restore;
-            if is_checked(&store) && !is_refused {
-                let id = if is_restore {
-                    store.generation_id
-                } else {
-                    store.history_id
-                };
+            // A node has neither ID until its group has admitted it and it has checked its history.
+            let is_refused = is_behind && store.generation_id.is_some();
+            let id = match is_restore {
+                true => store.generation_id,
+                false => store.history_id,
+            };
+            if let Some(id) = id {
                 return Ok(Self { id, is_behind });
             }
             refused_since = is_behind.then(|| refused_since.unwrap_or_else(Instant::now));
             let is_excluded = refused_since.is_some_and(|time| time.elapsed() >= ADMISSION_TIMEOUT);
-            if is_checked(&store) || is_excluded || Instant::now() >= deadline {
+            if is_refused || is_excluded || Instant::now() >= deadline {
                 return Err(ImportError::StoreNotCurrent(
                     node.not_ready_reasons.join("; "),
                 ));
@@ -52,20 +51,6 @@ impl StoreIdentity {
 
     /// Returns whether `later` shows that the store was replaced.
     pub fn is_replaced_by(&self, later: &Self) -> bool {
-        match (&self.id, &later.id) {
-            (Some(id), Some(later_id)) => id != later_id,
-            _ => later.is_behind && !self.is_behind,
-        }
-    }
-}
-
-fn is_checked(store: &StoreState) -> bool {
-    match store.history {
-        None | Some(HistoryState::Current) => true,
-        Some(HistoryState::Unverified) => false,
-        // A node that its group has not admitted may still name the leader of its old disk.
-        Some(HistoryState::Behind) => {
-            store.generation_id.is_some() || (store.leader.is_some() && store.role != "joining")
-        }
+        self.id != later.id
     }
 }

@@ -94,8 +94,6 @@ pub(crate) struct Uploader {
     pub client: Client,
     /// Whether the reports refill a store, which may be behind.
     pub is_restore: bool,
-    /// False for a store of release 0.4.0 that is behind: it answers every read with 503.
-    pub can_read_reports: bool,
     /// See [`nilhaven_api::NodeStatus::remaining_import_identifiers`]. It is read once.
     pub remaining_identifiers: Option<u64>,
     pacer: QuotaPacer,
@@ -109,7 +107,6 @@ impl Uploader {
             Some(identifiers_per_s) => Ok(Self {
                 client,
                 is_restore,
-                can_read_reports: true,
                 remaining_identifiers: status.node.remaining_import_identifiers,
                 pacer: QuotaPacer::new(identifiers_per_s, Instant::now()),
             }),

@@ -2,13 +2,13 @@
 
 use clap::{Arg, ArgMatches, Command, Parser, error::ErrorKind, parser::ValueSource};
 
-use crate::misplaced_identifiers::{redact_error, scan_arguments};
+use crate::misplaced_identifiers::{ArgumentScan, redact_error, scan_arguments};
 
 /// Like [`Parser::parse`], with the checks of [`scan_arguments`] and [`find_ignored_argument`].
-pub fn parse_arguments<T: Parser>() -> T {
+pub fn parse_arguments<T: Parser>() -> (T, ArgumentScan) {
     let mut command = T::command();
     let scan = scan_arguments(T::command());
-    if let Some(option) = scan.option_without_value {
+    if let Some(option) = &scan.option_without_value {
         let message = format!(
             "'{option}' requires a value, but the next argument is an identifier; if that is the value, write '{option}=VALUE'"
         );
@@ -22,7 +22,9 @@ pub fn parse_arguments<T: Parser>() -> T {
     if let Some(message) = find_ignored_argument(&command, &matches) {
         command.error(ErrorKind::ArgumentConflict, message).exit();
     }
-    T::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut command).exit())
+    let parsed =
+        T::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut command).exit());
+    (parsed, scan)
 }
 
 /// Returns the error for an argument that precedes a subcommand and is not global, or for two

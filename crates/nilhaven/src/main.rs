@@ -6,6 +6,7 @@ mod connection;
 mod logging;
 mod misplaced_identifiers;
 mod output;
+mod standard_streams;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -68,14 +69,15 @@ fn main() -> ExitCode {
 
 fn run_cli(log_guard: &mut Option<WorkerGuard>, is_node: &mut bool) -> anyhow::Result<()> {
     nilhaven_crypto::oprf::Backend::from_environment()?;
-    let cli: Cli = arguments::parse_arguments();
+    let (cli, scan) = arguments::parse_arguments::<Cli>();
     *is_node = matches!(
         cli.command,
         commands::Command::Member(_) | commands::Command::Aggregator(_)
     );
-    *log_guard = Some(logging::initialize_logging(&cli.logging)?);
+    let redact_error = |error| scan.redact_failure(error);
+    *log_guard = Some(logging::initialize_logging(&cli.logging).map_err(redact_error)?);
     reserve_descriptors().context("cannot raise the open-file limit")?;
-    commands::run_command(cli.command)
+    commands::run_command(cli.command).map_err(redact_error)
 }
 
 /// Raises the open-file limit, which an aggregator's sockets can exceed, and sizes the descriptor table.

@@ -2,9 +2,21 @@
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, Command};
-use nilhaven_client::api::{Rules, normalize_identifier};
+use nilhaven_client::api::IdentifierType;
 
 use crate::commands::parse_identifier;
+use crate::output::format_error;
+
+/// No account, card or phone number is this short, so `card:2291` is a reference.
+const MAX_REFERENCE_DIGITS: usize = 6;
+/// The options whose values are quoted by errors after parsing.
+const QUOTED_OPTIONS: [&str; 5] = [
+    "--url",
+    "--token-file",
+    "--ca-file",
+    "--dir",
+    "--log-filter",
+];
 
 /// What [`scan_arguments`] found.
 #[derive(Default)]
@@ -13,6 +25,34 @@ pub struct ArgumentScan {
     pub accepts_identifiers: bool,
     /// The first option, such as `--country`, that would consume an identifier as its value.
     pub option_without_value: Option<String>,
+    /// The values of [`QUOTED_OPTIONS`] that may be identifiers without `TYPE:`, each after its option.
+    sensitive_values: Vec<(String, String)>,
+}
+
+impl ArgumentScan {
+    /// Replaces each value that may be an identifier with the name of its option.
+    pub fn redact_failure(&self, error: anyhow::Error) -> anyhow::Error {
+        if !self.accepts_identifiers {
+            return error;
+        }
+        let redact_value = |text: String, (option, value): &(String, String)| {
+            text.replace(value, &format!("<value of {option}>"))
+        };
+        anyhow::Error::msg((self.sensitive_values.iter()).fold(format_error(&error), redact_value))
+    }
+
+    fn add_value(&mut self, option: &str, value: &str) {
+        let may_be_identifier = |part: &&str| {
+            part.len() > MAX_REFERENCE_DIGITS
+                && part.contains(|c: char| c.is_numeric() || c == '@' || c == ':')
+                && !part.starts_with(['/', '.'])
+                && !part.contains("://")
+        };
+        if QUOTED_OPTIONS.contains(&option) {
+            let parts = value.split(',').filter(may_be_identifier);
+            (self.sensitive_values).extend(parts.map(|part| (option.to_owned(), part.to_owned())));
+        }
+    }
 }
 
 /// Scans the process's arguments. Clap's matches cannot distinguish `--id VALUE`, which an empty
@@ -29,11 +69,14 @@ pub fn scan_arguments(mut root: Command) -> ArgumentScan {
             command = subcommand;
         } else if let Some(option) = find_option_with_value(command, &argument)
             && let Some(value) = arguments.next()
-            && scan.accepts_identifiers
-            && is_identifier(option, &value)
         {
-            scan.option_without_value = Some(argument);
-            break;
+            if scan.accepts_identifiers && is_identifier(option, &value) {
+                scan.option_without_value = Some(argument);
+                break;
+            }
+            scan.add_value(&argument, &value);
+        } else if let Some((option, value)) = argument.split_once('=') {
+            scan.add_value(option, value);
         }
     }
     scan
@@ -51,10 +94,10 @@ fn is_identifier(option: &Arg, value: &str) -> bool {
     match option.get_id().as_str() {
         // No node validates the country unless the request has a phone number.
         "country" => value.contains([':', '=', '@']),
-        // These are free text, so `card:2291` is an ID. A phone number may lack only its country.
         "report_id" | "payment_id" => parse_identifier(value).is_ok_and(|identifier| {
-            let error = normalize_identifier(&identifier, 0, Rules::Current).err();
-            error.is_none_or(|error| error.field.ends_with(".country"))
+            let is_reference = (1..=MAX_REFERENCE_DIGITS).contains(&identifier.value.len())
+                && identifier.value.bytes().all(|byte| byte.is_ascii_digit());
+            !is_reference || identifier.identifier_type == IdentifierType::Device
         }),
         _ => parse_identifier(value).is_ok(),
     }

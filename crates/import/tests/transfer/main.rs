@@ -41,8 +41,6 @@ struct Member {
     /// Whether reading a report is forbidden, as with a `submit` token.
     forbids_reads: bool,
     is_behind: bool,
-    /// Whether the status has no `generation_id`, and a store that is behind refuses reads.
-    is_release_0_4: bool,
 }
 
 type SharedMember = Arc<Mutex<Member>>;
@@ -98,7 +96,6 @@ async fn get_report(
     UrlPath(report_id): UrlPath<String>,
 ) -> Result<Json<ReportRecord>, (StatusCode, Json<Problem>)> {
     let member = member.lock();
-    assert!(!(member.is_behind && member.is_release_0_4));
     let (status, code) = match member.reports.get(&report_id).cloned() {
         _ if member.forbids_reads => (StatusCode::FORBIDDEN, ProblemCode::Forbidden),
         Some(Some(report)) => {
@@ -146,7 +143,7 @@ async fn get_status(State(member): State<SharedMember>) -> Json<Status> {
             false => HistoryState::Current,
         }),
         history_id: id.clone().filter(|_| !member.is_behind),
-        generation_id: id.filter(|_| !member.is_release_0_4),
+        generation_id: id,
         leader: Some(0),
         ..StoreState::default()
     });

@@ -254,20 +254,6 @@ async fn a_misread_row_is_rejected_whether_its_report_is_live_or_retracted() {
 }
 
 #[tokio::test]
-async fn a_rebuild_does_not_read_from_an_old_node_that_is_behind() {
-    let (directory, (client, member)) = (TempDir::new().unwrap(), start_member().await);
-    member.lock().is_behind = true;
-    member.lock().is_release_0_4 = true;
-    let job = ImportJob {
-        is_rebuild: true,
-        ..ImportJob::new(&directory.path().join("input"), "m00".to_owned())
-    };
-    let content = "ip,device,category,confirmed_at\n/8.8.8.8,d-1,other,2024-01-05\n";
-    fs::write(&job.input_path, content).unwrap();
-    assert_eq!(run_job(&client, &job).await.unwrap().reports.created, 1);
-}
-
-#[tokio::test]
 async fn an_uncorrected_rejected_row_is_rejected_again() {
     let rows = select(vec![
         "c@,other,2024-01-05,d-@,,\n",

@@ -1,19 +1,21 @@
 //! `nilhaven backup` and `nilhaven restore`.
 
+use std::io::BufWriter;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use nilhaven_client::api::TokenRestoreReceipt;
-use nilhaven_import::{BackupSummary, create_backup, restore_backup};
+use nilhaven_import::{BackupSummary, create_backup, restore_backup, write_backup};
 
 use super::accept_loss::NEW_HISTORY_MESSAGE;
 use super::import::{UploadArgs, format_outcomes};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
+use crate::standard_streams::{InputFile, is_standard_output};
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// The file to write. It contains plaintext identifiers.
+    /// The file to write, or - for standard output. It contains plaintext identifiers.
     file: PathBuf,
     /// Continue even if the node cannot rule out that its data directory is old, which needs the aggregators.
     #[arg(long)]
@@ -27,7 +29,7 @@ pub struct BackupArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// A file from `nilhaven backup`.
+    /// A file from `nilhaven backup`, or - for standard input.
     file: PathBuf,
     #[command(flatten)]
     upload: UploadArgs,
@@ -39,18 +41,27 @@ pub fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
     let progress = create_progress_bar("{spinner} {human_pos} reports");
     let on_progress = move |count| progress.set_position(count);
-    let summary = block_on(async { Ok(create_backup(&client, &args.file, on_progress).await?) })?;
-    let BackupSummary {
-        reports,
-        retractions,
-        tokens_omitted,
-    } = summary;
-    if tokens_omitted {
-        eprintln!("warning: the node's release cannot export API tokens, so the backup has none");
+    if is_standard_output(&args.file) {
+        let mut stdout = BufWriter::new(std::io::stdout().lock());
+        let summary =
+            block_on(async { Ok(write_backup(&client, &mut stdout, on_progress).await?) })?;
+        match args.json {
+            true => eprintln!("{}", serde_json::to_string(&summary)?),
+            false => eprintln!("{}", format_summary(&summary, "standard output")),
+        }
+        return Ok(());
     }
-    let path = args.file.display();
-    let text = format!("wrote {reports} reports and {retractions} retractions to {path}");
-    print_result(args.json, &summary, &text)
+    let summary = block_on(async { Ok(create_backup(&client, &args.file, on_progress).await?) })?;
+    print_result(
+        args.json,
+        &summary,
+        &format_summary(&summary, args.file.display()),
+    )
+}
+
+fn format_summary(summary: &BackupSummary, destination: impl std::fmt::Display) -> String {
+    let (reports, retractions) = (summary.reports, summary.retractions);
+    format!("wrote {reports} reports and {retractions} retractions to {destination}")
 }
 
 pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
@@ -60,9 +71,10 @@ pub fn run_restore(args: RestoreArgs) -> anyhow::Result<()> {
         progress.set_length(entry_count);
         progress.set_position(completed_count);
     };
+    let input = InputFile::open(&args.file)?;
     let concurrency = args.upload.concurrency.into();
     let summary = block_on(async {
-        Ok(restore_backup(&client, &args.file, concurrency, on_progress).await?)
+        Ok(restore_backup(&client, &input.path, concurrency, on_progress).await?)
     })?;
     let new_history = (summary.new_history).then(|| format!("\n{NEW_HISTORY_MESSAGE}"));
     let text = format!(

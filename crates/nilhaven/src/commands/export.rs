@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
+use crate::standard_streams::is_standard_output;
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
@@ -34,7 +35,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
     let client = (args.connection.create_client()?).with_unverified_export(args.unverified);
     let format = select_format(&args)?;
     block_on(async {
-        let Some(path) = &args.file else {
+        let Some(path) = args.file.as_ref().filter(|path| !is_standard_output(path)) else {
             let mut stdout = BufWriter::new(std::io::stdout().lock());
             export_reports(&client, format, &mut stdout, |_| {}).await?;
             return Ok(());

@@ -18,10 +18,11 @@ use serde::Serialize;
 
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
+use crate::standard_streams::InputFile;
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
-    /// A CSV file with a header row, or a JSON Lines file.
+    /// A CSV file with a header row, or a JSON Lines file; - is standard input.
     file: PathBuf,
     /// Print the parsed reports as JSON Lines and the rejected rows, and send nothing.
     #[arg(long)]
@@ -173,7 +174,10 @@ struct ImportOutput<'a> {
 }
 
 pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
-    let reader = ReportReader::open(&args.file, args.input.try_into()?)?;
+    let mut options = ReadOptions::try_from(args.input)?;
+    options.format = options.format.or(Format::from_path(&args.file));
+    let input = InputFile::open(&args.file)?;
+    let reader = ReportReader::open(&input.path, options)?;
     if let Some(columns) = reader.column_summary() {
         eprintln!("columns: {columns}");
     }
@@ -192,7 +196,8 @@ pub fn run_import(args: ImportArgs) -> anyhow::Result<()> {
         return print_reports(reader);
     }
     let config = args.connection.load_config()?;
-    let mut job = ImportJob::new(&args.file, format!("{:?} {}", config.urls, config.token));
+    let mut job = ImportJob::new(&input.name, format!("{:?} {}", config.urls, config.token));
+    job.input_path.clone_from(&input.path);
     job.rejected_path = args.rejected.unwrap_or(job.rejected_path);
     job.dropped_path = args.dropped.unwrap_or(job.dropped_path);
     job.checkpoint_path = args.checkpoint.unwrap_or(job.checkpoint_path);

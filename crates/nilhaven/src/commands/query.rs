@@ -77,7 +77,7 @@ pub struct QueryArgs {
     #[arg(long, value_name = "ID", requires = "created_at")]
     payment_id: Option<String>,
     /// When the payment was created, in RFC 3339 format.
-    #[arg(long, value_name = "TIME", requires = "payment_id")]
+    #[arg(long, value_name = "TIME", requires = "payment_id", value_parser = parse_creation_time)]
     created_at: Option<Timestamp>,
     /// Shortens the time for which the node waits.
     #[arg(long, value_name = "MS")]
@@ -90,6 +90,11 @@ pub struct QueryArgs {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
+}
+
+/// The library's error would quote `text`, which may be a misplaced identifier.
+fn parse_creation_time(text: &str) -> anyhow::Result<Timestamp> {
+    (text.parse().ok()).context("expected a time with an offset, such as 2024-01-31T09:30:00Z")
 }
 
 pub fn run_query(args: QueryArgs) -> anyhow::Result<()> {

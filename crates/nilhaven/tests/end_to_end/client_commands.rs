@@ -1,7 +1,7 @@
 //! `query`, `report`, `import`, `export`, `backup` and `restore`.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -157,36 +157,48 @@ fn a_usage_error_does_not_repeat_an_identifier() {
     assert_rejected_arguments("query device:d-1 --country", 2, "a value is required");
 }
 
-/// The IBAN has a wrong checksum. It becomes the ID, so the parser finds no identifier.
 #[test]
-#[should_panic(expected = "required arguments were not provided")]
-fn known_issue_id_option_consumes_an_invalid_identifier() {
-    let arguments = "report --category other --id iban:GB00WEST12345698765432";
-    assert_rejected_arguments(arguments, 2, "'--id' requires a value");
+fn an_id_option_does_not_consume_an_invalid_identifier() {
+    for value in [
+        "iban:GB00WEST12345698765432",
+        "card=4111111111111112",
+        "email:payee",
+        "ip:10.0.0.1",
+        "device:null",
+        "phone:",
+    ] {
+        let arguments = format!("report --category other --id {value}");
+        assert_rejected_arguments(&arguments, 2, "'--id' requires a value");
+        let arguments = format!("query --payment-id {value}");
+        assert_rejected_arguments(&arguments, 2, "'--payment-id' requires a value");
+    }
 }
 
 #[test]
-#[should_panic(expected = "required arguments were not provided")]
-fn known_issue_payment_id_option_consumes_an_invalid_identifier() {
-    let arguments = "query --payment-id iban:GB00WEST12345698765432";
-    assert_rejected_arguments(arguments, 2, "'--payment-id' requires a value");
-}
-
-#[test]
-#[should_panic(expected = "the error repeats the card number")]
-fn known_issue_an_invalid_time_is_repeated_in_its_error() {
-    const CARD_NUMBER: &str = "4111111111111111";
-    let output = build_command(&["query", "--payment-id", "p-1", "device:d-1"])
-        .args(["--created-at", CARD_NUMBER])
-        .output()
-        .unwrap();
-    let stderr = String::from_utf8(output.stderr).unwrap();
-    assert_eq!(output.status.code(), Some(2), "{stderr}");
-    // The error has the first eight digits as a date, and the rest as unparsed input.
-    assert!(
-        !stderr.contains(&CARD_NUMBER[8..]),
-        "the error repeats the card number"
-    );
+fn an_error_does_not_repeat_an_identifier_without_a_type() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    for value in ["4111111111111111", "11111111@example.com"] {
+        for option in [
+            "--created-at",
+            "--url",
+            "--token-file",
+            "--ca-file",
+            "--dir",
+        ] {
+            for arguments in [format!("{option} {value}"), format!("{option}={value}")] {
+                let output = build_command(&["query", "device:d-1"])
+                    .args(arguments.split(' '))
+                    .env("NILHAVEN_URL", &url)
+                    .env("NILHAVEN_TOKEN", "unused")
+                    .output()
+                    .unwrap();
+                let stderr = String::from_utf8(output.stderr).unwrap();
+                assert!(!output.status.success(), "{arguments}");
+                assert!(!stderr.contains("11111111"), "{arguments}: {stderr}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -224,6 +236,39 @@ fn ids_and_devices_that_resemble_identifier_arguments_stay_usable() {
             assert_eq!(response["report_id"], report_id);
         }
     }
+}
+
+#[test]
+fn reports_pass_through_pipes() {
+    let (cluster, directory) = (TestCluster::start(), TestDirectory::create());
+    let [source, importer, restorer] = create_clis(&cluster, &directory);
+    fs::write(directory.join("history.csv"), HISTORY).unwrap();
+    source.run_for_text("import history.csv");
+    for (write, destination, read, outcome) in [
+        ("export -", &importer, "import -", "created"),
+        (
+            "export --format csv",
+            &importer,
+            "import /dev/stdin",
+            "duplicates",
+        ),
+        ("backup -", &restorer, "restore -", "created"),
+    ] {
+        let mut writer = source
+            .build_command(write)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let output = (destination.build_command(read).arg("--json"))
+            .stdin(writer.stdout.take().unwrap())
+            .output()
+            .unwrap();
+        assert!(writer.wait().unwrap().success(), "{write}");
+        assert!(output.status.success(), "{read}: {output:?}");
+        let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(summary[outcome], 5, "{read}");
+    }
+    assert!(!directory.join("-").exists());
 }
 
 #[test]

@@ -1,0 +1,71 @@
+//! File arguments that name a standard stream or a pipe.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+
+/// Returns whether `path` is `-` or a path of standard output.
+pub fn is_standard_output(path: &Path) -> bool {
+    ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"]
+        .map(Path::new)
+        .contains(&path)
+}
+
+fn is_standard_input(path: &Path) -> bool {
+    ["-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"]
+        .map(Path::new)
+        .contains(&path)
+}
+
+/// An input that can be read several times, as the checks before an upload require.
+pub struct InputFile {
+    /// A path that is valid until this value is dropped.
+    pub path: PathBuf,
+    /// The path from which the names of output files are derived.
+    pub name: PathBuf,
+    /// The copy of a stream. It has no name, so a killed process leaves no plaintext behind.
+    _copy: Option<File>,
+}
+
+impl InputFile {
+    /// Copies standard input or a pipe to a temporary file. Any other `path` is used as it is.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let is_descriptor = path.starts_with("/dev/fd") || path.starts_with("/proc/self/fd");
+        let is_pipe = (path.metadata()).is_ok_and(|metadata| metadata.file_type().is_fifo());
+        let name = match is_standard_input(path) || is_descriptor {
+            true => PathBuf::from("stdin"),
+            false => path.to_owned(),
+        };
+        if !is_standard_input(path) && !is_pipe {
+            return Ok(Self {
+                path: path.to_owned(),
+                name,
+                _copy: None,
+            });
+        }
+        let copy = copy_stream(path).with_context(|| {
+            format!(
+                "cannot copy the pipe {} to a temporary file; set TMPDIR to a directory with free space",
+                path.display()
+            )
+        })?;
+        Ok(Self {
+            path: format!("/proc/self/fd/{}", copy.as_raw_fd()).into(),
+            name,
+            _copy: Some(copy),
+        })
+    }
+}
+
+fn copy_stream(path: &Path) -> io::Result<File> {
+    let mut copy = tempfile::tempfile()?;
+    match is_standard_input(path) {
+        true => io::copy(&mut io::stdin().lock(), &mut copy)?,
+        false => io::copy(&mut File::open(path)?, &mut copy)?,
+    };
+    Ok(copy)
+}
