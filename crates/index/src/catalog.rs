@@ -12,8 +12,8 @@ use crate::IndexError;
 use crate::entry::{ENTRY_BYTES, SHARD_COUNT};
 
 /// Version of the checkpoint directory and of the snapshot stream.
-pub const FORMAT_VERSION: u32 = 2;
-/// Version 1 differs only in bits of the features that version 2 ignores.
+pub const FORMAT_VERSION: u32 = 3;
+/// See [`crate::migration`].
 const MIN_FORMAT_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 8] = b"NHINDEX\0";
@@ -53,6 +53,9 @@ pub(crate) struct Catalog {
     pub shards: Vec<FileInfo>,
     /// Append-only change logs, oldest first.
     pub logs: Vec<FileInfo>,
+    /// Whether the files have version 1 or 2.
+    #[serde(skip)]
+    pub may_have_save_times: bool,
 }
 
 impl Default for Catalog {
@@ -61,6 +64,7 @@ impl Default for Catalog {
             marker: None,
             shards: vec![FileInfo::default(); SHARD_COUNT],
             logs: Vec::new(),
+            may_have_save_times: false,
         }
     }
 }
@@ -100,7 +104,12 @@ impl Catalog {
 
     pub fn encode(&self) -> Vec<u8> {
         let body = postcard::to_vec(self).expect("every catalog is serializable");
-        let mut bytes = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &body].concat();
+        let version = if self.may_have_save_times {
+            2
+        } else {
+            FORMAT_VERSION
+        };
+        let mut bytes = [MAGIC.as_slice(), &version.to_le_bytes(), &body].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -124,6 +133,10 @@ impl Catalog {
         postcard::from_bytes_exact::<Self>(body)
             .ok()
             .filter(|catalog| catalog.shards.len() == SHARD_COUNT)
+            .map(|catalog| Self {
+                may_have_save_times: version < 3,
+                ..catalog
+            })
             .ok_or_else(|| create_error("malformed catalog"))
     }
 

@@ -74,13 +74,17 @@ impl Disk {
             .chain(&catalog.logs)
             .map(|file| file.id)
             .max();
-        Ok(Self {
+        let mut disk = Self {
             directory: directory.to_owned(),
             catalog,
             allocator: FileAllocator(AtomicU64::new(last_id.unwrap_or(0) + 1)),
             unwritten: Vec::new(),
             compaction: None,
-        })
+        };
+        if disk.catalog.may_have_save_times {
+            disk.migrate_files()?;
+        }
+        Ok(disk)
     }
 
     /// Durably appends `changes` and records `marker`.

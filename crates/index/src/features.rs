@@ -16,7 +16,9 @@ const SECONDS_PER_DAY: i64 = 86_400;
 const CATEGORY_BITS: u8 = (1 << CATEGORY_COUNT) - 1;
 
 // Bits 0-4: report count. 5-11: categories. 12-15: amount digits. 16-31: day.
-// 61-63: service level. Format version 1 had a save time in bits 32-60, which readers ignore.
+// 32-47: staging generation. 61-63: service level.
+const STAGING_SHIFT: u32 = 32;
+const STAGING_BITS: u64 = (u16::MAX as u64) << STAGING_SHIFT;
 const CATEGORY_SHIFT: u32 = 5;
 const AMOUNT_SHIFT: u32 = 12;
 const DAY_SHIFT: u32 = 16;
@@ -91,6 +93,23 @@ impl Features {
         Self::from_bits(bits).unwrap_or(self)
     }
 
+    /// Clears bits 32 to 60, which were a save time or unused before format version 3.
+    pub fn without_save_time(self) -> Option<Self> {
+        Self::from_bits(self.0.get() & (REPORT_BITS | u64::MAX << SERVICE_LEVEL_SHIFT))
+    }
+
+    /// The import that has created the entry, or 0. The store hides an entry until its import is committed.
+    pub fn staging_generation(self) -> u16 {
+        (self.0.get() >> STAGING_SHIFT) as u16
+    }
+
+    /// Returns a copy whose [`Features::staging_generation`] is `generation`.
+    #[must_use]
+    pub fn with_staging_generation(self, generation: u16) -> Self {
+        let bits = self.0.get() & !STAGING_BITS | u64::from(generation) << STAGING_SHIFT;
+        Self::from_bits(bits).unwrap_or(self)
+    }
+
     /// Returns the packed form, which is never 0.
     pub fn to_bits(self) -> u64 {
         self.0.get()
@@ -98,7 +117,7 @@ impl Features {
 
     /// Inverse of [`Features::to_bits`]; 0 gives `None`.
     pub fn from_bits(bits: u64) -> Option<Self> {
-        NonZeroU64::new(bits & USED_BITS).map(Self)
+        NonZeroU64::new(bits & (USED_BITS | STAGING_BITS)).map(Self)
     }
 
     /// Inverse of the getters. `report_count` and `amount_digits` saturate, and a `report_count`

@@ -9,6 +9,7 @@ mod entry;
 mod entry_file;
 mod error;
 mod features;
+mod migration;
 mod resize;
 mod snapshot;
 mod table;
@@ -99,6 +100,7 @@ impl Index {
             entry_file::append_entries(&disk.directory, &disk.allocator.allocate_file(), &entries)
         })?;
         disk.commit_catalog(Catalog {
+            may_have_save_times: false,
             marker: Some(marker),
             shards,
             logs: Vec::new(),

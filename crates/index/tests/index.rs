@@ -437,3 +437,12 @@ fn version_2_fixture_is_readable() {
         Some(create_features(1).with_service_level(4))
     );
 }
+
+#[test]
+fn version_3_fixture_is_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    let expected = create_features(1).with_staging_generation(40_000);
+    install_stream(&directory, include_bytes!("fixtures/v3.snapshot"), 100).unwrap();
+    let index = Index::open(&directory).unwrap();
+    assert_eq!(index.get(&create_token(1)), Some(expected));
+}

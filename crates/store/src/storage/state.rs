@@ -55,6 +55,20 @@ const CHANGE_ROW_COST: u64 = 8;
 
 pub(super) type IndexChanges = Vec<(Token, Option<Features>)>;
 
+/// Starts a row of `changes` whose features have index format 3. An earlier row starts with its length, which is never 0.
+const CHANGES_TAG: u8 = 0;
+
+fn decode_changes(row: &[u8]) -> io::Result<IndexChanges> {
+    if let Some(changes) = row.strip_prefix(&[CHANGES_TAG]) {
+        return decode(changes);
+    }
+    let mut changes: IndexChanges = decode(row)?;
+    for (_, features) in &mut changes {
+        *features = features.and_then(Features::without_save_time);
+    }
+    Ok(changes)
+}
+
 #[derive(Default)]
 struct CheckpointState {
     /// Replay cost of the changes since the last checkpoint request, in tokens.
@@ -240,7 +254,7 @@ impl State {
         }
         self.checkpoints.lock().pruned_before = pruned_before;
         for row in version.keyspaces[CHANGES].range(&marker.to_be_bytes()[..]..SEQUENCE_PREFIX) {
-            let changes: IndexChanges = decode(&row.value().map_err(convert_error)?)?;
+            let changes = decode_changes(&row.value().map_err(convert_error)?)?;
             self.index.apply(&changes);
             self.checkpoints
                 .lock()
@@ -295,7 +309,7 @@ impl State {
             batch.push((
                 CHANGES,
                 applied.index.to_be_bytes().into(),
-                Some(encode(changes).into()),
+                Some(encode(&(CHANGES_TAG, changes)).into()),
             ));
             checkpoints.record_changes(changes, progress.applied);
         }
