@@ -15,6 +15,7 @@ mod problem;
 mod query;
 mod report;
 mod rescoring;
+mod revision;
 mod status;
 mod token;
 
@@ -46,6 +47,7 @@ pub use report::{
     ValidReport, validate_report_id,
 };
 pub use rescoring::{RescoringReceipt, RescoringRequest};
+pub use revision::{FIRST_REVISION, LevelBatchRequest, LevelChange, LevelRequest};
 pub use status::{
     AggregatorLink, MemberHealth, NodeRole, NodeStatus, Status, StoreState, TrafficSample,
     TrafficWindow,

@@ -29,3 +29,7 @@ pub const MAX_PURGE_REPORTS: usize = 10_000;
 pub const MAX_TOKEN_NAME_BYTES: usize = 64;
 /// Most API tokens of a member, revoked ones included.
 pub const MAX_TOKENS: usize = 4096;
+/// The highest level of a report.
+pub const MAX_LEVEL: u8 = 4;
+/// The highest revision of a report, which is the largest integer that every JSON parser keeps exact.
+pub const MAX_REVISION: u64 = (1 << 53) - 1;

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use self::expiry::{deserialize_expiry, is_zero_time};
 use crate::limits::{MAX_CONFIRMATION_LEAD_HOURS, MAX_ID_CHARACTERS, MAX_REPORT_IDENTIFIERS};
+use crate::revision::{
+    FIRST_REVISION, deserialize_revision, get_first_revision, is_first_revision, validate_level,
+    validate_revision,
+};
 use crate::{FieldError, Identifier, normalize_identifiers};
 
 /// The kind of fraud. The order of the variants is part of the disk format: only append.
@@ -113,6 +117,16 @@ pub struct ReportRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "deserialize_expiry")]
     pub expires_at: Option<Timestamp>,
+    /// The report's own level, from 1 to 4. Without one, the member's scorer reads the report.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub level: Option<u8>,
+    /// [`FIRST_REVISION`] in a save. Only a higher revision replaces a saved one.
+    #[serde(
+        default = "get_first_revision",
+        skip_serializing_if = "is_first_revision"
+    )]
+    #[serde(deserialize_with = "deserialize_revision")]
+    pub revision: u64,
 }
 
 /// A report in canonical form: two spellings of one report give equal values.
@@ -132,6 +146,12 @@ pub struct ValidReport {
     pub currency: Option<String>,
     /// Unix time of the expiry; after `confirmed_at_ms`.
     pub expires_at_ms: Option<i64>,
+    /// The report's own level, from 1 to 4.
+    pub level: Option<u8>,
+    /// At least [`FIRST_REVISION`].
+    pub revision: u64,
+    /// Identifiers that flag nothing, sorted like `identifiers`.
+    pub victims: Vec<NormalizedIdentifier>,
 }
 
 impl ReportRequest {
@@ -178,6 +198,9 @@ impl ReportRequest {
             amount_minor: self.amount_minor,
             currency: self.validate_currency()?,
             expires_at_ms,
+            level: validate_level(self.level)?,
+            revision: validate_revision(self.revision)?,
+            victims: Vec::new(),
         })
     }
 
@@ -231,6 +254,8 @@ impl From<ValidReport> for ReportRequest {
             amount_minor: report.amount_minor,
             currency: report.currency,
             expires_at: report.expires_at_ms.map(to_timestamp),
+            level: report.level,
+            revision: report.revision,
         }
     }
 }
@@ -263,15 +288,21 @@ pub enum ReportOutcome {
     Conflict,
     /// The ID is retracted, and the report does not count.
     Retracted,
+    /// A higher revision has replaced the saved one.
+    Amended,
+    /// A change names an ID that has no report.
+    NotFound,
 }
 
 impl ReportOutcome {
     /// All outcomes, in declaration order.
-    pub const ALL: [Self; 4] = [
+    pub const ALL: [Self; 6] = [
         Self::Created,
         Self::Duplicate,
         Self::Conflict,
         Self::Retracted,
+        Self::Amended,
+        Self::NotFound,
     ];
 
     /// Returns the outcome as it appears in JSON.
@@ -281,6 +312,8 @@ impl ReportOutcome {
             Self::Duplicate => "duplicate",
             Self::Conflict => "conflict",
             Self::Retracted => "retracted",
+            Self::Amended => "amended",
+            Self::NotFound => "not_found",
         }
     }
 }
@@ -341,7 +374,7 @@ pub enum ReportState {
 }
 
 /// A saved report. In JSON the fields of `report` are at the top level, beside `state`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 pub struct ReportRecord {
     /// The content, with identifiers in normalized spelling.
     #[serde(flatten)]
@@ -349,8 +382,31 @@ pub struct ReportRecord {
     /// Whether the report counts.
     pub state: ReportState,
     /// The token of each identifier, in hex. A scoring service finds its own records by them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub tokens: Vec<String>,
+}
+
+/// Unlike a request, a record also states the first revision.
+impl Serialize for ReportRecord {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Fields<'a> {
+            #[serde(flatten)]
+            report: &'a ReportRequest,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            revision: Option<u64>,
+            state: ReportState,
+            #[serde(skip_serializing_if = "<[_]>::is_empty")]
+            tokens: &'a [String],
+        }
+        let fields = Fields {
+            report: &self.report,
+            revision: (self.report.revision == FIRST_REVISION).then_some(FIRST_REVISION),
+            state: self.state,
+            tokens: &self.tokens,
+        };
+        fields.serialize(serializer)
+    }
 }
 
 /// One page of an export or a search, ordered by report ID.

@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod amendments;
 mod client;
 mod config;
 mod connections;

@@ -154,6 +154,14 @@ pub trait MemberBackend: NodeBackend {
         async { Err(Unavailable(UNSUPPORTED.into())) }
     }
 
+    /// Changes reports' own levels durably, and returns one outcome for each change.
+    fn change_levels(
+        &self,
+        _changes: Vec<nilhaven_api::LevelChange>,
+    ) -> impl Future<Output = Result<Vec<ReportOutcome>, ReportError>> + Send {
+        async { Err(ReportError::NotSaved(UNSUPPORTED.into())) }
+    }
+
     /// Retracts one report durably.
     fn retract_report(
         &self,

@@ -3,15 +3,18 @@
 use std::{io::Write, pin::pin};
 
 use futures::{Stream, TryStreamExt};
-use nilhaven_api::{ReportPage, ReportRequest, ReportState, limits::MAX_PAGE_REPORTS};
+use nilhaven_api::{
+    FIRST_REVISION, ReportPage, ReportRequest, ReportState, limits::MAX_PAGE_REPORTS,
+};
 use nilhaven_client::Client;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Format, ImportError, output::write_json_line, spreadsheet::format_cell,
     upload::create_bulk_client,
 };
 
-pub(crate) const CSV_HEADER: [&str; 8] = [
+const CSV_HEADER: [&str; 9] = [
     "report_id",
     "type",
     "value",
@@ -20,7 +23,41 @@ pub(crate) const CSV_HEADER: [&str; 8] = [
     "amount_minor",
     "currency",
     "expires_at",
+    LEVEL_NAME,
 ];
+/// Exports of releases up to 0.5.0 have only these columns of [`CSV_HEADER`].
+const FORMER_COLUMN_COUNT: usize = 8;
+const LEVEL_NAME: &str = "report_level";
+
+/// One line of JSON Lines: a request to save the report, with the level under the name that import reads.
+#[derive(Serialize, Deserialize)]
+struct ExportedLine {
+    #[serde(flatten)]
+    report: ReportRequest,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    report_level: Option<u8>,
+}
+
+impl From<ReportRequest> for ExportedLine {
+    fn from(mut report: ReportRequest) -> Self {
+        report.revision = FIRST_REVISION;
+        Self {
+            report_level: report.level.take(),
+            report,
+        }
+    }
+}
+
+/// Returns whether `export` of any release writes the header `names`.
+pub(crate) fn is_exported_header(names: &[String]) -> bool {
+    *names == CSV_HEADER || *names == CSV_HEADER[..FORMER_COLUMN_COUNT]
+}
+
+/// Returns whether `text` has the bytes that `export` writes. Other files have `identifiers` too.
+pub(crate) fn is_exported_line(text: &str) -> bool {
+    serde_json::from_str::<ExportedLine>(text)
+        .is_ok_and(|report| serde_json::to_string(&report).is_ok_and(|line| line == text))
+}
 
 /// Fails if a node names another history than `expected`, which is set if it is unknown.
 async fn compare_history(
@@ -96,9 +133,9 @@ pub async fn export_reports(
         let reports: Vec<_> = records.map(|record| record.report).collect();
         match format {
             Format::Csv => write_csv_rows(output, &reports).map_err(ImportError::Write)?,
-            Format::JsonLines => reports
-                .iter()
-                .try_for_each(|report| write_json_line(output, report))?,
+            Format::JsonLines => reports.iter().try_for_each(|report| {
+                write_json_line(output, &ExportedLine::from(report.clone()))
+            })?,
         }
         report_count += reports.len() as u64;
         on_progress(report_count);
@@ -125,6 +162,10 @@ fn write_csv_rows(output: &mut impl Write, reports: &[ReportRequest]) -> std::io
                 &report
                     .expires_at
                     .map(|time| time.to_string())
+                    .unwrap_or_default(),
+                &report
+                    .level
+                    .map(|level| level.to_string())
                     .unwrap_or_default(),
             ];
             writeln!(output, "{}", cells.join(","))?;

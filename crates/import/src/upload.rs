@@ -45,10 +45,10 @@ pub struct OutcomeCounts {
 impl OutcomeCounts {
     pub(crate) fn add_outcome(&mut self, outcome: ReportOutcome) {
         *match outcome {
-            ReportOutcome::Created => &mut self.created,
+            ReportOutcome::Created | ReportOutcome::Amended => &mut self.created,
             ReportOutcome::Duplicate => &mut self.duplicates,
             ReportOutcome::Retracted => &mut self.retracted,
-            ReportOutcome::Conflict => &mut self.conflicts,
+            ReportOutcome::Conflict | ReportOutcome::NotFound => &mut self.conflicts,
         } += 1;
     }
 }

@@ -22,9 +22,10 @@ const STAGING_BITS: u64 = (u16::MAX as u64) << STAGING_SHIFT;
 const CATEGORY_SHIFT: u32 = 5;
 const AMOUNT_SHIFT: u32 = 12;
 const DAY_SHIFT: u32 = 16;
+const OWN_LEVEL_SHIFT: u32 = 54;
 const SERVICE_LEVEL_SHIFT: u32 = 61;
 const REPORT_BITS: u64 = u32::MAX as u64;
-const USED_BITS: u64 = REPORT_BITS | u64::MAX << SERVICE_LEVEL_SHIFT;
+const USED_BITS: u64 = REPORT_BITS | u64::MAX << OWN_LEVEL_SHIFT;
 
 /// Summary of one or more reports, packed in 8 bytes. `Option<Features>` is 8 bytes too.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,19 +50,35 @@ impl Features {
         Self::from_parts(1, category_mask, digits, day)
     }
 
+    /// Summarizes one report with its own `level`, from 1 to 4. It adds to no other feature.
+    pub fn from_own_level(level: u8) -> Self {
+        Self::from_bits(u64::from(level.clamp(1, 4)) << OWN_LEVEL_SHIFT)
+            .expect("level is at least 1")
+    }
+
+    /// The highest own level of the reports, or 0 if none has one.
+    pub fn own_level(self) -> u8 {
+        (self.0.get() >> OWN_LEVEL_SHIFT) as u8 & 7
+    }
+
     /// Summarizes the reports of both operands. Commutative and associative, but not idempotent:
     /// the report counts are added. The result has no service level.
     #[must_use]
     pub fn merge(self, other: Self) -> Self {
-        Self::from_parts(
-            self.report_count() + other.report_count(),
+        let report_count = self.report_count() + other.report_count();
+        let scored = Self::from_parts(
+            report_count,
             self.category_mask() | other.category_mask(),
             self.amount_digits().max(other.amount_digits()),
             self.confirmed_unix_day().max(other.confirmed_unix_day()),
-        )
+        );
+        match self.own_level().max(other.own_level()) {
+            level if report_count == 0 => Self::from_own_level(level),
+            level => Self(scored.0 | u64::from(level) << OWN_LEVEL_SHIFT),
+        }
     }
 
-    /// Number of reports, saturating at [`MAX_REPORT_COUNT`].
+    /// Number of reports without their own level, saturating at [`MAX_REPORT_COUNT`].
     pub fn report_count(self) -> u8 {
         self.0.get() as u8 & MAX_REPORT_COUNT
     }
@@ -89,7 +106,8 @@ impl Features {
     /// Returns a copy whose [`Features::service_level`] is the low three bits of `level`.
     #[must_use]
     pub fn with_service_level(self, level: u8) -> Self {
-        let bits = self.0.get() & REPORT_BITS | u64::from(level) << SERVICE_LEVEL_SHIFT;
+        let bits = self.0.get() & !(u64::MAX << SERVICE_LEVEL_SHIFT)
+            | u64::from(level) << SERVICE_LEVEL_SHIFT;
         Self::from_bits(bits).unwrap_or(self)
     }
 

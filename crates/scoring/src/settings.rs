@@ -76,7 +76,17 @@ impl ScorerSettings {
     /// Returns 0 for `None`, and otherwise at least 1. The time does not depend on `features`.
     #[inline]
     pub fn compute_level(&self, features: Option<Features>, unix_day: u32) -> Level {
-        score_in_constant_time(features, |features| match self {
+        score_in_constant_time(features, |features| {
+            let has_scored_report = u8::from(features.report_count() > 0);
+            let level = self.score_reports(features, unix_day).0 * has_scored_report;
+            Level(level.max(features.own_level()))
+        })
+    }
+
+    /// Returns the level of the reports that have none of their own.
+    #[inline]
+    fn score_reports(&self, features: Features, unix_day: u32) -> Level {
+        match self {
             Self::BuiltIn(scorer) | Self::SwitchingToService(scorer) => {
                 scorer.score(&features, unix_day)
             }
@@ -86,6 +96,6 @@ impl ScorerSettings {
                 let floor = BuiltInScorer::DEFAULT.score(&features, unix_day).0;
                 Level(level.max(floor.min(max_floor)))
             }
-        })
+        }
     }
 }

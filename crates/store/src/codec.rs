@@ -2,7 +2,7 @@
 
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 const SMALL_VALUE_BYTES: usize = 256;
 
@@ -23,6 +23,14 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
             std::any::type_name::<T>()
         ))
     })
+}
+
+/// Deserializes a field at the end of a row, which rows of an earlier format lack. A field that is
+/// malformed leaves bytes unread, or is covered by the engine's checksums.
+pub(crate) fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 pub(crate) fn create_corruption_error(cause: impl Into<String>) -> io::Error {

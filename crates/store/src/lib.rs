@@ -39,6 +39,7 @@ mod recovery;
 mod refusals;
 mod replica;
 mod report;
+mod report_levels;
 mod rescoring;
 mod retokenization;
 mod scorer_agreement;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nilhaven_api::{ScopeSet, TokenError};
+use nilhaven_api::{LevelChange, ScopeSet, TokenError};
 use nilhaven_scoring::ScorerSettings;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
@@ -147,6 +147,7 @@ pub(crate) enum Operation {
     SetNormalizationVersion(u16),
     Compact,
     ChangeApiToken(TokenChange),
+    ChangeLevel(LevelChange),
 }
 
 impl Operation {
@@ -154,6 +155,7 @@ impl Operation {
         match self {
             Self::Save(report) | Self::Retokenize(report) => report.estimate_bytes(),
             Self::Retract { report_id } => report_id.len() + 4,
+            Self::ChangeLevel(change) => change.report_id.len() + 16,
             _ => 128,
         }
     }

@@ -1,14 +1,16 @@
 //! Reports and the outcomes of writing them.
 
+mod encoding;
+
 use std::collections::HashSet;
 use std::fmt;
 
-use nilhaven_api::{Category, ValidReport};
+use nilhaven_api::{Category, FIRST_REVISION, ValidReport};
 pub use nilhaven_api::{ReportOutcome as SaveOutcome, ReportState};
 use nilhaven_crypto::Token;
 use nilhaven_identifier::add_equivalents;
 use nilhaven_index::Features;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::error::StoreError;
 
@@ -29,57 +31,6 @@ pub struct StoredReport {
     pub tokens: Vec<Token>,
 }
 
-/// The layout on disk and between nodes, which has the tokens third and must not follow the API type.
-impl Serialize for StoredReport {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let ValidReport {
-            report_id,
-            identifiers,
-            category,
-            confirmed_at_ms,
-            amount_minor,
-            currency,
-            expires_at_ms,
-        } = &self.content;
-        (
-            report_id,
-            identifiers,
-            &self.tokens,
-            category,
-            confirmed_at_ms,
-            amount_minor,
-            currency,
-            expires_at_ms,
-        )
-            .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for StoredReport {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (
-            report_id,
-            identifiers,
-            tokens,
-            category,
-            confirmed_at_ms,
-            amount_minor,
-            currency,
-            expires_at_ms,
-        ) = Deserialize::deserialize(deserializer)?;
-        let content = ValidReport {
-            report_id,
-            identifiers,
-            category,
-            confirmed_at_ms,
-            amount_minor,
-            currency,
-            expires_at_ms,
-        };
-        Ok(Self { content, tokens })
-    }
-}
-
 impl StoredReport {
     /// Returns a report without identifiers, which changes no level.
     pub(crate) fn create_empty(report_id: String) -> Self {
@@ -91,6 +42,9 @@ impl StoredReport {
             amount_minor: None,
             currency: None,
             expires_at_ms: None,
+            level: None,
+            revision: FIRST_REVISION,
+            victims: Vec::new(),
         };
         Self {
             content,
@@ -100,6 +54,9 @@ impl StoredReport {
 
     /// Returns what this report contributes to the features of each of its tokens.
     pub fn to_features(&self) -> Features {
+        if let Some(level) = self.content.level {
+            return Features::from_own_level(level);
+        }
         let confirmed_unix_s = self.content.confirmed_at_ms.div_euclid(1000);
         Features::from_report(
             self.content.category.to_index(),
@@ -125,6 +82,7 @@ impl StoredReport {
 
     /// Compares what the client sent. Identifier order and tokens are not part of that, and
     /// neither is the normalization version, since a retry can precede the report's retokenization.
+    /// Levels of different revisions are not compared, so a pushed level makes no retry a conflict.
     pub(crate) fn has_same_content(&self, other: &Self) -> bool {
         let (this, other) = (&self.content, &other.content);
         let list_current_forms = |report: &ValidReport| -> HashSet<_> {
@@ -141,6 +99,8 @@ impl StoredReport {
             && this.amount_minor == other.amount_minor
             && this.currency == other.currency
             && this.expires_at_ms == other.expires_at_ms
+            && (this.level == other.level || this.revision != other.revision)
+            && this.victims == other.victims
             && (this.identifiers == other.identifiers
                 || list_current_forms(this) == list_current_forms(other))
     }
@@ -151,6 +111,7 @@ impl StoredReport {
             .content
             .identifiers
             .iter()
+            .chain(&self.content.victims)
             .map(|identifier| identifier.as_bytes().len() + 20)
             .sum();
         48 + self.content.report_id.len()

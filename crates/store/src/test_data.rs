@@ -22,6 +22,9 @@ pub(crate) fn create_report(report_id: &str, token_numbers: &[u8]) -> StoredRepo
         amount_minor: Some(12_500),
         currency: Some("GBP".to_owned()),
         expires_at_ms: Some(4_000_000_000_000),
+        level: None,
+        revision: nilhaven_api::FIRST_REVISION,
+        victims: Vec::new(),
     };
     StoredReport {
         content,

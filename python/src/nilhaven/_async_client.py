@@ -13,6 +13,7 @@ from uuid import UUID
 from ._failover import NodePool, RetryPolicy
 from ._models import (
     Identifier,
+    LevelChange,
     Refusal,
     RefusalCause,
     Report,
@@ -23,12 +24,14 @@ from ._models import (
     TokenInfo,
     VerdictResponse,
     decode_outcome,
+    decode_outcomes,
     decode_query_response,
     decode_report_page,
     decode_saved_report,
     decode_token_info,
     drop_none,
     encode_identifiers,
+    encode_level_change,
     encode_report,
     encode_time,
 )
@@ -136,12 +139,23 @@ class AsyncClient:
         If one is invalid, none is saved. A conflict is the outcome of its report.
         """
         body = {"reports": [encode_report(report) for report in reports], "allowance": allowance}
-        request = Request(
-            "POST",
-            "/v1/reports/batch",
-            lambda response: [decode_outcome(receipt) for receipt in response["results"]],
-            body,
-        )
+        request = Request("POST", "/v1/reports/batch", decode_outcomes, body)
+        return await self._pool.execute(request, self._report_policy)
+
+    async def change_level(self, change: LevelChange) -> ReportOutcome:
+        """Change a report's own level durably. The outcome is `amended`, or `duplicate` on a retry.
+
+        An outdated revision or a retracted ID raises `ProblemError` with `report_id_conflict`.
+        """
+        path = f"/v1/report-levels/{encode_path_segment('report_id', change.report_id)}"
+        body = {"revision": change.revision, "level": change.level}
+        request = Request("PUT", path, decode_outcome, body)
+        return await self._pool.execute(request, self._report_policy)
+
+    async def change_levels(self, changes: Sequence[LevelChange]) -> list[ReportOutcome]:
+        """Change up to 1,000 levels. A conflict or an unknown ID is the outcome of its change."""
+        body = {"levels": [encode_level_change(change) for change in changes]}
+        request = Request("POST", "/v1/report-levels", decode_outcomes, body)
         return await self._pool.execute(request, self._report_policy)
 
     async def get_report(self, report_id: str) -> SavedReport:

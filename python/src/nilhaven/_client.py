@@ -177,6 +177,8 @@ class Client:
     query = make_blocking(AsyncClient.query)
     save_report = make_blocking(AsyncClient.save_report)
     save_reports = make_blocking(AsyncClient.save_reports)
+    change_level = make_blocking(AsyncClient.change_level)
+    change_levels = make_blocking(AsyncClient.change_levels)
     get_report = make_blocking(AsyncClient.get_report)
     retract_report = make_blocking(AsyncClient.retract_report)
     purge_reports = make_blocking(AsyncClient.purge_reports)

@@ -21,7 +21,7 @@ Category = Literal[
 ]
 Verdict = Literal["clear", "suspicious", "known_fraud"]
 RefusalCause = Literal["too_few_responders", "quorum_unreachable", "overloaded"]
-ReportOutcome = Literal["created", "duplicate", "conflict", "retracted"]
+ReportOutcome = Literal["created", "duplicate", "conflict", "retracted", "amended", "not_found"]
 ReportState = Literal["live", "expired", "retracted"]
 Scope = Literal["query", "report", "admin", "read", "submit"]
 JsonObject = dict[str, Any]
@@ -89,7 +89,10 @@ class Refusal:
 
 @dataclass(frozen=True, slots=True)
 class Report:
-    """A fraud report. `report_id` is the caller's reference, and makes a retry count once."""
+    """A fraud report. `report_id` is the caller's reference, and makes a retry count once.
+
+    With `level`, from 1 to 4, the report has that level and the member's scorer does not read it.
+    """
 
     report_id: str
     identifiers: Sequence[Identifier]
@@ -98,6 +101,16 @@ class Report:
     amount_minor: int | None = None
     currency: str | None = None
     expires_at: datetime | None = None
+    level: int | None = field(default=None, repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class LevelChange:
+    """A new `level` for a saved report. It applies only if `revision` exceeds the saved one."""
+
+    report_id: str
+    revision: int
+    level: int | None = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,6 +119,7 @@ class SavedReport:
 
     report: Report
     state: ReportState
+    revision: int = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -156,8 +170,13 @@ def encode_report(report: Report) -> JsonObject:
             "amount_minor": report.amount_minor,
             "currency": report.currency,
             "expires_at": encode_time("expires_at", report.expires_at),
+            "level": report.level,
         }
     )
+
+
+def encode_level_change(change: LevelChange) -> JsonObject:
+    return {"report_id": change.report_id, "revision": change.revision, "level": change.level}
 
 
 def decode_saved_report(body: JsonObject) -> SavedReport:
@@ -169,8 +188,9 @@ def decode_saved_report(body: JsonObject) -> SavedReport:
         amount_minor=body.get("amount_minor"),
         currency=body.get("currency"),
         expires_at=decode_time(body["expires_at"]) if body.get("expires_at") else None,
+        level=body.get("level"),
     )
-    return SavedReport(report, body["state"])
+    return SavedReport(report, body["state"], body["revision"])
 
 
 def decode_report_page(page: JsonObject) -> ReportPage:
@@ -184,6 +204,10 @@ def decode_token_info(token: JsonObject) -> TokenInfo:
 def decode_outcome(receipt: JsonObject) -> ReportOutcome:
     outcome: ReportOutcome = receipt["outcome"]
     return outcome
+
+
+def decode_outcomes(response: JsonObject) -> list[ReportOutcome]:
+    return [decode_outcome(receipt) for receipt in response["results"]]
 
 
 def decode_identifier_entry(entry: JsonObject) -> IdentifierResult | SkippedIdentifier:

@@ -269,6 +269,9 @@ fn create_empty_report(
             .get_amount_minor()
             .map(|_| SYNTHETIC_CURRENCY.to_owned()),
         expires_at_ms: None,
+        level: None,
+        revision: nilhaven_api::FIRST_REVISION,
+        victims: Vec::new(),
     };
     StoredReport {
         content,

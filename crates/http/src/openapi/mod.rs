@@ -1,5 +1,6 @@
 //! The OpenAPI 3.1 document, built from the same limits and codes that the server enforces.
 
+mod amendments;
 mod data_management;
 mod diagnosis;
 mod paths;

@@ -117,6 +117,7 @@ pub(super) fn build_paths(role: NodeRole) -> Value {
         NodeRole::Member => merge_objects([
             build_query_paths(),
             build_report_paths(),
+            super::amendments::build_paths(),
             super::data_management::build_paths(),
             super::diagnosis::build_paths(),
             build_node_paths(),

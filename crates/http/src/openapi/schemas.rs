@@ -11,6 +11,7 @@ use nilhaven_api::{
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::amendments::{describe_level, describe_revision};
 use super::{merge_objects, reference_schema};
 
 const UUID_V7_PATTERN: &str =
@@ -21,6 +22,7 @@ pub(super) fn build_schemas() -> Value {
         build_shared_schemas(),
         build_query_schemas(),
         build_report_schemas(),
+        super::amendments::build_schemas(),
         super::data_management::build_schemas(),
         super::diagnosis::build_schemas(),
         build_status_schemas(),
@@ -215,8 +217,19 @@ fn build_report_schemas() -> Value {
             "description": "ISO 4217 code. Requires `amount_minor`.",
         },
         "expires_at": allow_null(describe_timestamp("When the report stops counting.")),
+        "level": describe_level(),
+        "revision": merge_objects([
+            allow_null(describe_revision()),
+            json!({"description": "1 in a save, unless it restores a backup."}),
+        ]),
     });
-    let optional = ["amount_minor", "currency", "expires_at"];
+    let optional = [
+        "amount_minor",
+        "currency",
+        "expires_at",
+        "level",
+        "revision",
+    ];
     let states = [ReportState::Live, ReportState::Expired];
     let record = merge_objects([
         report.clone(),

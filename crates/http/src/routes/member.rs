@@ -54,6 +54,16 @@ impl<B: MemberBackend> MemberRouter<B> {
             parse_parameters(&uri, [])?;
             return tokens::revoke_token(&*self.backend, caller, &name).await;
         }
+        if let Some(segment) = path.strip_prefix("/v1/report-levels/") {
+            if request.method() != Method::PUT {
+                return Ok(reject_method("PUT"));
+            }
+            let report_id = decode_report_id(segment);
+            let (caller, body) = authorizer
+                .guard_body(request, Access::Write(Scope::Report))
+                .await?;
+            return self.reports.change_level(caller, report_id?, body).await;
+        }
         if let Some(query_id) = path.strip_prefix("/v1/queries/") {
             if request.method() != Method::GET {
                 return Ok(reject_method("GET, HEAD"));
@@ -73,11 +83,18 @@ impl<B: MemberBackend> MemberRouter<B> {
                 self.reports.export_reports(caller, request.uri()).await
             }
             (&Method::POST, "/v1/reports/batch", _) => {
-                let (_, body) = authorizer
+                let (caller, body) = authorizer
                     .guard_body(request, Access::Write(Scope::Submit))
                     .await?;
-                self.reports.save_batch(body).await
+                self.reports.save_batch(caller, body).await
             }
+            (&Method::POST, "/v1/report-levels", _) => {
+                let (caller, body) = authorizer
+                    .guard_body(request, Access::Write(Scope::Report))
+                    .await?;
+                self.reports.change_levels(caller, body).await
+            }
+            (_, "/v1/report-levels", _) => Ok(reject_method("POST")),
             // These two arms also match `/v1/reports/batch`, since "batch" is a valid report ID.
             (&Method::GET, _, Some(segment)) => {
                 authorize(Access::Read(Scope::Read)).await?;

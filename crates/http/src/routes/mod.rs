@@ -1,6 +1,7 @@
 //! Maps requests to handlers.
 
 mod aggregator;
+mod amendments;
 mod assets;
 mod authorization;
 mod erasure;

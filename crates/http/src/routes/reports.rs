@@ -9,12 +9,13 @@ use nilhaven_api::limits::{
     MAX_PAGE_REPORTS,
 };
 use nilhaven_api::{
-    Allowance, Caller, FieldError, ProblemCode, ReportBatchRequest, ReportBatchResponse,
-    ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest, ReportSearchRequest,
-    ReportState, Rules, ValidReport, normalize_identifier, validate_report_id,
+    Allowance, Caller, FIRST_REVISION, FieldError, ProblemCode, ReportBatchRequest,
+    ReportBatchResponse, ReportOutcome, ReportPage, ReportReceipt, ReportRecord, ReportRequest,
+    ReportSearchRequest, ReportState, Rules, Scope, ValidReport, normalize_identifier,
+    validate_report_id,
 };
 use percent_encoding::percent_decode_str;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::authorization::GuardedBody;
 use super::{AUDIT_TARGET, parse_integer, parse_parameters};
@@ -27,7 +28,7 @@ use crate::{MemberBackend, ReportError, RetractOutcome, SavedReport};
 const MAX_CONCURRENT_BATCHES: usize = 64;
 
 pub(super) struct ReportRoutes<B> {
-    backend: Arc<B>,
+    pub(super) backend: Arc<B>,
     metrics: Arc<RequestMetrics>,
     batch_permits: Semaphore,
 }
@@ -57,8 +58,8 @@ impl<B: MemberBackend> ReportRoutes<B> {
             .remove(0);
         let status = match receipt.outcome {
             ReportOutcome::Created => StatusCode::CREATED,
-            ReportOutcome::Duplicate | ReportOutcome::Retracted => StatusCode::OK,
             ReportOutcome::Conflict => return Err(self.describe_conflict(report).await),
+            _ => StatusCode::OK,
         };
         let mut response = create_json_response(&receipt);
         *response.status_mut() = status;
@@ -83,14 +84,30 @@ impl<B: MemberBackend> ReportRoutes<B> {
         reject_report_id(ProblemCode::ReportIdConflict, cause)
     }
 
-    pub(super) async fn save_batch(&self, body: GuardedBody<'_, B>) -> Result<Response, Rejection> {
-        let _permit = self.batch_permits.try_acquire().map_err(|_| {
+    pub(super) fn acquire_batch_permit(&self) -> Result<SemaphorePermit<'_>, Rejection> {
+        self.batch_permits.try_acquire().map_err(|_| {
             let detail = format!("{MAX_CONCURRENT_BATCHES} batches are already in progress");
             Rejection::new(ProblemCode::NotSaved, detail)
-        })?;
+        })
+    }
+
+    pub(super) async fn save_batch(
+        &self,
+        caller: Caller,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let _permit = self.acquire_batch_permit()?;
         let body = body.read_all(MAX_BATCH_BODY_BYTES).await?;
         let batch = parse_batch(&body)?;
         drop(body);
+        let may_replace = |report: &ReportRequest| report.revision != FIRST_REVISION;
+        if batch.restore
+            && !caller.scopes.permits(Scope::Report)
+            && batch.reports.iter().any(may_replace)
+        {
+            let detail = "restoring an amended report needs a token with the scope `report`";
+            return Err(Rejection::new(ProblemCode::Forbidden, detail));
+        }
         let rules = if batch.restore {
             Rules::Stored
         } else {
@@ -141,16 +158,27 @@ impl<B: MemberBackend> ReportRoutes<B> {
         allowance: Allowance,
         is_restore: bool,
     ) -> Result<Vec<ReportReceipt>, Rejection> {
-        let started_at = Instant::now();
         let report_ids: Vec<_> = reports
             .iter()
             .map(|report| report.report_id.clone())
             .collect();
-        let outcomes = if is_restore {
-            self.backend.restore_reports(reports, allowance).await?
-        } else {
-            self.backend.save_reports(reports, allowance).await?
+        let write = async {
+            match is_restore {
+                true => self.backend.restore_reports(reports, allowance).await,
+                false => self.backend.save_reports(reports, allowance).await,
+            }
         };
+        self.await_receipts(report_ids, write).await
+    }
+
+    /// Runs `write`, which has one outcome for each of `report_ids`.
+    pub(super) async fn await_receipts(
+        &self,
+        report_ids: Vec<String>,
+        write: impl Future<Output = Result<Vec<ReportOutcome>, ReportError>>,
+    ) -> Result<Vec<ReportReceipt>, Rejection> {
+        let started_at = Instant::now();
+        let outcomes = write.await?;
         if outcomes.len() != report_ids.len() {
             let detail = format!(
                 "{} outcomes for {} reports",
@@ -293,6 +321,11 @@ fn validate_report(
     rules: Rules,
     now_unix_ms: Option<i64>,
 ) -> Result<(ValidReport, Option<FieldError>), FieldError> {
+    // Only a restore has `Rules::Stored`. Any other save must not replace a report.
+    if request.revision != FIRST_REVISION && rules != Rules::Stored {
+        let cause = format!("a save has revision {FIRST_REVISION}");
+        return Err(FieldError::new("revision", cause));
+    }
     match request.validate_under(rules) {
         Ok(report) => {
             let error = now_unix_ms.and_then(|now| report.check_confirmation_time(now).err());
@@ -358,7 +391,7 @@ pub(super) fn decode_report_id(segment: &str) -> Result<String, FieldError> {
     Ok(report_id.into_owned())
 }
 
-fn reject_report_id(code: ProblemCode, cause: &str) -> Rejection {
+pub(super) fn reject_report_id(code: ProblemCode, cause: &str) -> Rejection {
     FieldError::new("report_id", cause).with_code(code).into()
 }
 

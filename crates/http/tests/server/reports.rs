@@ -52,6 +52,7 @@ async fn statuses_follow_the_lifecycle_of_a_report() {
     );
 
     report["state"] = json!("live");
+    report["revision"] = json!(1);
     assert_eq!(record, report);
 }
 

@@ -29,6 +29,8 @@ pub enum Field {
     AmountMinor,
     /// The currency of the loss.
     Currency,
+    /// The report's own level.
+    Level,
     /// With [`Self::AccountNumber`], a `uk_account`.
     SortCode,
     /// With [`Self::AccountNumber`], a `us_account`.
@@ -51,6 +53,8 @@ const FIELD_NAMES: &[(&str, Field)] = &[
     ("amount", Field::Amount),
     ("amount_minor", Field::AmountMinor),
     ("currency", Field::Currency),
+    // Files from before this field have unrelated columns named `level`.
+    ("report_level", Field::Level),
     ("sort_code", Field::SortCode),
     ("routing_number", Field::RoutingNumber),
     ("account_number", Field::AccountNumber),

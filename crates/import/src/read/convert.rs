@@ -1,7 +1,7 @@
 //! Converts the text of rows to a validated report.
 
 use nilhaven_api::{
-    ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS, validate_report_id,
+    FIRST_REVISION, ReportRequest, ValidReport, limits::MAX_REPORT_IDENTIFIERS, validate_report_id,
 };
 use nilhaven_identifier::{NormalizedIdentifier, is_floating_point_number, is_missing_value};
 
@@ -208,6 +208,10 @@ impl RowValues {
             expires_at: self
                 .parse_value(Field::ExpiresAt, parse_time)?
                 .filter(|time| *time != jiff::Timestamp::MAX),
+            level: self.parse_value(Field::Level, |text| {
+                text.parse().or(Err("expected an integer from 1 to 4"))
+            })?,
+            revision: FIRST_REVISION,
         };
         (request.expires_at).take_if(|time| {
             *time <= request.confirmed_at
@@ -253,6 +257,9 @@ impl RowValues {
             currency: report.currency.clone(),
             expires_at_ms: (report.expires_at_ms)
                 .map(|time_ms| read_time_ms(Field::ExpiresAt).unwrap_or(time_ms)),
+            level: None,
+            revision: FIRST_REVISION,
+            victims: Vec::new(),
         }
     }
 
@@ -349,6 +356,9 @@ impl RowGroup {
             dropped_cells.extend(cells);
             cause_if_new = cause_if_new.or(cause);
             identifiers.append(&mut report.identifiers);
+            if report.level != merged.level {
+                return Err(self.reject_rows("report_level: rows with this report_id differ in it"));
+            }
             if report != merged {
                 return Err(self.reject_rows(
                     "report_id: rows with this ID differ in category, dates or amount",

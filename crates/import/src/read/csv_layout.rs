@@ -11,7 +11,7 @@ use super::{
     convert::RowValues, csv_header::Header, csv_records::Record, csv_shapes::FirstDeviceRow,
     identifiers::RowIdentifiers, parse_timestamp,
 };
-use crate::export::CSV_HEADER;
+use crate::export::is_exported_header;
 
 const COMMENT_MARKERS: [&str; 3] = ["#", "//", "--"];
 
@@ -122,7 +122,7 @@ impl CsvLayout {
             unnamed_header_line: None,
             has_whole_amount: false,
             device_columns: (0..fields.len()).filter(is_device_column).collect(),
-            is_export: record.cells == CSV_HEADER && record.quoted_indexes.is_empty(),
+            is_export: is_exported_header(&record.cells) && record.quoted_indexes.is_empty(),
             header,
             fields,
             options,
@@ -191,7 +191,8 @@ impl CsvLayout {
             if let Some(field) = field.filter(is_needed) {
                 let text = record.cells.get(index).map_or("", String::as_str);
                 // Tools add and remove quotes, so only the header shows whether padding is part of an ID.
-                let is_padded_id = index == 0 && text != text.trim() && self.header == CSV_HEADER;
+                let is_padded_id =
+                    index == 0 && text != text.trim() && is_exported_header(&self.header);
                 let text = if is_padded_id { text } else { text.trim() };
                 values.insert(field, text, record.is_quoted(index) || is_padded_id);
             }

@@ -6,7 +6,6 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use nilhaven_api::ReportRequest;
 use regex::Regex;
 use serde::{
     Deserialize, Deserializer,
@@ -20,7 +19,7 @@ use super::{
     convert::RowValues,
     survey::{SharedSurvey, Survey},
 };
-use crate::ImportError;
+use crate::{ImportError, export::is_exported_line};
 
 pub(super) const IDENTIFIERS_KEY: &str = "identifiers";
 
@@ -125,12 +124,6 @@ pub(super) fn parse_json_row(
     values.defect =
         (values.defect.take()).or_else(|| check_nested_defaults(&values, options).err());
     values
-}
-
-/// Returns whether `text` has the bytes that `export` writes. Other files have `identifiers` too.
-fn is_exported_line(text: &str) -> bool {
-    serde_json::from_str::<ReportRequest>(text)
-        .is_ok_and(|report| serde_json::to_string(&report).is_ok_and(|line| line == text))
 }
 
 /// Keeps the intact fields that show the line's report, so that the rest of it is rejected too.
@@ -251,13 +244,13 @@ fn is_part_of_identifier(field: Field) -> bool {
 }
 
 fn insert_value(values: &mut RowValues, field: Field, value: &RawValue) -> Result<(), String> {
-    use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, ReportId};
+    use Field::{Amount, AmountMinor, ConfirmedAt, ExpiresAt, Level, ReportId};
     let value = serde_json::from_str(value.get())
         .map_err(|_| format!("{field}: invalid JSON string or number"))?;
     match (field, &value) {
         (_, Value::String(text)) => values.insert(field, text, true),
         (_, Value::Null) => values.insert(field, "", false),
-        (ReportId | ConfirmedAt | ExpiresAt, Value::Number(number))
+        (ReportId | ConfirmedAt | ExpiresAt | Level, Value::Number(number))
             if field != ReportId || !number.is_f64() =>
         {
             values.insert(field, &number.to_string(), false);

@@ -21,6 +21,8 @@ fn create_report(report_id: &str, identifier_type: IdentifierType, value: &str) 
         amount_minor: None,
         currency: None,
         expires_at: None,
+        level: None,
+        revision: 1,
     }
 }
 
@@ -79,9 +81,10 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
     let contents = (
         vec(identifiers, 1..3),
         proptest::option::of((any::<u64>(), currencies)),
+        proptest::option::of(1..=4u8),
     );
     let (client, member) = start_member().await;
-    for (report_id, (identifiers, loss)) in generate_values((report_ids, contents), 600) {
+    for (report_id, (identifiers, loss, level)) in generate_values((report_ids, contents), 600) {
         let request = ReportRequest {
             identifiers: identifiers
                 .iter()
@@ -89,6 +92,7 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
                 .collect(),
             amount_minor: loss.map(|(amount, _)| amount),
             currency: loss.map(|(_, currency)| currency.to_owned()),
+            level,
             ..create_report(&report_id, IdentifierType::Device, "")
         };
         if let Ok(report) = request.validate() {
@@ -107,6 +111,25 @@ async fn importing_an_export_changes_nothing_and_reproduces_the_reports() {
         let (other_client, other_member) = start_member().await;
         import_text(&other_client, &export).await;
         assert_eq!(other_member.lock().reports, expected);
+    }
+}
+
+#[tokio::test]
+async fn only_the_column_report_level_sets_a_level() {
+    for (name, expected) in [("level", None), ("report_level", Some(3))] {
+        let csv = format!(
+            "report_id,email,category,confirmed_at,{name}\nc-1,pat@bank.org,other,2024-01-05,3\n"
+        );
+        let json = serde_json::json!({
+            "report_id": "c-1", "identifiers": [{"type": "email", "value": "pat@bank.org"}],
+            "category": "other", "confirmed_at": "2024-01-05T00:00:00Z", name: 3,
+        });
+        for content in [csv, json.to_string()] {
+            let (client, member) = start_member().await;
+            import_text(&client, &content).await;
+            let report = member.lock().reports["c-1"].clone().unwrap();
+            assert_eq!(report.level, expected, "{content}");
+        }
     }
 }
 

@@ -23,6 +23,7 @@ mod query;
 mod refresh;
 mod repair;
 mod report;
+mod report_level;
 mod rescore;
 mod status;
 mod token;

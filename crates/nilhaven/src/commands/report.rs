@@ -14,6 +14,7 @@ use serde_json::json;
 use uuid::Uuid;
 
 use super::query::IdentifierArgs;
+use super::report_level::{SetLevelArgs, parse_level, set_level};
 use crate::connection::{ConnectionArgs, block_on};
 use crate::output::{create_progress_bar, print_result};
 
@@ -43,6 +44,9 @@ pub struct ReportArgs {
     /// ISO 4217 code of the loss.
     #[arg(long, value_name = "CODE", requires = "amount_minor")]
     currency: Option<String>,
+    /// The report's own level, from 1 to 4. [default: the scorer decides]
+    #[arg(long, value_name = "LEVEL", value_parser = parse_level)]
+    level: Option<u8>,
     /// Print the response of the HTTP API.
     #[arg(long, global = true)]
     json: bool,
@@ -56,6 +60,8 @@ enum Action {
     Get { report_id: String },
     /// List your own reports on each identifier; with --json, one report per line.
     Search(IdentifierArgs),
+    /// Change a report's own level.
+    SetLevel(SetLevelArgs),
     /// Retract a report and erase its content. Its ID cannot be used again.
     Retract { report_id: String },
     /// Retract and erase the reports that have expired.
@@ -95,6 +101,7 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
                 return purge_reports(&client, expired_before, is_json).await;
             }
             Some(Action::Retract { report_id }) => client.retract_report(&report_id).await?,
+            Some(Action::SetLevel(args)) => set_level(&client, args).await?,
             None => save_report(&client, args).await?,
         };
         let outcome = match receipt.outcome {
@@ -102,6 +109,8 @@ pub fn run_report(args: ReportArgs) -> anyhow::Result<()> {
             ReportOutcome::Duplicate => "was already saved",
             ReportOutcome::Conflict => "was already saved with other content",
             ReportOutcome::Retracted => "is retracted and does not count",
+            ReportOutcome::Amended => "is amended",
+            ReportOutcome::NotFound => "does not exist",
         };
         print_result(
             is_json,
@@ -189,6 +198,8 @@ async fn save_report(client: &Client, args: ReportArgs) -> anyhow::Result<Report
         currency: args.currency,
         // 9999-12-31 means never, as in the API and in an import.
         expires_at: args.expires_at.filter(|time| *time != Timestamp::MAX),
+        level: args.level,
+        revision: nilhaven_client::api::FIRST_REVISION,
     };
     let has_default_time = args.report_id.is_some() && args.confirmed_at.is_none();
     // With the current time, a repeated command would be invalid once its expiry has passed.

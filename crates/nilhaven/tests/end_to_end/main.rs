@@ -1,5 +1,6 @@
 //! Tests of the `nilhaven` executable on clusters of real processes. One binary keeps link time low.
 
+mod amendments;
 mod attestation;
 mod bad_input;
 mod bench;

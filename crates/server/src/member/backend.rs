@@ -307,6 +307,14 @@ impl MemberBackend for Node {
         Ok(record.map_err(convert_read_error)?.map(convert_record))
     }
 
+    async fn change_levels(
+        &self,
+        changes: Vec<nilhaven_api::LevelChange>,
+    ) -> Result<Vec<ReportOutcome>, ReportError> {
+        self.select_write_path(false).await?;
+        (self.store.change_levels(changes).await).map_err(convert_write_error)
+    }
+
     async fn retract_report(&self, report_id: &str) -> Result<RetractOutcome, ReportError> {
         self.select_write_path(false).await?;
         convert_retraction(self.store.retract_report(report_id).await)

@@ -186,11 +186,6 @@ impl Links {
         self.router.connected.lock().clone()
     }
 
-    /// Returns whether every configured peer is connected with [`PROTOCOL_3`] or later.
-    pub(crate) fn are_all_peers_upgraded(&self) -> bool {
-        (self.router.peers.iter()).all(|&node| self.is_peer_upgraded(node))
-    }
-
     /// Returns whether `node` is connected with [`PROTOCOL_3`] or later.
     pub(crate) fn is_peer_upgraded(&self, node: u8) -> bool {
         matches!(self.get_peer_protocol(node), Some(PROTOCOL_3 | PROTOCOL_4))

@@ -23,9 +23,9 @@ use tempfile::TempDir;
 use super::release_files::RELEASE_DIRECTORY;
 use crate::recovery::attestation::Attestor;
 
-const FORMAT: &str = "nilhaven-store 2\n";
-/// Like [`FORMAT`], and the replicated scorer may have a floor.
-const FORMAT_3: &str = "nilhaven-store 3\n";
+const FORMAT: &str = "nilhaven-store 4\n";
+/// Formats whose rows and log entries are valid in [`FORMAT`].
+const COMPATIBLE_FORMATS: [&str; 2] = ["nilhaven-store 2\n", "nilhaven-store 3\n"];
 const PREVIOUS_FORMAT: &str = "nilhaven-store 1\n";
 pub(super) const STATE_PREFIX: &str = "state-";
 const INCOMING_PREFIX: &str = "incoming-";
@@ -63,9 +63,13 @@ impl DataDirectory {
         };
         match fs::read(directory.path.join("FORMAT")) {
             Ok(format)
-                if [PREVIOUS_FORMAT, FORMAT, FORMAT_3]
+                if [PREVIOUS_FORMAT, FORMAT]
                     .map(str::as_bytes)
                     .contains(&&*format) => {}
+            // An earlier release must refuse the directory, which it would otherwise take for corrupt.
+            Ok(format) if COMPATIBLE_FORMATS.map(str::as_bytes).contains(&&*format) => {
+                directory.write_file("FORMAT", FORMAT)?;
+            }
             Ok(format) => {
                 let format = String::from_utf8_lossy(&format);
                 return Err(io::Error::other(format!(
@@ -89,10 +93,6 @@ impl DataDirectory {
             }
         }
         Ok(directory)
-    }
-
-    pub(crate) fn raise_format(&self) -> io::Result<()> {
-        self.write_file("FORMAT", FORMAT_3)
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {

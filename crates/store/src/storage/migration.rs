@@ -1,4 +1,4 @@
-//! Converts a data directory of format 1 to format 2, which has no store time and no fresh window.
+//! Converts a data directory of format 1 to the current format, which has no store time and no fresh window.
 //!
 //! The log and the records are rewritten beside the originals, and the index files are linked.
 //! Rewriting `FORMAT` is the commit point: a crash before it leaves format 1 intact, and the next
@@ -67,7 +67,7 @@ type TallyV1 = ([u32; CATEGORY_COUNT], [Vec<(u32, u32)>; 3]);
 /// Brings `directory` to the current format. It blocks.
 pub(super) fn migrate_directory(directory: &DataDirectory) -> io::Result<()> {
     if directory.has_previous_format()? {
-        tracing::info!("converting the data directory from format 1 to format 2");
+        tracing::info!("converting the data directory from format 1");
         let incoming = directory.create_incoming()?;
         let log_path = directory.get_log_path();
         if log_path.try_exists()? {

@@ -1,5 +1,6 @@
 //! Everything on disk: the Raft log, the report records and the index.
 
+mod amendment;
 mod backfill;
 mod batch_sequence;
 pub(crate) mod directory;

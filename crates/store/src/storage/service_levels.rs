@@ -340,7 +340,8 @@ impl State {
             let record = self
                 .read_report(report_id)?
                 .filter(|record| record.state == ReportState::Live);
-            let Some(report) = record.and_then(|record| record.report) else {
+            let report = record.and_then(|record| record.report);
+            let Some(report) = report.filter(|report| report.content.level.is_none()) else {
                 continue;
             };
             report_count += 1;

@@ -34,6 +34,10 @@ impl Histogram {
         Some(())
     }
 
+    fn count_reports(&self) -> u32 {
+        self.0.iter().map(|(_, count)| count).sum()
+    }
+
     fn get_maximum(&self) -> Option<u32> {
         self.0.last().map(|&(value, _)| value)
     }
@@ -45,6 +49,9 @@ pub(super) struct Tally {
     category_counts: [u32; CATEGORY_COUNT],
     amount_digits: Histogram,
     confirmed_days: Histogram,
+    /// The reports with their own level, which are in no other field.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended")]
+    own_levels: Histogram,
 }
 
 impl Tally {
@@ -56,6 +63,9 @@ impl Tally {
     }
 
     pub(super) fn add_report(&mut self, report: &Features) {
+        if report.own_level() > 0 {
+            return self.own_levels.add_value(report.own_level().into());
+        }
         self.category_counts[get_category_index(report)] += 1;
         self.amount_digits.add_value(report.amount_digits().into());
         self.confirmed_days
@@ -64,6 +74,9 @@ impl Tally {
 
     /// Returns `None` if the tally cannot have contained `report`.
     pub(super) fn remove_report(&mut self, report: &Features) -> Option<()> {
+        if report.own_level() > 0 {
+            return self.own_levels.remove_value(report.own_level().into());
+        }
         let category_count = &mut self.category_counts[get_category_index(report)];
         *category_count = category_count.checked_sub(1)?;
         self.amount_digits
@@ -73,25 +86,33 @@ impl Tally {
     }
 
     pub(super) fn needs_storage(&self) -> bool {
-        self.count_reports() > 1
+        self.count_scored_reports() + self.own_levels.count_reports() > 1
     }
 
     /// Returns `None` if no report is left.
     pub(super) fn to_features(&self) -> Option<Features> {
+        let own_level = self.own_levels.get_maximum();
+        let own = own_level.map(|level| Features::from_own_level(level as u8));
+        own.into_iter()
+            .chain(self.summarize_scored_reports())
+            .reduce(Features::merge)
+    }
+
+    fn summarize_scored_reports(&self) -> Option<Features> {
         let category_mask = self
             .category_counts
             .iter()
             .rev()
             .fold(0, |mask, &count| mask << 1 | u8::from(count > 0));
         Some(Features::from_parts(
-            self.count_reports().min(MAX_REPORT_COUNT.into()) as u8,
+            self.count_scored_reports().min(MAX_REPORT_COUNT.into()) as u8,
             category_mask,
             self.amount_digits.get_maximum()? as u8,
             self.confirmed_days.get_maximum()? as u16,
         ))
     }
 
-    fn count_reports(&self) -> u32 {
+    fn count_scored_reports(&self) -> u32 {
         self.category_counts.iter().sum()
     }
 }

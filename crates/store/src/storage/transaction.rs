@@ -150,6 +150,7 @@ impl<'a> Transaction<'a> {
             Operation::Retract { report_id } => {
                 self.retract_report(report_id).map(Outcome::Retract)
             }
+            Operation::ChangeLevel(change) => self.change_level(change).map(Outcome::Save),
             Operation::SetScorer(scorer) => {
                 self.set_scorer(scorer, command.unix_time_ms);
                 Ok(Outcome::Applied(true))
@@ -200,6 +201,7 @@ impl<'a> Transaction<'a> {
             .collect::<io::Result<_>>()?;
         let changes = [
             Outcome::Save(SaveOutcome::Created),
+            Outcome::Save(SaveOutcome::Amended),
             Outcome::Retract(RetractOutcome::Retracted),
         ];
         if outcomes.iter().any(|outcome| changes.contains(outcome)) {
@@ -236,6 +238,10 @@ impl<'a> Transaction<'a> {
         let (committed, tallies) = inputs.map(|inputs| (inputs.record, inputs.tallies)).unzip();
         if let Some(existing) = self.find_record(&report.content.report_id, committed)? {
             return Ok(match existing.report {
+                Some(saved) if saved.content.revision < report.content.revision => {
+                    self.replace_report(&saved, existing.state, report)?;
+                    SaveOutcome::Amended
+                }
                 Some(content) if !content.has_same_content(report) => SaveOutcome::Conflict,
                 Some(_) => SaveOutcome::Duplicate,
                 None => {
@@ -302,19 +308,25 @@ impl<'a> Transaction<'a> {
             .as_ref()
             .filter(|_| is_live != (record.state == ReportState::Live))
         {
-            let features = report.to_features();
-            for token in report.list_distinct_tokens() {
-                self.update_tally(token, &features, is_live)?;
-            }
-            self.mark_unscored(report)?;
-            self.progress.live_report_count = self
-                .progress
-                .live_report_count
-                .saturating_add_signed(if is_live { 1 } else { -1 });
+            self.count_report(report, is_live)?;
         }
         record.state = new_state;
         self.pending_rows
             .insert(create_report_key(report_id), Some(encode(&record)));
+        Ok(())
+    }
+
+    /// Makes `report` start or stop counting.
+    pub(super) fn count_report(&mut self, report: &StoredReport, is_added: bool) -> io::Result<()> {
+        let features = report.to_features();
+        for token in report.list_distinct_tokens() {
+            self.update_tally(token, &features, is_added)?;
+        }
+        if report.content.level.is_none() {
+            self.mark_unscored(report)?;
+        }
+        let count = &mut self.progress.live_report_count;
+        *count = count.saturating_add_signed(if is_added { 1 } else { -1 });
         Ok(())
     }
 
@@ -330,7 +342,7 @@ impl<'a> Transaction<'a> {
         let previous_entry = pending.to_index_entry();
         if is_added {
             pending.tally.add_report(features);
-            if let Some(scorer) = scorer {
+            if let Some(scorer) = scorer.filter(|_| features.report_count() > 0) {
                 pending.service_level = scorer.mark_level_outdated(pending.service_level);
             }
         } else if pending.tally.remove_report(features).is_none() {
@@ -339,7 +351,7 @@ impl<'a> Transaction<'a> {
             ));
         }
         let entry = pending.to_index_entry();
-        if entry.is_none() {
+        if entry.is_none_or(|entry| entry.report_count() == 0) {
             pending.service_level = 0;
         }
         self.track_change(token.to_hash(), [previous_entry, entry]);

@@ -43,6 +43,9 @@ pub fn create_report(report_id: impl ToString, token_numbers: &[u64]) -> StoredR
         amount_minor: None,
         currency: None,
         expires_at_ms: None,
+        level: None,
+        revision: nilhaven_api::FIRST_REVISION,
+        victims: Vec::new(),
     };
     StoredReport {
         content,

@@ -280,10 +280,6 @@ async fn previous_scorer_and_its_shards_stay_in_effect_until_the_first_sweep_end
     group.wait_for_level(0, 3).await;
     assert!((0..10).all(|number| look_up_level(store, number) == Some(3)));
     assert_eq!(read_label().await, None);
-    wait_until("the directory has format 3", || {
-        std::fs::read(group.get_data_directory(0).join("FORMAT")).unwrap() == b"nilhaven-store 3\n"
-    })
-    .await;
 }
 
 /// Starts a service that gives level 3, or the result of `fail` for a call with the report `report-0`.

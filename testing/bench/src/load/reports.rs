@@ -44,6 +44,8 @@ pub(super) fn create_report(
         amount_minor,
         currency: amount_minor.map(|_| SYNTHETIC_CURRENCY.to_owned()),
         expires_at: None,
+        level: None,
+        revision: 1,
     }
 }
 

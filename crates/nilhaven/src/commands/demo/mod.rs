@@ -190,6 +190,8 @@ async fn report_mule(file: &ClusterFile) -> anyhow::Result<()> {
             amount_minor: Some(480_000),
             currency: Some("GBP".into()),
             expires_at: None,
+            level: None,
+            revision: 1,
         };
         Client::new(ClientConfig::new(urls, &member.api_token))?
             .save_report(&report)

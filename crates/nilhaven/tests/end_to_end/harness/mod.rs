@@ -15,7 +15,7 @@ use nilhaven_scoring::ScorerConfig;
 use tempfile::TempDir;
 
 pub use endpoint::DialingEndpoint;
-pub use http::{Api, build_query, build_report};
+pub use http::{Api, Response, build_query, build_report};
 pub use process::{BackgroundProcess, EXECUTABLE, build_command, is_process_running, run_failing};
 pub use slots::ClusterSlot;
 

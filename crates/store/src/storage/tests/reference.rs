@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use nilhaven_api::Category;
+use nilhaven_api::{Category, LevelChange};
 use nilhaven_crypto::Token;
 use nilhaven_index::Features;
 use openraft::RaftSnapshotBuilder;
@@ -23,7 +23,7 @@ use crate::test_data::{create_entry, create_report};
 pub(super) const DAY_MS: i64 = 86_400_000;
 const TOKEN_COUNT: u8 = 4;
 
-/// Generates a save or a retraction among `report_count` IDs and `token_count` tokens.
+/// Generates a save, an amendment, a change of level or a retraction among `report_count` IDs and `token_count` tokens.
 pub(super) fn generate_operation(
     report_count: u16,
     token_count: u8,
@@ -34,13 +34,28 @@ pub(super) fn generate_operation(
         0..9i64,
         prop::option::of(0..9u32),
         prop::option::of(-2..6i64),
+        (
+            prop::option::weighted(0.3, 1..=4u8),
+            1..4u64,
+            prop::bool::weighted(0.2),
+        ),
     );
     (0..report_count, prop::option::weighted(0.75, content)).prop_map(|(number, content)| {
         let report_id = format!("case-{number}");
-        let Some((tokens, category_index, day, amount_exponent, expiry_day)) = content else {
+        let Some((tokens, category_index, day, amount_exponent, expiry_day, change)) = content
+        else {
             return Operation::Retract { report_id };
         };
+        let (level, revision, changes_only_level) = change;
+        if changes_only_level {
+            return Operation::ChangeLevel(LevelChange {
+                report_id,
+                revision,
+                level,
+            });
+        }
         let mut report = create_report(&report_id, &tokens);
+        (report.content.level, report.content.revision) = (level, revision);
         report.content.category = Category::from_index(category_index).unwrap();
         report.content.confirmed_at_ms = day * DAY_MS;
         report.content.amount_minor = amount_exponent.map(|exponent| 10u64.pow(exponent));
@@ -116,11 +131,22 @@ async fn run_steps(steps: Vec<(Vec<Operation>, i64, u8)>) {
     for (index, (operations, day, action)) in steps.into_iter().enumerate() {
         for operation in &operations {
             match operation {
-                Operation::Save(report) => drop(
-                    reference
-                        .entry(report.content.report_id.clone())
-                        .or_insert(Some(report.clone())),
-                ),
+                Operation::Save(report) => {
+                    let entry = reference.entry(report.content.report_id.clone());
+                    if let Some(saved) = entry.or_insert(Some(report.clone()))
+                        && saved.content.revision < report.content.revision
+                    {
+                        *saved = report.clone();
+                    }
+                }
+                Operation::ChangeLevel(change) => {
+                    if let Some(Some(StoredReport { content, .. })) =
+                        reference.get_mut(&change.report_id)
+                        && content.revision < change.revision
+                    {
+                        (content.level, content.revision) = (change.level, change.revision);
+                    }
+                }
                 Operation::Retract { report_id } => drop(reference.insert(report_id.clone(), None)),
                 _ => {}
             }

@@ -1,0 +1,34 @@
+//! The calls that change a saved report by revision.
+
+use nilhaven_api::{
+    LevelBatchRequest, LevelChange, LevelRequest, ReportBatchResponse, ReportReceipt,
+};
+use reqwest::Method;
+
+use crate::request::Request;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Changes one report's own level. An outdated revision or a retracted ID is the problem
+    /// `report_id_conflict`.
+    pub async fn change_level(&self, change: &LevelChange) -> Result<ReportReceipt, ClientError> {
+        change.validate()?;
+        let LevelChange {
+            revision, level, ..
+        } = *change;
+        let mut request = Request::new(Method::PUT, "v1/report-levels");
+        request.path_segments.push(&change.report_id);
+        self.execute(request.with_json(&LevelRequest { revision, level }))
+            .await
+    }
+
+    /// Changes up to 1,000 levels. A conflict or an unknown ID is the outcome of its change, not an error.
+    pub async fn change_levels(
+        &self,
+        batch: &LevelBatchRequest,
+    ) -> Result<Vec<ReportReceipt>, ClientError> {
+        let request = Request::new(Method::POST, "v1/report-levels").with_json(batch);
+        let response: ReportBatchResponse = self.execute(request).await?;
+        Ok(response.results)
+    }
+}

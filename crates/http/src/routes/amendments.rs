@@ -1,0 +1,95 @@
+//! The routes that replace a saved report, or its level, by revision.
+
+use nilhaven_api::limits::{MAX_BATCH_BODY_BYTES, MAX_BATCH_REPORTS, MAX_BODY_BYTES};
+use nilhaven_api::{
+    Caller, FieldError, LevelBatchRequest, LevelChange, LevelRequest, ProblemCode,
+    ReportBatchResponse, ReportOutcome, ReportReceipt,
+};
+
+use super::AUDIT_TARGET;
+use super::authorization::GuardedBody;
+use super::reports::{ReportRoutes, reject_report_id};
+use crate::MemberBackend;
+use crate::json::parse_json;
+use crate::response::{Rejection, Response, create_json_response};
+
+impl<B: MemberBackend> ReportRoutes<B> {
+    pub(super) async fn change_level(
+        &self,
+        caller: Caller,
+        report_id: String,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let LevelRequest { revision, level } = parse_json(&body.read_all(MAX_BODY_BYTES).await?)?;
+        let change = LevelChange {
+            report_id,
+            revision,
+            level,
+        };
+        change.validate()?;
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, report_id = ?change.report_id, revision, "level change requested");
+        let receipt = self.write_levels(vec![change]).await?.remove(0);
+        self.answer_amendment(receipt).await
+    }
+
+    pub(super) async fn change_levels(
+        &self,
+        caller: Caller,
+        body: GuardedBody<'_, B>,
+    ) -> Result<Response, Rejection> {
+        let _permit = self.acquire_batch_permit()?;
+        let LevelBatchRequest { levels } = parse_json(&body.read_all(MAX_BATCH_BODY_BYTES).await?)?;
+        if !(1..=MAX_BATCH_REPORTS).contains(&levels.len()) {
+            let cause = format!(
+                "expected 1 to {MAX_BATCH_REPORTS} changes, found {}",
+                levels.len()
+            );
+            return Err(FieldError::new("levels", cause).into());
+        }
+        for (index, change) in levels.iter().enumerate() {
+            (change.validate()).map_err(|error| error.with_parent(&format!("levels[{index}]")))?;
+        }
+        tracing::info!(target: AUDIT_TARGET, caller = %caller.name, id_count = levels.len(), "level changes requested");
+        let results = self.write_levels(levels).await?;
+        Ok(create_json_response(&ReportBatchResponse { results }))
+    }
+
+    async fn write_levels(
+        &self,
+        changes: Vec<LevelChange>,
+    ) -> Result<Vec<ReportReceipt>, Rejection> {
+        let report_ids = changes
+            .iter()
+            .map(|change| change.report_id.clone())
+            .collect();
+        self.await_receipts(report_ids, self.backend.change_levels(changes))
+            .await
+    }
+
+    async fn answer_amendment(&self, receipt: ReportReceipt) -> Result<Response, Rejection> {
+        match receipt.outcome {
+            ReportOutcome::Created | ReportOutcome::Amended | ReportOutcome::Duplicate => {
+                Ok(create_json_response(&receipt))
+            }
+            ReportOutcome::NotFound => Err(reject_report_id(
+                ProblemCode::ReportNotFound,
+                "no report has this ID",
+            )),
+            ReportOutcome::Retracted => Err(reject_report_id(
+                ProblemCode::ReportIdConflict,
+                "this ID is retracted; save the report under a new ID",
+            )),
+            ReportOutcome::Conflict => {
+                let saved = self.backend.get_report(&receipt.report_id, false).await;
+                let saved = saved.ok().flatten().and_then(|saved| saved.report);
+                let revision =
+                    saved.map_or_else(String::new, |saved| format!(", {}", saved.revision));
+                let cause = format!(
+                    "must exceed the saved report's revision{revision}; the report is unchanged"
+                );
+                let error = FieldError::new("revision", cause);
+                Err(error.with_code(ProblemCode::ReportIdConflict).into())
+            }
+        }
+    }
+}

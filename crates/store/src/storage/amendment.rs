@@ -1,0 +1,61 @@
+//! Replaces a saved report with a higher revision.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::io;
+
+use nilhaven_api::LevelChange;
+
+use super::schema::{ExpiryEntry, Record};
+use super::search::list_search_keys;
+use super::transaction::Transaction;
+use crate::report::{ReportState, SaveOutcome, StoredReport};
+
+impl Transaction<'_> {
+    pub(super) fn change_level(&mut self, change: &LevelChange) -> io::Result<SaveOutcome> {
+        let Some(record) = self.read_record(&change.report_id)? else {
+            return Ok(SaveOutcome::NotFound);
+        };
+        let Some(saved) = record.report.as_deref() else {
+            return Ok(SaveOutcome::Retracted);
+        };
+        match change.revision.cmp(&saved.content.revision) {
+            Ordering::Equal if change.level == saved.content.level => Ok(SaveOutcome::Duplicate),
+            Ordering::Equal | Ordering::Less => Ok(SaveOutcome::Conflict),
+            Ordering::Greater => {
+                let mut amended = saved.clone();
+                amended.content.revision = change.revision;
+                amended.content.level = change.level;
+                self.replace_report(saved, record.state, &amended)?;
+                Ok(SaveOutcome::Amended)
+            }
+        }
+    }
+
+    /// Replaces `saved`, which is in `saved_state`, with `amended`.
+    pub(super) fn replace_report(
+        &mut self,
+        saved: &StoredReport,
+        saved_state: ReportState,
+        amended: &StoredReport,
+    ) -> io::Result<()> {
+        let expiry_key = ExpiryEntry::from_report(saved).map(|entry| entry.to_key());
+        let saved_keys = list_search_keys(saved).chain(expiry_key);
+        self.pending_rows.extend(saved_keys.map(|key| (key, None)));
+        self.pending_rows
+            .extend(list_search_keys(amended).map(|key| (key, Some(Vec::new()))));
+        let state = self.schedule_expiry(amended);
+        // A new record does not count yet, like an expired one.
+        let record = Record {
+            state: ReportState::Expired,
+            report: Some(Cow::Borrowed(amended)),
+            is_erased: false,
+        };
+        // In this order, a token of both revisions always has a report, and so keeps its service level.
+        self.write_record(&amended.content.report_id, record, state)?;
+        if saved_state == ReportState::Live {
+            self.count_report(saved, false)?;
+        }
+        Ok(())
+    }
+}
